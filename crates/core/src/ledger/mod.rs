@@ -1,0 +1,145 @@
+//! What a host's log adds up to: the state machine of its replica group.
+//!
+//! The ledger is small, and every replica keeps it in memory. It says which of each server's
+//! records are still needed and what became of them, which transactions this host is in doubt
+//! about, and which of those born here committed. The records themselves stay on disk.
+
+mod decisions;
+mod image;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use amalgam_wire::{
+    Lsn, Outcome, TxnId,
+    record::{Data, Record, RecordName, Tail},
+};
+
+pub use self::decisions::Decisions;
+
+/// One server's records.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Stream {
+    /// The first that is still needed.
+    pub tail: Lsn,
+    /// The one after the last.
+    pub next: Lsn,
+    /// Their size.
+    pub bytes: u64,
+    /// Their size when the tail last moved.
+    pub kept_bytes: u64,
+    /// Those whose transactions aborted.
+    pub aborted: BTreeSet<Lsn>,
+}
+
+/// A transaction that has records here and no fate yet.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Open {
+    /// This host may have promised to commit it.
+    pub prepared: bool,
+    /// What it wrote.
+    pub records: Vec<RecordName>,
+}
+
+/// The sum of a prefix of one host's log.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Ledger {
+    term: u64,
+    streams: BTreeMap<String, Stream>,
+    open: BTreeMap<TxnId, Open>,
+    decisions: Decisions,
+}
+
+impl Ledger {
+    /// Applies a committed entry, also one without records.
+    pub fn apply<'a>(&mut self, term: u64, records: impl IntoIterator<Item = &'a Record>) {
+        self.term = term;
+        for record in records {
+            match record {
+                Record::Data(data) => self.append(data),
+                Record::Tail(tail) => self.move_tail(tail),
+                Record::Prepared(prepared) => {
+                    self.open.entry(prepared.txn).or_default().prepared = true;
+                }
+                Record::Ended(ended) => self.end(ended.txn, ended.committed),
+                Record::Decided(decided) => self.decide(decided.txn),
+                Record::Milestone(milestone) => self.decisions.mark(*milestone),
+                Record::Forget(forget) => self.decisions.forget(forget.below),
+            }
+        }
+    }
+
+    /// What became of a transaction born on this ledger's host. An old ledger knows less, but is
+    /// never wrong: after an entry of a later term, no decision of an earlier one can follow.
+    pub fn outcome(&self, txn: TxnId) -> Outcome {
+        match self.decisions.outcome(txn.stamp()) {
+            Some(outcome) => outcome,
+            None if txn.term < self.term => Outcome::Aborted,
+            None => Outcome::Undecided,
+        }
+    }
+
+    /// A server's records, if it ever wrote any.
+    pub fn stream(&self, server: &str) -> Option<&Stream> {
+        self.streams.get(server)
+    }
+
+    /// Every server that ever wrote, by name.
+    pub fn streams(&self) -> &BTreeMap<String, Stream> {
+        &self.streams
+    }
+
+    /// The transactions that have records here and no fate yet.
+    pub fn open(&self) -> &BTreeMap<TxnId, Open> {
+        &self.open
+    }
+
+    /// The transactions born here that committed.
+    pub fn decisions(&self) -> &Decisions {
+        &self.decisions
+    }
+
+    fn append(&mut self, data: &Data) {
+        let stream = match self.streams.get_mut(&data.server) {
+            Some(stream) => stream,
+            None => self.streams.entry(data.server.clone()).or_default(),
+        };
+        stream.next = data.lsn.saturating_add(1);
+        stream.bytes += data.data.len() as u64;
+        if data.void {
+            stream.aborted.insert(data.lsn);
+        } else if let Some(txn) = data.txn {
+            let name = RecordName { server: data.server.clone(), lsn: data.lsn };
+            self.open.entry(txn).or_default().records.push(name);
+        }
+    }
+
+    fn move_tail(&mut self, tail: &Tail) {
+        let Some(stream) = self.streams.get_mut(&tail.server) else { return };
+        stream.tail = tail.lsn;
+        stream.bytes = tail.kept_bytes;
+        stream.kept_bytes = tail.kept_bytes;
+        stream.aborted = stream.aborted.split_off(&tail.lsn);
+    }
+
+    /// In a later term a guardian may already have answered "aborted", so the decision is void.
+    fn decide(&mut self, txn: TxnId) {
+        let committed = txn.term == self.term;
+        if committed {
+            self.decisions.insert(txn.stamp());
+        }
+        self.end(txn, committed);
+    }
+
+    fn end(&mut self, txn: TxnId, committed: bool) {
+        let Some(open) = self.open.remove(&txn) else { return };
+        if committed {
+            return;
+        }
+        for record in open.records {
+            match self.streams.get_mut(&record.server) {
+                Some(stream) if record.lsn >= stream.tail => stream.aborted.insert(record.lsn),
+                _ => continue,
+            };
+        }
+    }
+}

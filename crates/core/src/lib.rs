@@ -1,0 +1,18 @@
+//! One host's recovery manager, as state machines: inputs and the time go in, outputs come out.
+//! Nothing here touches a socket, a file, a thread or a clock, so the daemon and the simulator run
+//! the very same code. Start at [`Host`].
+
+mod config;
+pub mod deadlock;
+mod host;
+pub mod ledger;
+pub mod log;
+mod outbox;
+pub mod replica;
+mod time;
+mod txn;
+
+pub use config::{Config, Placement};
+pub use host::{Host, Input};
+pub use outbox::{Fatal, Outbox, Output, SessionId};
+pub use time::Time;

@@ -1,0 +1,23 @@
+//! Time, as the driver tells it.
+
+use std::{ops::Add, time::Duration};
+
+/// Microseconds on a clock that never goes back while the daemon runs, and starts near the wall
+/// clock. It schedules and orders; no promise depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(pub u64);
+
+impl Time {
+    /// How long ago `earlier` was; zero if it is yet to come.
+    pub fn since(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Time;
+
+    fn add(self, duration: Duration) -> Time {
+        Time(self.0.saturating_add(duration.as_micros() as u64))
+    }
+}

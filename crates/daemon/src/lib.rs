@@ -1,0 +1,1 @@
+//! Sockets, TLS and the disk thread that drive the core.

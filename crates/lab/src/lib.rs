@@ -1,0 +1,1 @@
+//! Local clusters, faults, traces, the benchmark and the history checker.

@@ -1,0 +1,1 @@
+//! The production state machines under one seed.

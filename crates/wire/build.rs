@@ -1,0 +1,21 @@
+//! Compiles the `.proto` files, with no need for `protoc`.
+
+const FILES: [&str; 3] = ["local.proto", "peer.proto", "record.proto"];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let from = "#[derive(derive_more::From)]";
+    let ordered = "#[derive(PartialOrd, Ord)]";
+    prost_build::Config::new()
+        .bytes(["."])
+        .btree_map(["."])
+        .skip_debug([".amalgam.txn.TxnId"])
+        .type_attribute(".amalgam.txn.TxnId", ordered)
+        .type_attribute(".amalgam.txn.Stamp", ordered)
+        .type_attribute("RequestFrame.request", from)
+        .type_attribute("NoticeFrame.notice", from)
+        .type_attribute("MessageFrame.message", from)
+        .type_attribute("RecordFrame.record", from)
+        .compile_fds(protox::compile(FILES, ["proto"])?)?;
+    Ok(())
+}

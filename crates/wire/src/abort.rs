@@ -1,0 +1,46 @@
+//! Aborts as errors.
+
+use std::fmt;
+
+use crate::{Abort, Answer, CallResult, Reason};
+
+impl Abort {
+    /// An abort with no cycle attached.
+    pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
+        Self { reason: reason.into(), detail: detail.into(), cycle: Vec::new() }
+    }
+}
+
+impl Reason {
+    /// The reason in one word.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Failure => "failure",
+            Self::Deadlock => "deadlock",
+            Self::Timeout => "timeout",
+            Self::Requested => "requested",
+            Self::Vetoed => "vetoed",
+            Self::Overload => "overload",
+        }
+    }
+}
+
+impl fmt::Display for Abort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "aborted ({}): {}", self.reason().word(), self.detail)
+    }
+}
+
+impl std::error::Error for Abort {}
+
+impl From<Answer> for CallResult {
+    fn from(answer: Answer) -> Self {
+        Self { answer: Some(answer) }
+    }
+}
+
+impl From<Abort> for CallResult {
+    fn from(abort: Abort) -> Self {
+        Answer::Aborted(abort).into()
+    }
+}

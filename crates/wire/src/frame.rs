@@ -1,0 +1,98 @@
+//! How messages travel on a byte stream: a length of 4 bytes, little-endian, and then the message.
+
+use bytes::{Buf, BufMut, BytesMut};
+use prost::Message as _;
+
+use crate::{local, peer};
+
+/// The largest frame that anybody accepts.
+pub const FRAME_BYTES_MAX: usize = 8 << 20;
+
+const HEADER_BYTES: usize = 4;
+
+/// The stream does not hold frames, and must be closed.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    /// Refused from its header alone, so that a bad length allocates nothing.
+    #[error("a frame of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
+    Oversized(usize),
+    /// Not a protocol buffer of the expected type.
+    #[error("malformed frame: {0}")]
+    Malformed(#[from] prost::DecodeError),
+    /// Empty, or from a later version.
+    #[error("a frame of an unknown kind")]
+    UnknownKind,
+}
+
+/// A message that travels in a frame of its own.
+pub trait Framed: Sized {
+    /// Appends the frame to `buffer`.
+    fn write(&self, buffer: &mut BytesMut);
+
+    /// Takes the first frame off `buffer`, if all of it is there. Its byte fields share the
+    /// buffer's memory, so copy what is kept for long.
+    fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError>;
+}
+
+macro_rules! framed {
+    ($kind:ty, $frame:ty, $field:ident) => {
+        impl Framed for $kind {
+            fn write(&self, buffer: &mut BytesMut) {
+                let len = self.encoded_len();
+                buffer.reserve(HEADER_BYTES + len);
+                buffer.put_u32_le(len as u32);
+                self.encode(buffer);
+            }
+
+            fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError> {
+                let Some(body) = take_body(buffer)? else { return Ok(None) };
+                <$frame>::decode(body.freeze())?.$field.map(Some).ok_or(FrameError::UnknownKind)
+            }
+        }
+    };
+}
+
+framed!(local::Request, local::RequestFrame, request);
+framed!(local::Notice, local::NoticeFrame, notice);
+framed!(peer::Message, peer::MessageFrame, message);
+
+fn take_body(buffer: &mut BytesMut) -> Result<Option<BytesMut>, FrameError> {
+    let Some(header) = buffer.first_chunk() else { return Ok(None) };
+    let len = u32::from_le_bytes(*header) as usize;
+    if len > FRAME_BYTES_MAX {
+        return Err(FrameError::Oversized(len));
+    }
+    if buffer.len() < HEADER_BYTES + len {
+        return Ok(None);
+    }
+    buffer.advance(HEADER_BYTES);
+    Ok(Some(buffer.split_to(len)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::local::{Force, Request};
+
+    #[test]
+    fn a_frame_is_read_only_once_it_is_whole() {
+        let request = Request::from(Force { tag: 300 });
+        let mut whole = BytesMut::new();
+        request.write(&mut whole);
+        let mut arrived = BytesMut::new();
+        for byte in whole {
+            assert!(Request::read(&mut arrived).unwrap().is_none());
+            arrived.put_u8(byte);
+        }
+        assert_eq!(Request::read(&mut arrived).unwrap(), Some(request));
+        assert!(arrived.is_empty());
+    }
+
+    #[test]
+    fn bad_frames_are_told_apart() {
+        let read = |bytes: &[u8]| Request::read(&mut BytesMut::from(bytes)).unwrap_err();
+        assert!(matches!(read(&[255; 4]), FrameError::Oversized(_)));
+        assert!(matches!(read(&[1, 0, 0, 0, 255]), FrameError::Malformed(_)));
+        assert!(matches!(read(&[0; 4]), FrameError::UnknownKind));
+    }
+}

@@ -1,0 +1,57 @@
+//! The protocol: ids, votes and messages. The files in `proto/` define and document them, and this
+//! crate adds the framing and a few conveniences.
+
+mod abort;
+pub mod frame;
+mod id;
+
+pub use id::ParseIdError;
+pub use txn::{
+    Abort, CallResult, Outcome, Reason, Stamp, Style, TxnId, Vote, Wait, call_result::Answer,
+};
+
+/// A host's place in the cluster file, from 0.
+pub type HostId = u32;
+
+/// The number of a record among those of its server, from 0.
+pub type Lsn = u64;
+
+/// The version of the local and the peer protocol.
+pub const VERSION: u32 = 1;
+
+/// The most that one call, reply or log record may carry.
+pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+
+macro_rules! generated {
+    ($(#[$doc:meta])* $visibility:vis $name:ident $(: $export:path)?  $(, $more:path)*) => {
+        $(#[$doc])*
+        #[allow(missing_docs, clippy::large_enum_variant)]
+        $visibility mod $name {
+            include!(concat!(env!("OUT_DIR"), "/amalgam.", stringify!($name), ".rs"));
+            $(pub use $export;)?
+            $(pub use $more;)*
+        }
+    };
+}
+
+generated!(txn);
+generated!(
+    /// Between a process and its host's daemon.
+    pub local: request_frame::Request, notice_frame::Notice
+);
+generated!(
+    /// Between daemons.
+    pub peer: message_frame::Message
+);
+generated!(
+    /// What a host writes to its log.
+    pub record: record_frame::Record
+);
+generated!(
+    /// Between the replicas of one host's log.
+    pub replica
+);
+generated!(
+    /// Waits, and the search for cycles among them.
+    pub deadlock
+);

@@ -1,0 +1,1 @@
+//! Tidewater Freight: four services on the public SDK.
