@@ -1,1 +1,4 @@
 //! Local clusters, faults, traces, the benchmark and the history checker.
+
+pub mod cluster;
+pub mod faults;

@@ -1,0 +1,70 @@
+//! What a local cluster is made of.
+
+use std::path::PathBuf;
+
+use amalgam_daemon::Settings;
+use amalgam_wire::HostId;
+
+/// How to start a [`super::LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// The `amalgam` binary.
+    pub binary: PathBuf,
+    /// Where the cluster's files are. It is left behind.
+    pub directory: PathBuf,
+    /// Which hosts run.
+    pub hosts: Hosts,
+    /// What runs on every host beside its daemon.
+    pub services: Vec<Service>,
+    /// Run daemons whose disk and network can be interfered with. Some faults need that (see
+    /// [`crate::faults::Fault::needs_rig`]); without it the daemons are the production ones.
+    pub rigged: bool,
+    /// Written to the config of each new host.
+    pub settings: Settings,
+}
+
+impl Spec {
+    /// A new cluster with default settings and no services.
+    pub fn new(binary: impl Into<PathBuf>, directory: impl Into<PathBuf>, hosts: u32) -> Self {
+        Self {
+            binary: binary.into(),
+            directory: directory.into(),
+            hosts: Hosts::New { count: hosts, replicas: None },
+            services: Vec::new(),
+            rigged: false,
+            settings: Settings::default(),
+        }
+    }
+
+    /// Adds a service: `amalgam ARGS` on every host, which attaches as `name`.
+    pub fn service(mut self, name: &str, args: impl IntoIterator<Item: Into<String>>) -> Self {
+        let args = args.into_iter().map(Into::into).collect();
+        self.services.push(Service { name: name.to_owned(), args });
+        self
+    }
+}
+
+/// Which hosts run on this machine.
+#[derive(Clone, Debug)]
+pub enum Hosts {
+    /// All hosts of a cluster that is made first, on loopback.
+    New {
+        /// How many.
+        count: u32,
+        /// Of each log; the default if left out.
+        replicas: Option<u32>,
+    },
+    /// These hosts of the cluster that `amalgam init` made in the directory. Other machines may
+    /// run the rest.
+    Existing(Vec<HostId>),
+}
+
+/// A process that runs on every host. It finds its daemon's socket in `AMALGAM_SOCKET` and its
+/// host in `AMALGAM_HOST`, and must wait if the daemon is not there yet.
+#[derive(Clone, Debug)]
+pub struct Service {
+    /// The name that it attaches under.
+    pub name: String,
+    /// The arguments of `amalgam`.
+    pub args: Vec<String>,
+}
