@@ -1,0 +1,211 @@
+//! One try of one transaction, as its owner saw it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::{Cell, CellId, Key, is_false};
+
+/// The name of an attempt, written `17.0`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AttemptId {
+    /// The transaction's number in the trace.
+    pub id: u64,
+    /// Which try, from 0.
+    pub try_index: u32,
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.id, self.try_index)
+    }
+}
+
+impl FromStr for AttemptId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (id, try_index) = text.split_once('.')?;
+            Some(Self { id: id.parse().ok()?, try_index: try_index.parse().ok()? })
+        };
+        parse().ok_or_else(|| format!("{text:?} is not an attempt's name, such as \"17.0\""))
+    }
+}
+
+impl Serialize for AttemptId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for AttemptId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Key::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
+/// One try of one transaction. All its times come from one clock.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The transaction's number in the trace.
+    pub id: u64,
+    /// Which try, from 0.
+    #[serde(rename = "try")]
+    pub try_index: u32,
+    /// The birth host.
+    pub from: u16,
+    /// When the transaction was due; the same on every try.
+    pub due_us: u64,
+    /// When this try began.
+    pub begin_us: u64,
+    /// When it asked to commit, if it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commit_us: Option<u64>,
+    /// When it heard the outcome or gave up.
+    pub end_us: u64,
+    /// What the owner was told.
+    pub outcome: Outcome,
+    /// Why it was aborted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    /// For a deadlock's victim, the cycle that was reported, each member waiting for the next.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cycle: Vec<AttemptId>,
+    /// For an unknown outcome, what other hosts answered when they were asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolved: Option<Outcome>,
+    /// When they first answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolved_us: Option<u64>,
+    /// Every read and add that was sent, nested ones too.
+    #[serde(default)]
+    pub ops: Vec<Op>,
+}
+
+impl Attempt {
+    /// Its name.
+    pub fn name(&self) -> AttemptId {
+        AttemptId { id: self.id, try_index: self.try_index }
+    }
+
+    /// The outcome that the owner came to know, directly or by asking, and when.
+    pub fn decided(&self) -> Option<(Outcome, u64)> {
+        match self.outcome {
+            Outcome::Unknown => {
+                let resolved = self.resolved.filter(|&outcome| outcome != Outcome::Unknown)?;
+                Some((resolved, self.resolved_us?))
+            }
+            told => Some((told, self.end_us)),
+        }
+    }
+
+    /// When the owner came to know that it committed.
+    pub fn committed_us(&self) -> Option<u64> {
+        self.decided().filter(|&(outcome, _)| outcome == Outcome::Committed).map(|(_, at_us)| at_us)
+    }
+}
+
+/// How an attempt ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// All of it happened.
+    Committed,
+    /// None of it happened.
+    Aborted,
+    /// The owner lost its recovery manager after asking to commit.
+    #[default]
+    Unknown,
+}
+
+/// Why an attempt was aborted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// It was the victim of a cycle of waits.
+    Deadlock,
+    /// Its deadline passed.
+    Timeout,
+    /// The trace asked for it.
+    Requested,
+    /// A server voted no.
+    Vetoed,
+    /// A host or server was lost or unreachable.
+    Failure,
+    /// It was refused for lack of room.
+    Overload,
+}
+
+impl From<amalgam_wire::Reason> for Reason {
+    fn from(reason: amalgam_wire::Reason) -> Self {
+        use amalgam_wire::Reason as Wire;
+        match reason {
+            Wire::Deadlock => Self::Deadlock,
+            Wire::Timeout => Self::Timeout,
+            Wire::Requested => Self::Requested,
+            Wire::Vetoed => Self::Vetoed,
+            Wire::Failure => Self::Failure,
+            Wire::Overload => Self::Overload,
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// A read or an add that was sent.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Op {
+    /// Which of the two.
+    #[serde(rename = "op")]
+    pub kind: OpKind,
+    /// The cell's host.
+    pub host: u16,
+    /// The cell's service.
+    pub service: u16,
+    /// The cell's key.
+    pub key: Key,
+    /// What an add adds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delta: Option<i64>,
+    /// When it was sent.
+    pub sent_us: u64,
+    /// When the answer came, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub done_us: Option<u64>,
+    /// The cell as it was before the operation, if an answer came.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saw: Option<Cell>,
+    /// A service ran it on the owner's behalf, so its times are those of its outermost operation.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub nested: bool,
+}
+
+impl Op {
+    /// The cell that it addresses.
+    pub fn cell(&self) -> CellId {
+        CellId { host: self.host, service: self.service, key: self.key.clone() }
+    }
+}
+
+/// What an [`Op`] does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpKind {
+    /// Returns the cell, under a shared lock.
+    #[default]
+    Read,
+    /// Returns the cell and then changes it, under an exclusive lock.
+    Add,
+}

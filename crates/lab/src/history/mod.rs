@@ -1,0 +1,57 @@
+//! A history: what was sent to a cluster, and what came back.
+//!
+//! On disk it is JSON lines: the trace's header, then attempts, faults and final cells in any
+//! order. It knows nothing of how the system is built, so one checker judges Amalgam, its simulator
+//! and its peer. Times are microseconds since the run began.
+
+mod attempt;
+mod cell;
+mod file;
+mod run;
+
+pub use attempt::{Attempt, AttemptId, Op, OpKind, Outcome, Reason};
+pub use cell::{Cell, CellId, Final, Key};
+pub use run::{Fault, FaultKind, Header, Service, State};
+
+/// Everything that was recorded in one run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct History {
+    /// The header of the trace that was run.
+    pub header: Header,
+    /// Every try of every transaction, in any order.
+    pub attempts: Vec<Attempt>,
+    /// The faults, with the times at which they really were applied and healed.
+    pub faults: Vec<Fault>,
+    /// What each cell that anybody tried to write held once the cluster was quiet.
+    pub finals: Vec<Final>,
+}
+
+impl History {
+    /// A history in which nothing has happened yet.
+    pub fn new(header: Header) -> Self {
+        Self { header, attempts: Vec::new(), faults: Vec::new(), finals: Vec::new() }
+    }
+
+    /// Adds what another machine recorded of the same run.
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        let (ours, theirs) = (&mut self.header, other.header);
+        anyhow::ensure!(
+            (&ours.name, ours.hosts, &ours.services)
+                == (&theirs.name, theirs.hosts, &theirs.services),
+            "the headers differ, so these are not histories of one run"
+        );
+        ours.clock_error_us = ours.clock_error_us.max(theirs.clock_error_us);
+        self.attempts.extend(other.attempts);
+        self.finals.extend(other.finals);
+        for fault in other.faults {
+            if !self.faults.contains(&fault) {
+                self.faults.push(fault);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
+}
