@@ -3,3 +3,5 @@
 pub mod cluster;
 pub mod faults;
 pub mod history;
+pub mod trace;
+pub mod workload;

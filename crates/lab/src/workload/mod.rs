@@ -1,0 +1,158 @@
+//! The standard mix: fresh traffic from a seed.
+//!
+//! Each host has a random stream of its own for the transactions born there, so a machine makes its
+//! share of a large run without making the rest, and the shares add up to the very same trace.
+
+mod keys;
+mod shape;
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use keys::Keys;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::{
+    history::{Fault, Header, Service, State},
+    trace::{FaultLine, Trace, Transaction},
+};
+
+/// The settings of the standard mix.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Workload {
+    /// How many hosts
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    pub hosts: u16,
+    /// How many services each host runs; every third is volatile
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    pub services: u16,
+    /// Transactions a second, in the whole cluster
+    #[arg(long, default_value_t = 1000.0, value_parser = positive)]
+    pub rate: f64,
+    /// For how long
+    #[arg(long, default_value_t = 10.0, value_parser = positive)]
+    pub seconds: f64,
+    /// The same seed gives the same traffic
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Updates a second that the hottest key gets, if the rate allows
+    #[arg(long, default_value_t = 50.0, value_parser = positive)]
+    pub hottest_rate: f64,
+    /// Take locks one at a time and in one order, so that no deadlock can form
+    #[arg(long)]
+    pub ordered: bool,
+    /// The payload that each update stores
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1 << 26))]
+    pub payload_bytes: u32,
+    /// Further tries after an abort
+    #[arg(long, default_value_t = 16)]
+    pub retries: u32,
+    /// KIND@AT[+FOR]:HOSTS[/DETAIL], such as kill@5s+3s:0, cut@2s+1s:0-3/one_way,
+    /// kill_service@1s+1s:0/2, rollback@5s+1s:0/2s or slow_disk@0s:0,1/5ms
+    #[arg(long = "fault", value_name = "FAULT")]
+    pub faults: Vec<Fault>,
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|n: &f64| n.is_finite() && *n > 0.0).ok_or("not a positive number")
+}
+
+impl Workload {
+    /// The standard mix at this size.
+    pub fn new(hosts: u16, services: u16, rate: f64, seconds: f64, seed: u64) -> Self {
+        Self {
+            hosts,
+            services,
+            rate,
+            seconds,
+            seed,
+            hottest_rate: 50.0,
+            ordered: false,
+            payload_bytes: 0,
+            retries: 16,
+            faults: Vec::new(),
+        }
+    }
+
+    /// The first line of its trace.
+    pub fn header(&self) -> Header {
+        let state = |index| if index % 3 == 2 { State::Volatile } else { State::Recoverable };
+        let name = format!("standard mix, {} a second, seed {}", self.rate, self.seed);
+        let service = |index| Service::new(format!("s{index}"), state(index));
+        Header::new(name, self.hosts, (0..self.services).map(service).collect())
+    }
+
+    /// Every transaction, in order of time.
+    pub fn transactions(&self) -> Transactions {
+        self.transactions_from(0..self.hosts)
+    }
+
+    /// The transactions that are born on `hosts`, in order of time.
+    pub fn transactions_from(&self, hosts: impl IntoIterator<Item = u16>) -> Transactions {
+        let keys = Keys::new(self);
+        let birthplace = |host| Birthplace {
+            host,
+            rng: SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ u64::from(host)),
+            gap_us_mean: 1e6 / (self.rate * keys.share_of(host)),
+            at_us: 0.0,
+            born: 0,
+        };
+        let mut birthplaces: Vec<_> = hosts.into_iter().map(birthplace).collect();
+        let first = birthplaces.iter_mut().map(Birthplace::advance);
+        let due = first.zip(0..).map(Reverse).collect();
+        Transactions { workload: self.clone(), keys, birthplaces, due }
+    }
+
+    /// Its trace.
+    pub fn trace(&self) -> Trace<Transactions> {
+        let mut faults: Vec<_> = self.faults.iter().cloned().map(FaultLine::from).collect();
+        faults.sort_by_key(|line| line.fault.at_us);
+        Trace { header: self.header(), faults, transactions: self.transactions() }
+    }
+}
+
+/// The transactions of some hosts, made as they are asked for.
+pub struct Transactions {
+    workload: Workload,
+    keys: Keys,
+    birthplaces: Vec<Birthplace>,
+    /// When each birthplace, by its index, has its next transaction.
+    due: BinaryHeap<Reverse<(u64, usize)>>,
+}
+
+/// One host's Poisson process.
+struct Birthplace {
+    host: u16,
+    rng: SmallRng,
+    gap_us_mean: f64,
+    at_us: f64,
+    born: u64,
+}
+
+impl Birthplace {
+    fn advance(&mut self) -> u64 {
+        self.at_us -= self.gap_us_mean * (1.0 - self.rng.random::<f64>()).ln();
+        self.at_us as u64
+    }
+}
+
+impl Iterator for Transactions {
+    type Item = Transaction;
+
+    fn next(&mut self) -> Option<Transaction> {
+        let mut earliest = self.due.peek_mut()?;
+        let Reverse((at_us, index)) = *earliest;
+        if at_us as f64 >= self.workload.seconds * 1e6 {
+            return None;
+        }
+        let place = &mut self.birthplaces[index];
+        let id = place.born * u64::from(self.workload.hosts) + u64::from(place.host);
+        let steps = shape::draw(&self.workload, &self.keys, place.host, &mut place.rng);
+        place.born += 1;
+        *earliest = Reverse((place.advance(), index));
+        let retries = self.workload.retries;
+        Some(Transaction { retries, ..Transaction::new(id, at_us, place.host, steps) })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,84 @@
+use std::collections::{HashMap, HashSet};
+
+use super::*;
+use crate::trace::{Step, ops};
+
+#[track_caller]
+fn assert_near(actual: f64, expected: f64, tolerance: f64) {
+    assert!((actual / expected - 1.0).abs() < tolerance, "{actual} is not about {expected}");
+}
+
+#[test]
+fn the_mix_has_the_stated_shape() {
+    let all: Vec<_> = Workload::new(40, 30, 6000.0, 5.0, 1).transactions().collect();
+    let (mut servers_sum, mut hosts_sum, mut updates, mut nested) = (0, 0, 0, 0);
+    let mut births = [0.0; 4];
+    for Transaction { from, steps, .. } in &all {
+        let servers: HashSet<_> = ops(steps).map(|op| (op.host, op.service)).collect();
+        let hosts: HashSet<_> = ops(steps).map(|op| op.host).collect();
+        assert_eq!(servers.len(), ops(steps).count());
+        assert!((3..=8).contains(&servers.len()) && (2..=5).contains(&hosts.len()));
+        assert!(hosts.contains(from) && steps.len() <= 3);
+        servers_sum += servers.len();
+        hosts_sum += hosts.len();
+        updates += ops(steps).filter(|op| op.delta.is_some()).count();
+        nested += ops(steps).filter(|op| !op.then.is_empty()).count();
+        births[*from as usize % 4] += 1.0;
+    }
+    let count = all.len() as f64;
+    assert_near(count, 30_000.0, 0.02);
+    assert_near(servers_sum as f64 / count, 5.5, 0.02);
+    assert_near(hosts_sum as f64 / count, 3.5, 0.02);
+    assert_near(updates as f64 / servers_sum as f64, 0.7, 0.02);
+    assert_near(nested as f64 / count, 0.2, 0.05);
+    assert_near(births[1] / births[2], 3.0, 0.1);
+}
+
+#[test]
+fn the_hottest_key_gets_its_rate_at_any_size() {
+    for (hosts, services, rate, hottest_rate) in [
+        (3, 3, 1000.0, 50.0),
+        (8, 6, 3000.0, 50.0),
+        (8, 6, 3000.0, 200.0),
+        (40, 30, 6000.0, 50.0),
+        (400, 30, 2000.0, 50.0),
+    ] {
+        let workload = Workload { hottest_rate, ..Workload::new(hosts, services, rate, 20.0, 2) };
+        let mut updates = HashMap::<_, u32>::new();
+        for transaction in workload.transactions() {
+            for op in ops(&transaction.steps).filter(|op| op.delta.is_some()) {
+                *updates.entry((op.host, op.service, op.key.clone())).or_default() += 1;
+            }
+        }
+        assert_near(f64::from(*updates.values().max().unwrap()) / 20.0, hottest_rate, 0.2);
+    }
+}
+
+#[test]
+fn the_shares_of_machines_add_up_to_the_whole() {
+    let workload = Workload::new(7, 4, 500.0, 1.0, 3);
+    let mut shares: Vec<_> =
+        workload.transactions_from(0..3).chain(workload.transactions_from(3..7)).collect();
+    shares.sort_by_key(|transaction| (transaction.at_us, transaction.from));
+    assert_eq!(shares, workload.transactions().collect::<Vec<_>>());
+}
+
+#[test]
+fn ordered_locks_are_taken_one_at_a_time_in_one_order() {
+    let workload = Workload { ordered: true, ..Workload::new(8, 6, 500.0, 1.0, 4) };
+    for Transaction { steps, .. } in workload.transactions() {
+        assert!(steps.iter().all(|step| matches!(step, Step::Op(_))));
+        assert!(ops(&steps).map(|op| (op.host, op.service)).is_sorted());
+    }
+}
+
+#[test]
+fn even_the_smallest_clusters_get_a_valid_trace() {
+    for (hosts, services) in [(1, 1), (1, 4), (2, 1), (9, 1)] {
+        let faults = ["pause@700ms:0", "kill@200ms+1s:0"].map(|text| text.parse().unwrap()).into();
+        let workload = Workload { faults, ..Workload::new(hosts, services, 100.0, 1.0, 5) };
+        let mut file = Vec::new();
+        workload.trace().write(&mut file).unwrap();
+        assert_eq!(Trace::read(&file[..]).unwrap(), workload.trace().collect());
+    }
+}
