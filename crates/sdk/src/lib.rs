@@ -1,1 +1,3 @@
 //! What an owner or a server links.
+
+pub mod locks;

@@ -1,0 +1,134 @@
+//! One lock: who holds it, who waits for it, and how much of that the detector has been told.
+
+use std::collections::BTreeMap;
+
+use amalgam_wire::{
+    TxnId,
+    deadlock::{Claim, Close, Standing, change::Kind::Remove},
+};
+use bytes::Bytes;
+
+use super::{Mode, Ticket, reports::Reports};
+
+/// A waiter's place in the queue: upgrades first, and then by id.
+pub(super) type Place = (Standing, u64);
+
+#[derive(Debug)]
+pub(super) struct Waiter {
+    pub claim: Claim,
+    pub ticket: Ticket,
+    reported: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Lock {
+    /// An upgrade adds a claim, so that no claim ever changes its mode. An exclusive one is last.
+    holders: Vec<Claim>,
+    queue: BTreeMap<Place, Waiter>,
+    /// The detector has a copy for as long as a reported wait lasts.
+    copy: Option<DetectorCopy>,
+}
+
+#[derive(Debug)]
+struct DetectorCopy {
+    queue: u64,
+    waits: usize,
+}
+
+impl Lock {
+    pub fn is_free(&self) -> bool {
+        self.holders.is_empty() && self.queue.is_empty()
+    }
+
+    pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
+        let strongest = self.holders.iter().rfind(|holder| holder.txn == txn)?;
+        Some(if strongest.exclusive { Mode::Exclusive } else { Mode::Shared })
+    }
+
+    /// Whether a new claim can be granted without waiting.
+    pub fn admits(&self, claim: &Claim) -> bool {
+        (self.queue.is_empty() || claim.standing() == Standing::Upgrading) && self.fits(claim)
+    }
+
+    fn fits(&self, claim: &Claim) -> bool {
+        if claim.exclusive {
+            self.holders.iter().all(|holder| holder.txn == claim.txn)
+        } else {
+            self.holders.last().is_none_or(|holder| !holder.exclusive)
+        }
+    }
+
+    pub fn hold(&mut self, mut claim: Claim, reports: &mut Reports) {
+        claim.set_standing(Standing::Holding);
+        self.holders.push(claim);
+        if let Some(copy) = &self.copy {
+            reports.change(copy.queue, claim);
+        }
+    }
+
+    pub fn let_go(&mut self, txn: TxnId, reports: &mut Reports) {
+        for holder in self.holders.extract_if(.., |holder| holder.txn == txn) {
+            if let Some(copy) = &self.copy {
+                reports.change(copy.queue, Remove(holder.id));
+            }
+        }
+    }
+
+    pub fn enqueue(&mut self, claim: Claim, ticket: Ticket) -> Place {
+        let place = (claim.standing(), claim.id);
+        self.queue.insert(place, Waiter { claim, ticket, reported: false });
+        place
+    }
+
+    pub fn dequeue(&mut self, place: Place, reports: &mut Reports) {
+        if self.queue.remove(&place).is_some_and(|waiter| waiter.reported) {
+            self.end_reported_wait(reports);
+            if let Some(copy) = &self.copy {
+                reports.change(copy.queue, Remove(place.1));
+            }
+        }
+    }
+
+    /// Gives the lock to the head of the queue, if it can have it.
+    pub fn grant_next(&mut self, reports: &mut Reports) -> Option<Waiter> {
+        self.queue.values().next().filter(|head| self.fits(&head.claim))?;
+        let (_, head) = self.queue.pop_first()?;
+        if head.reported {
+            self.end_reported_wait(reports);
+        }
+        self.hold(head.claim, reports);
+        Some(head)
+    }
+
+    /// Tells the detector of a wait that has lasted.
+    pub fn report(&mut self, key: &Bytes, place: Place, reports: &mut Reports) {
+        let Some(waiter) = self.queue.get_mut(&place) else { return };
+        let copy = self.copy.get_or_insert_with(|| {
+            let queue = waiter.claim.id;
+            reports.open(queue, key, false);
+            self.holders.iter().for_each(|&holder| reports.change(queue, holder));
+            DetectorCopy { queue, waits: 0 }
+        });
+        copy.waits += 1;
+        waiter.reported = true;
+        reports.change(copy.queue, waiter.claim);
+    }
+
+    fn end_reported_wait(&mut self, reports: &mut Reports) {
+        let Some(copy) = &mut self.copy else { return };
+        copy.waits -= 1;
+        if copy.waits == 0 {
+            reports.change(copy.queue, Close {});
+            self.copy = None;
+        }
+    }
+
+    /// The claims that the waiter at `place` waits for, holders first.
+    pub fn obstacles(&self, place: Place) -> impl Iterator<Item = &Claim> {
+        let wait = self.queue.get(&place).map(|waiter| waiter.claim);
+        let ahead = self.queue.range(..place).map(|(_, waiter)| &waiter.claim);
+        self.holders.iter().chain(ahead).filter(move |other| {
+            wait.is_some_and(|wait| wait.txn != other.txn && (wait.exclusive || other.exclusive))
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Waits that a server manages itself.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::{
+    TxnId,
+    deadlock::{Claim, Close, Edge, FromDetector, Standing, ToDetector, change::Kind::Remove},
+};
+use bytes::Bytes;
+
+use super::{REPORT_AFTER, Reporter, reports::Reports};
+
+const TABLE: u32 = 1;
+
+/// Whom a wait is for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Blockers {
+    /// It ends when all of these have let go, as with a lock.
+    All(Vec<TxnId>),
+    /// It ends when any one of these lets go, as with a pool. Name every holder, the waiter too if
+    /// it is one.
+    Any(Vec<TxnId>),
+}
+
+/// Names a wait in [`OwnWaits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WaitId(u64);
+
+/// Reports and confirms the waits of any lock manager or pool, for the life of one connection.
+///
+/// A deadlock is confirmed from what is written here, so it must be true whenever
+/// [`Reporter::handle_detector`] runs: change it together with the state that it describes, or
+/// bring it up to date just before.
+#[derive(Debug)]
+pub struct OwnWaits {
+    waits: BTreeMap<WaitId, OwnWait>,
+    /// When each wait that is too young to report will be due.
+    young: BTreeMap<WaitId, Duration>,
+    reports: Reports,
+    last_id: u64,
+}
+
+/// To the detector, a queue of its own with one waiter.
+#[derive(Debug)]
+struct OwnWait {
+    key: Bytes,
+    pool: bool,
+    claim: Claim,
+    /// Each blocker, and the id of its claim.
+    holders: BTreeMap<TxnId, u64>,
+}
+
+impl Default for OwnWaits {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl OwnWaits {
+    /// With no waits. It can share a connection with a [`super::LockTable`].
+    pub fn new() -> Self {
+        let reports = Reports::new(TABLE);
+        Self { waits: BTreeMap::new(), young: BTreeMap::new(), reports, last_id: 0 }
+    }
+
+    /// Notes that `txn` has begun to wait. `age` came with its call, and `key` is for people.
+    pub fn begin(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        age: u64,
+        key: Bytes,
+        blockers: Blockers,
+    ) -> WaitId {
+        self.last_id += 1;
+        let id = WaitId(self.last_id);
+        let claim =
+            Claim { id: id.0, txn, age, exclusive: true, standing: Standing::Queued.into() };
+        self.waits.insert(id, OwnWait { key, pool: false, claim, holders: BTreeMap::new() });
+        self.young.insert(id, now + REPORT_AFTER);
+        self.update(id, blockers);
+        id
+    }
+
+    /// Notes whom the wait is for now.
+    pub fn update(&mut self, id: WaitId, blockers: Blockers) {
+        let Some(wait) = self.waits.get_mut(&id) else { return };
+        let pool = matches!(blockers, Blockers::Any(_));
+        let (Blockers::All(txns) | Blockers::Any(txns)) = blockers;
+        let mut next_id = || {
+            self.last_id += 1;
+            self.last_id
+        };
+        let holders: BTreeMap<_, _> = txns
+            .into_iter()
+            .map(|txn| (txn, wait.holders.get(&txn).copied().unwrap_or_else(&mut next_id)))
+            .collect();
+        let grown = holders.keys().any(|txn| !wait.holders.contains_key(txn));
+        let reported = !self.young.contains_key(&id);
+        let former = std::mem::replace(&mut wait.holders, holders);
+        if !grown && pool == wait.pool {
+            let gone = former.iter().filter(|(txn, _)| reported && !wait.holders.contains_key(txn));
+            return gone.for_each(|(_, &claim)| self.reports.change(id.0, Remove(claim)));
+        }
+        // One more holder is one more way out of a pool, which voids any proof that there was none.
+        if pool || wait.pool {
+            wait.claim.id = next_id();
+        }
+        wait.pool = pool;
+        if reported {
+            self.reports.change(id.0, Close {});
+            wait.report(id, &mut self.reports);
+        }
+    }
+
+    /// Notes that the wait is over, for whatever reason.
+    pub fn end(&mut self, id: WaitId) {
+        if self.waits.remove(&id).is_some() && self.young.remove(&id).is_none() {
+            self.reports.change(id.0, Close {});
+        }
+    }
+
+    fn stands(&self, edge: &Edge) -> bool {
+        self.waits.values().any(|wait| {
+            (wait.claim.id, wait.claim.txn) == (edge.wait, edge.waiter)
+                && wait.holders.get(&edge.blocker) == Some(&edge.obstacle)
+        })
+    }
+}
+
+impl OwnWait {
+    fn report(&self, WaitId(queue): WaitId, reports: &mut Reports) {
+        reports.open(queue, &self.key, self.pool);
+        for (&txn, &id) in &self.holders {
+            let standing = Standing::Holding.into();
+            reports.change(queue, Claim { id, txn, age: 0, exclusive: false, standing });
+        }
+        reports.change(queue, self.claim);
+    }
+}
+
+impl Reporter for OwnWaits {
+    fn handle_detector(&mut self, notice: &FromDetector) {
+        let answer = self.reports.check(notice, |edge| self.stands(edge));
+        self.reports.answer(answer);
+    }
+
+    fn poll_detector(&mut self, now: Duration) -> Option<ToDetector> {
+        while let Some(oldest) = self.young.first_entry().filter(|due| *due.get() <= now) {
+            let (id, _) = oldest.remove_entry();
+            if let Some(wait) = self.waits.get(&id) {
+                wait.report(id, &mut self.reports);
+            }
+        }
+        self.reports.poll()
+    }
+
+    fn wake_at(&self) -> Option<Duration> {
+        self.young.values().next().copied()
+    }
+}

@@ -1,0 +1,291 @@
+//! Shared and exclusive locks with fair queues, held until their transaction ends.
+
+use std::{
+    collections::{BTreeMap, VecDeque, hash_map::Entry},
+    time::Duration,
+};
+
+use amalgam_wire::{
+    TxnId,
+    deadlock::{Claim, Edge, FromDetector, Standing, ToDetector},
+};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::{
+    Acquired, Blocked, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
+    lock::{Lock, Place},
+    reports::Reports,
+};
+
+const TABLE: u32 = 0;
+
+/// One server's locks, for the life of one connection to its daemon.
+///
+/// Requests are granted in the order in which they came, so a reader waits behind a waiting
+/// writer. The exception is an upgrade, which goes to the front: those in the queue wait for its
+/// shared hold anyway.
+#[derive(Debug)]
+pub struct LockTable {
+    locks: FxHashMap<Bytes, Lock>,
+    parties: FxHashMap<TxnId, Party>,
+    /// Waits that are too young to report, by id, which is also the order in which they are due.
+    young: BTreeMap<u64, YoungWait>,
+    grants: VecDeque<Grant>,
+    reports: Reports,
+    last_id: u64,
+}
+
+/// What one transaction has here.
+#[derive(Debug, Default)]
+struct Party {
+    held: Vec<Bytes>,
+    waits: Vec<Wait>,
+}
+
+/// A transaction has one place in a queue, however often it asks.
+#[derive(Debug)]
+struct Wait {
+    request: Request,
+    place: Place,
+    /// Its later requests for the same key. They are made again when this wait ends.
+    followers: Vec<Request>,
+}
+
+#[derive(Debug)]
+struct Request {
+    ticket: Ticket,
+    txn: TxnId,
+    age: u64,
+    key: Bytes,
+    mode: Mode,
+    since: Duration,
+}
+
+#[derive(Debug)]
+struct YoungWait {
+    due: Duration,
+    key: Bytes,
+    place: Place,
+}
+
+impl Default for LockTable {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl LockTable {
+    /// A table in which every lock is free.
+    pub fn new() -> Self {
+        Self {
+            locks: FxHashMap::default(),
+            parties: FxHashMap::default(),
+            young: BTreeMap::new(),
+            grants: VecDeque::new(),
+            reports: Reports::new(TABLE),
+            last_id: 0,
+        }
+    }
+
+    /// Takes a lock, or joins its queue. `age` is the one that came with the call.
+    pub fn acquire(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        age: u64,
+        key: Bytes,
+        mode: Mode,
+    ) -> Acquired {
+        let ticket = Ticket(self.next_id());
+        self.submit(Request { ticket, txn, age, key, mode, since: now })
+    }
+
+    /// Takes a lock only if that needs no wait.
+    pub fn try_acquire(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> bool {
+        self.take(txn, key, mode).is_ok()
+    }
+
+    /// Whether the transaction has the lock, in this mode or a stronger one.
+    pub fn holds(&self, txn: TxnId, key: &[u8], mode: Mode) -> bool {
+        self.locks.get(key).and_then(|lock| lock.held_by(txn)) >= Some(mode)
+    }
+
+    /// Withdraws a request that nobody waits for any more. If it has been granted, the lock stays.
+    pub fn cancel(&mut self, txn: TxnId, ticket: Ticket) {
+        let Some(party) = self.parties.get_mut(&txn) else { return };
+        for wait in &mut party.waits {
+            wait.followers.retain(|follower| follower.ticket != ticket);
+        }
+        if let Some(wait) = party.take_wait(ticket) {
+            self.leave_queue(&wait);
+            self.resubmit(wait.followers);
+        }
+    }
+
+    /// Gives up everything that the transaction holds or awaits. None of its tickets is granted.
+    pub fn release(&mut self, txn: TxnId) {
+        let Some(party) = self.parties.remove(&txn) else { return };
+        self.grants.retain(|grant| grant.txn != txn);
+        for wait in &party.waits {
+            self.leave_queue(wait);
+        }
+        for key in party.held {
+            if let Entry::Occupied(mut lock) = self.locks.entry(key) {
+                lock.get_mut().let_go(txn, &mut self.reports);
+                if lock.get().is_free() {
+                    lock.remove();
+                } else {
+                    let key = lock.key().clone();
+                    self.grant_waiters(&key);
+                }
+            }
+        }
+    }
+
+    /// The next request whose wait is over. Poll after [`Self::release`] and [`Self::cancel`].
+    pub fn poll_grant(&mut self) -> Option<Grant> {
+        self.grants.pop_front()
+    }
+
+    /// Whether nothing is held or awaited.
+    pub fn is_empty(&self) -> bool {
+        self.locks.is_empty()
+    }
+
+    /// Every wait, reported or not, in order of waiter. Quadratic in the length of a queue.
+    pub fn waits(&self) -> Vec<Blocked> {
+        let mut txns: Vec<_> = self.parties.keys().copied().collect();
+        txns.sort_unstable();
+        txns.into_iter().flat_map(|txn| self.waits_of(txn)).collect()
+    }
+
+    /// The waits of one transaction.
+    pub fn waits_of(&self, waiter: TxnId) -> impl Iterator<Item = Blocked> {
+        self.parties.get(&waiter).into_iter().flat_map(|party| &party.waits).map(move |wait| {
+            let mut blockers: Vec<_> = self.obstacles(wait).map(|claim| claim.txn).collect();
+            blockers.sort_unstable();
+            blockers.dedup();
+            Blocked { waiter, key: wait.request.key.clone(), blockers }
+        })
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Takes the lock, or returns the claim that has to wait for it.
+    fn take(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> Result<(), Claim> {
+        let id = self.next_id();
+        let lock = self.locks.entry(key.clone()).or_default();
+        let standing = match lock.held_by(txn) {
+            Some(held) if held >= mode => return Ok(()),
+            Some(_) => Standing::Upgrading,
+            None => Standing::Queued,
+        };
+        let exclusive = mode == Mode::Exclusive;
+        let claim = Claim { id, txn, age: 0, exclusive, standing: standing.into() };
+        if !lock.admits(&claim) {
+            return Err(claim);
+        }
+        lock.hold(claim, &mut self.reports);
+        if standing == Standing::Queued {
+            self.parties.entry(txn).or_default().held.push(key);
+        }
+        Ok(())
+    }
+
+    fn submit(&mut self, request: Request) -> Acquired {
+        let Request { ticket, txn, age, .. } = request;
+        let Err(claim) = self.take(txn, request.key.clone(), request.mode) else {
+            return Acquired::Granted;
+        };
+        let waits = &mut self.parties.entry(txn).or_default().waits;
+        if let Some(first) = waits.iter_mut().find(|wait| wait.request.key == request.key) {
+            first.followers.push(request);
+        } else {
+            let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
+            let lock = self.locks.entry(key.clone()).or_default();
+            let place = lock.enqueue(Claim { age, ..claim }, ticket);
+            self.young.insert(claim.id, YoungWait { due, key, place });
+            waits.push(Wait { request, place, followers: Vec::new() });
+        }
+        Acquired::Waiting(ticket)
+    }
+
+    fn resubmit(&mut self, requests: Vec<Request>) {
+        for request in requests {
+            let grant = Grant { txn: request.txn, ticket: request.ticket };
+            if self.submit(request) == Acquired::Granted {
+                self.grants.push_back(grant);
+            }
+        }
+    }
+
+    fn leave_queue(&mut self, wait: &Wait) {
+        self.young.remove(&wait.place.1);
+        if let Some(lock) = self.locks.get_mut(&wait.request.key) {
+            lock.dequeue(wait.place, &mut self.reports);
+        }
+        self.grant_waiters(&wait.request.key);
+    }
+
+    fn grant_waiters(&mut self, key: &Bytes) {
+        while let Some(waiter) =
+            self.locks.get_mut(key).and_then(|lock| lock.grant_next(&mut self.reports))
+        {
+            let Claim { id, txn, .. } = waiter.claim;
+            self.young.remove(&id);
+            self.grants.push_back(Grant { txn, ticket: waiter.ticket });
+            let party = self.parties.entry(txn).or_default();
+            if waiter.claim.standing() == Standing::Queued {
+                party.held.push(key.clone());
+            }
+            if let Some(wait) = party.take_wait(waiter.ticket) {
+                self.resubmit(wait.followers);
+            }
+        }
+    }
+
+    fn obstacles(&self, wait: &Wait) -> impl Iterator<Item = &Claim> {
+        let place = wait.place;
+        self.locks.get(&wait.request.key).into_iter().flat_map(move |lock| lock.obstacles(place))
+    }
+
+    fn stands(&self, edge: &Edge) -> bool {
+        let waits = self.parties.get(&edge.waiter).into_iter().flat_map(|party| &party.waits);
+        waits
+            .filter(|wait| wait.place.1 == edge.wait)
+            .flat_map(|wait| self.obstacles(wait))
+            .any(|claim| claim.id == edge.obstacle && claim.txn == edge.blocker)
+    }
+}
+
+impl Party {
+    fn take_wait(&mut self, ticket: Ticket) -> Option<Wait> {
+        let index = self.waits.iter().position(|wait| wait.request.ticket == ticket)?;
+        Some(self.waits.remove(index))
+    }
+}
+
+impl Reporter for LockTable {
+    fn handle_detector(&mut self, notice: &FromDetector) {
+        let answer = self.reports.check(notice, |edge| self.stands(edge));
+        self.reports.answer(answer);
+    }
+
+    fn poll_detector(&mut self, now: Duration) -> Option<ToDetector> {
+        while let Some(oldest) = self.young.first_entry().filter(|wait| wait.get().due <= now) {
+            let YoungWait { key, place, .. } = oldest.remove();
+            if let Some(lock) = self.locks.get_mut(&key) {
+                lock.report(&key, place, &mut self.reports);
+            }
+        }
+        self.reports.poll()
+    }
+
+    fn wake_at(&self) -> Option<Duration> {
+        self.young.values().next().map(|wait| wait.due)
+    }
+}

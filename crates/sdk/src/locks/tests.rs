@@ -1,0 +1,151 @@
+use amalgam_wire::deadlock::{Change, Check, Edge, Standing, change, to_detector};
+
+use super::{Mode::*, *};
+
+const START: Duration = Duration::ZERO;
+const KEY: Bytes = Bytes::from_static(b"key");
+
+fn txn(sequence: u64) -> TxnId {
+    TxnId { birth: 0, term: 1, sequence }
+}
+
+fn hold(table: &mut LockTable, who: u64, mode: Mode) {
+    assert_eq!(table.acquire(START, txn(who), who, KEY, mode), Acquired::Granted);
+}
+
+fn wait(table: &mut LockTable, who: u64, mode: Mode) -> Ticket {
+    match table.acquire(START, txn(who), who, KEY, mode) {
+        Acquired::Waiting(ticket) => ticket,
+        Acquired::Granted => panic!("{who} did not have to wait"),
+    }
+}
+
+fn release(table: &mut LockTable, who: u64) -> Vec<Ticket> {
+    table.release(txn(who));
+    std::iter::from_fn(|| table.poll_grant()).map(|grant| grant.ticket).collect()
+}
+
+fn changes(reporter: &mut impl Reporter) -> Vec<change::Kind> {
+    match reporter.poll_detector(REPORT_AFTER).and_then(|request| request.kind) {
+        Some(to_detector::Kind::Report(report)) => {
+            report.changes.into_iter().filter_map(|Change { kind, .. }| kind).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The edge from the last claim that is reported now to the first.
+fn reported_edge(reporter: &mut impl Reporter) -> Edge {
+    let changes = changes(reporter);
+    let [_, change::Kind::Put(holder), .., change::Kind::Put(waiter)] = changes[..] else {
+        panic!("no wait in {changes:?}");
+    };
+    Edge { wait: waiter.id, waiter: waiter.txn, obstacle: holder.id, blocker: holder.txn }
+}
+
+fn stands(reporter: &mut impl Reporter, table: u32, edge: Edge) -> bool {
+    changes(reporter);
+    let check = Check { id: 7, table, edges: vec![edge] };
+    reporter.handle_detector(&FromDetector { kind: Some(check.into()) });
+    match reporter.poll_detector(START).and_then(|request| request.kind) {
+        Some(to_detector::Kind::Checked(checked)) => checked.stands,
+        other => panic!("answered {other:?}"),
+    }
+}
+
+#[test]
+fn a_reader_waits_behind_a_waiting_writer() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Shared);
+    let writer = wait(&mut table, 2, Exclusive);
+    let readers = [wait(&mut table, 3, Shared), wait(&mut table, 4, Shared)];
+    assert_eq!(table.waits_of(txn(4)).next().unwrap().blockers, [txn(2)]);
+    assert!(!table.try_acquire(txn(5), KEY, Shared));
+    assert_eq!(release(&mut table, 1), [writer]);
+    assert_eq!(release(&mut table, 2), readers);
+    release(&mut table, 3);
+    release(&mut table, 4);
+    assert!(table.is_empty());
+}
+
+#[test]
+fn an_upgrade_goes_to_the_front() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Shared);
+    hold(&mut table, 2, Shared);
+    let writer = wait(&mut table, 3, Exclusive);
+    let upgrade = wait(&mut table, 1, Exclusive);
+    assert_eq!(release(&mut table, 2), [upgrade]);
+    assert!(table.holds(txn(1), &KEY, Exclusive));
+    assert_eq!(release(&mut table, 1), [writer]);
+}
+
+#[test]
+fn a_second_request_for_a_key_does_not_queue_behind_those_who_wait_for_the_first() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Exclusive);
+    let read = wait(&mut table, 2, Shared);
+    wait(&mut table, 3, Exclusive);
+    let write = wait(&mut table, 2, Exclusive);
+    assert_eq!(release(&mut table, 1), [read, write]);
+}
+
+#[test]
+fn a_cancelled_request_makes_way() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Shared);
+    let write = wait(&mut table, 2, Exclusive);
+    let reads = [wait(&mut table, 3, Shared), wait(&mut table, 2, Shared)];
+    table.cancel(txn(2), write);
+    assert_eq!(release(&mut table, 9), reads);
+}
+
+#[test]
+fn a_short_wait_costs_no_message_and_no_timer() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Exclusive);
+    wait(&mut table, 2, Exclusive);
+    assert_eq!((table.poll_detector(START), table.wake_at()), (None, Some(REPORT_AFTER)));
+    release(&mut table, 1);
+    assert_eq!((table.wake_at(), table.poll_detector(REPORT_AFTER)), (None, None));
+}
+
+#[test]
+fn a_hand_over_is_two_changes_however_long_the_queue() {
+    let mut table = LockTable::new();
+    hold(&mut table, 0, Exclusive);
+    (1..100).for_each(|who| _ = wait(&mut table, who, Exclusive));
+    changes(&mut table);
+    release(&mut table, 0);
+    let [change::Kind::Remove(_), change::Kind::Put(next)] = changes(&mut table)[..] else {
+        panic!("not a hand-over");
+    };
+    assert_eq!((next.txn, next.standing()), (txn(1), Standing::Holding));
+}
+
+#[test]
+fn an_edge_that_has_ended_does_not_return() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Exclusive);
+    let ticket = wait(&mut table, 2, Exclusive);
+    let edge = reported_edge(&mut table);
+    assert!(stands(&mut table, 0, edge));
+    table.cancel(txn(2), ticket);
+    wait(&mut table, 2, Exclusive);
+    assert!(!stands(&mut table, 0, edge));
+}
+
+#[test]
+fn a_new_holder_voids_a_wait_for_any_but_not_a_wait_for_all() {
+    let kinds: [(fn(_) -> _, _); 2] = [(Blockers::All, true), (Blockers::Any, false)];
+    for (blockers, survives) in kinds {
+        let mut waits = OwnWaits::new();
+        let id = waits.begin(START, txn(1), 1, KEY, blockers(vec![txn(2)]));
+        let edge = reported_edge(&mut waits);
+        assert!(stands(&mut waits, 1, edge));
+        waits.update(id, blockers(vec![txn(2), txn(3)]));
+        assert_eq!(stands(&mut waits, 1, edge), survives);
+        waits.end(id);
+        assert!(!stands(&mut waits, 1, edge));
+    }
+}
