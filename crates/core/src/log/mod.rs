@@ -1,49 +1,41 @@
 //! The shared log on one disk: checksummed frames in segments that are reused, and one fsync for
 //! all who wait. It does not know what the frames hold.
-#![allow(unused_variables)]
+//!
+//! Appended frames gather in a *batch*. One batch at a time is written and synced, and whatever is
+//! appended meanwhile shares the next. That a batch never overtakes another is also how recovery
+//! tells a torn tail from damage.
 
-use std::io;
+mod disk;
+mod format;
+mod memory;
+mod recovery;
+mod segments;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::VecDeque, mem, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{Config, Fatal, Outbox, Time};
+pub use self::{
+    disk::{DiskReply, DiskRequest, Storage},
+    memory::MemoryStorage,
+};
+use self::{
+    disk::{Done, Source, Work},
+    format::{Batch, HEADER_BYTES, LABEL_BYTES, Position},
+    recovery::Found,
+    segments::Segments,
+};
+use crate::{Config, Fatal, Outbox, Output, Time};
 
-/// A directory of numbered files: all that the log needs of a disk. The existence of a file
-/// outlives a power loss once `create` returns, and its bytes once `sync` does.
-pub trait Storage {
-    /// The number and length of every file.
-    fn list(&mut self) -> io::Result<Vec<(u64, u64)>>;
-    /// Makes a file of zeros, written in full and synced. A full disk is `StorageFull`.
-    fn create(&mut self, file: u64, len: u64) -> io::Result<()>;
-    /// Deletes a file.
-    fn remove(&mut self, file: u64) -> io::Result<()>;
-    /// Fills `buffer` from within a file.
-    fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Overwrites bytes within a file.
-    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    /// Makes a file's bytes durable.
-    fn sync(&mut self, file: u64) -> io::Result<()>;
-}
+/// A backlog of this size is written unasked, so that the next force does not have to carry it.
+const UNASKED_BYTES: usize = 256 << 10;
 
-/// Work for the disk thread.
-#[derive(Debug)]
-pub enum DiskRequest {}
-
-impl DiskRequest {
-    /// Does the work.
-    pub fn execute(self, storage: &mut impl Storage) -> DiskReply {
-        match self {}
-    }
-}
-
-/// What became of a [`DiskRequest`].
-#[derive(Debug)]
-pub enum DiskReply {}
-
-/// Where a frame is. Later frames compare greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// Where a frame is. Later frames compare greater, and the default is before them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Location {
-    /// Segments are numbered in order of use, and no number returns.
+    /// Segments are numbered in order of use, and no number returns unless the log is erased.
     pub segment: u64,
     /// Within the segment.
     pub offset: u32,
@@ -51,14 +43,14 @@ pub struct Location {
     pub len: u32,
 }
 
-/// What recovery found.
+/// What recovery found. Unless the log is sound, it does nothing until [`SharedLog::erase`].
 #[derive(Debug, PartialEq)]
 pub enum Condition {
     /// No log at all.
     Empty,
     /// Every frame up to a torn tail.
     Sound,
-    /// Frames are missing before the tail. The log is left as it is until [`SharedLog::erase`].
+    /// Frames are missing before the tail. The disk is left as it is.
     Damaged(String),
 }
 
@@ -67,91 +59,296 @@ pub enum Condition {
 pub enum LogEvent {
     /// Every frame up to and including this one is durable.
     Synced(Location),
-    /// The frames that were asked for under this token, in that order, checksums verified.
+    /// The frames that were asked for under this token, in that order, checksums verified. One
+    /// read may overtake another.
     Read(u64, Vec<Bytes>),
 }
 
 /// The log. A crash leaves a prefix of the frames, with all that were synced.
-pub struct SharedLog {}
+pub struct SharedLog {
+    segments: Segments,
+    /// The batch that takes new frames.
+    open: Batch,
+    /// Batches that have reached the end of their segment, oldest first.
+    closed: VecDeque<Batch>,
+    forcing: Option<Forcing>,
+    durable: Position,
+    last_durable_frame: Location,
+    /// How far a sync has been asked for.
+    wanted: Position,
+    backlog_bytes: usize,
+    force_pace: Duration,
+    next_force_at: Time,
+    /// The oldest segment in use.
+    floor: u64,
+    /// The same, as far as the frames that allowed each release are durable.
+    durable_floor: u64,
+    /// The floors in between, each with how far the log must be durable for it.
+    releases: VecDeque<(Position, u64)>,
+    unsent_reads: Vec<Work>,
+    /// The oldest segment of each unfinished read.
+    reading: Vec<u64>,
+    events: VecDeque<LogEvent>,
+    /// Nobody knows what the disk holds, so nothing more is written or reported.
+    stopped: bool,
+}
+
+/// The batch that the disk is working on.
+struct Forcing {
+    start: Position,
+    bytes: Bytes,
+    last_frame: Option<Location>,
+    next: Position,
+}
 
 impl SharedLog {
     /// Reads the whole log, showing each frame to `visit` in order, and makes what it found durable.
+    /// Damage may turn up after some frames were shown. A log keeps the segment size it began with.
     pub fn recover(
         config: &Config,
         storage: &mut impl Storage,
         visit: impl FnMut(Location, Bytes),
     ) -> Result<(Self, Condition), Fatal> {
-        todo!()
+        let condition = match recovery::recover(storage, visit) {
+            Ok(Some(found)) => return Ok((Self::new(config, found), Condition::Sound)),
+            Ok(None) => Condition::Empty,
+            Err(Fatal::Damaged(why)) => Condition::Damaged(why),
+            Err(fatal) => return Err(fatal),
+        };
+        let segments = Segments::new(config.segment_bytes, 0, VecDeque::new());
+        let nothing = Self::new(config, Found { segments, ..Found::default() });
+        Ok((Self { stopped: true, ..nothing }, condition))
     }
 
     /// Throws away whatever the disk holds, and starts a log whose first frames are `frames`,
-    /// durably. A crash meanwhile leaves a log that is empty, damaged or complete.
+    /// durably. A crash meanwhile leaves a log that is untouched, damaged or complete.
     pub fn erase(
         config: &Config,
         storage: &mut impl Storage,
         frames: &[Bytes],
     ) -> Result<(Self, Vec<Location>), Fatal> {
-        todo!()
+        let (found, locations) = recovery::erase(storage, config.segment_bytes, frames)?;
+        Ok((Self::new(config, found), locations))
+    }
+
+    fn new(config: &Config, found: Found) -> Self {
+        Self {
+            segments: found.segments,
+            open: Batch::new(found.end),
+            closed: VecDeque::new(),
+            forcing: None,
+            durable: found.end,
+            last_durable_frame: found.last_frame,
+            wanted: found.end,
+            backlog_bytes: 0,
+            force_pace: config.force_pace,
+            next_force_at: Time::default(),
+            floor: found.floor,
+            durable_floor: found.floor,
+            releases: VecDeque::new(),
+            unsent_reads: Vec::new(),
+            reading: Vec::new(),
+            events: VecDeque::new(),
+            stopped: false,
+        }
     }
 
     /// The longest frame that [`Self::append`] takes: nearly a segment.
     pub fn frame_bytes_max(&self) -> usize {
-        todo!()
+        (self.segments.segment_bytes() - LABEL_BYTES - 2 * HEADER_BYTES) as usize
     }
 
     /// Appends a frame. It reaches the disk with the next sync; on a full disk it waits in memory.
     pub fn append(&mut self, frame: &[u8]) -> Location {
-        todo!()
+        assert!(frame.len() <= self.frame_bytes_max(), "a frame is longer than a segment");
+        if !self.open.has_room(frame, self.segments.segment_bytes()) {
+            let next = Batch::new(Position::start_of(self.head() + 1));
+            self.closed.push_back(mem::replace(&mut self.open, next));
+            self.backlog_bytes += HEADER_BYTES as usize;
+        }
+        self.backlog_bytes += HEADER_BYTES as usize + frame.len();
+        self.open.push(frame)
     }
 
     /// Asks for all frames so far to become durable. [`LogEvent::Synced`] follows.
     pub fn sync(&mut self) {
-        todo!()
+        self.wanted = self.open.end();
+        if self.wanted <= self.durable {
+            self.events.push_back(LogEvent::Synced(self.last_durable_frame));
+        }
     }
 
     /// Reads frames, synced or not, of segments that are not released. [`LogEvent::Read`] follows.
     pub fn read(&mut self, token: u64, frames: Vec<Location>) {
-        todo!()
+        let oldest_segment = frames.iter().map(|frame| frame.segment).fold(self.head(), u64::min);
+        assert!(oldest_segment >= self.floor, "a read of a released segment");
+        let frames = frames.into_iter().map(|frame| self.source(frame)).collect();
+        self.reading.push(oldest_segment);
+        self.unsent_reads.push(Work::Read { token, oldest_segment, frames });
+    }
+
+    fn source(&self, frame: Location) -> Source {
+        if frame.start() < self.durable {
+            let file = self.segments.file(frame.segment).expect("a segment in use has a file");
+            return Source::File(file, frame);
+        }
+        let waiting = self.closed.iter().chain([&self.open]).map(|it| (it.start, &it.bytes[..]));
+        let mut batches = self.forcing.iter().map(|it| (it.start, &it.bytes[..])).chain(waiting);
+        let (start, bytes) =
+            batches.rfind(|(start, _)| *start <= frame.start()).expect("it is not yet durable");
+        let contents = &bytes[(frame.offset + HEADER_BYTES - start.offset) as usize..];
+        Source::Memory(Bytes::copy_from_slice(&contents[..frame.len as usize]))
     }
 
     /// The segments in use; the last is being written.
-    pub fn segments(&self) -> std::ops::RangeInclusive<u64> {
-        todo!()
+    pub fn segments(&self) -> RangeInclusive<u64> {
+        self.floor..=self.head()
     }
 
     /// Gives up the segments below this one. They are reused once all frames appended so far are
     /// durable and all reads asked so far are done; until then a crash may bring them back.
     pub fn release_below(&mut self, segment: u64) {
-        todo!()
+        let floor = segment.min(self.head());
+        if floor > self.floor {
+            self.floor = floor;
+            self.wanted = self.open.end();
+            self.releases.push_back((self.wanted, floor));
+            self.advance_durable_floor();
+        }
     }
 
     /// The disk has refused more room, so the log is living on its reserve.
     pub fn is_short_of_space(&self) -> bool {
-        todo!()
+        self.segments.is_short_of_space()
     }
 
     /// Bytes appended and not yet durable.
     pub fn backlog_bytes(&self) -> usize {
-        todo!()
+        self.backlog_bytes
     }
 
     /// Takes the disk's answer.
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
-        todo!()
+        match reply.0 {
+            _ if self.stopped => {}
+            Ok(Done::Forced) => self.handle_forced(),
+            Ok(Done::Read { token, oldest_segment, frames }) => {
+                let read = self.reading.iter().position(|&segment| segment == oldest_segment);
+                self.reading.swap_remove(read.expect("the read was asked for"));
+                self.events.push_back(LogEvent::Read(token, frames));
+            }
+            Ok(Done::Labelled { file, label }) => {
+                self.segments.handle_labelled(file, label, self.head());
+            }
+            Ok(Done::Removed) => self.segments.handle_removed(),
+            Ok(Done::NoSpace) => {
+                out.count("log_disk_full");
+                self.segments.handle_no_space(now);
+            }
+            Err(fatal) => {
+                self.stopped = true;
+                out.push(Output::Stop(fatal));
+            }
+        }
+    }
+
+    fn handle_forced(&mut self) {
+        let forced = self.forcing.take().expect("a force was under way");
+        self.durable = forced.next;
+        self.backlog_bytes -= forced.bytes.len();
+        self.advance_durable_floor();
+        if let Some(frame) = forced.last_frame {
+            self.last_durable_frame = frame;
+            self.events.push_back(LogEvent::Synced(frame));
+        }
+    }
+
+    fn advance_durable_floor(&mut self) {
+        while let Some(&(_, floor)) = self.releases.front().filter(|it| it.0 <= self.durable) {
+            self.durable_floor = floor;
+            self.releases.pop_front();
+        }
     }
 
     /// Starts whatever disk work is due. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
-        todo!()
+        if self.stopped {
+            return;
+        }
+        if self.force_at().is_some_and(|at| at <= now) {
+            self.start_force(now, out);
+        }
+        for read in self.unsent_reads.drain(..) {
+            out.push(Output::Disk(DiskRequest(read)));
+        }
+        if self.chore_at().is_some_and(|at| at <= now) {
+            let chore = self.segments.start_chore(self.reusable_below(), self.head());
+            out.count(match chore {
+                Work::Create { .. } => "log_segments_created",
+                Work::Remove { .. } => "log_segments_removed",
+                _ => "log_segments_reused",
+            });
+            out.push(Output::Disk(DiskRequest(chore)));
+        }
+    }
+
+    fn force_at(&self) -> Option<Time> {
+        let due = self.wanted > self.durable || self.backlog_bytes >= UNASKED_BYTES;
+        let has_work =
+            self.can_seal() || !self.closed.front().unwrap_or(&self.open).bytes.is_empty();
+        (due && has_work && self.forcing.is_none()).then_some(self.next_force_at)
+    }
+
+    fn can_seal(&self) -> bool {
+        self.closed
+            .front()
+            .is_some_and(|batch| self.segments.file(batch.start.segment + 1).is_some())
+    }
+
+    fn start_force(&mut self, now: Time, out: &mut Outbox) {
+        let (batch, next) = if self.can_seal() {
+            let mut batch = self.closed.pop_front().expect("there is one to seal");
+            batch.seal();
+            let next = Position::start_of(batch.start.segment + 1);
+            (batch, next)
+        } else {
+            // With no next segment yet, a closed batch goes without its seal, which follows later.
+            let oldest = self.closed.front_mut().unwrap_or(&mut self.open);
+            let next = oldest.end();
+            (mem::replace(oldest, Batch::new(next)), next)
+        };
+        let Batch { start, bytes, last_frame } = batch;
+        let bytes = Bytes::from(bytes);
+        let file = self.segments.file(start.segment).expect("its label preceded the last seal");
+        out.count("fsyncs");
+        out.add("log_bytes", bytes.len() as u64);
+        let force = Work::Force { file, offset: start.offset, bytes: bytes.clone() };
+        out.push(Output::Disk(DiskRequest(force)));
+        self.forcing = Some(Forcing { start, bytes, last_frame, next });
+        self.next_force_at = now + self.force_pace;
+    }
+
+    fn chore_at(&self) -> Option<Time> {
+        self.segments.chore_at(self.reusable_below(), self.head())
+    }
+
+    fn reusable_below(&self) -> u64 {
+        self.reading.iter().copied().fold(self.durable_floor, u64::min)
+    }
+
+    fn head(&self) -> u64 {
+        self.open.start.segment
     }
 
     /// Takes the oldest event.
     pub fn poll_event(&mut self) -> Option<LogEvent> {
-        todo!()
+        self.events.pop_front().filter(|_| !self.stopped)
     }
 
-    /// When [`Self::flush`] must be called at the latest.
+    /// When [`Self::flush`] must be called at the latest. That may be in the past.
     pub fn wake_at(&self) -> Option<Time> {
-        todo!()
+        let waiting = !self.events.is_empty() || !self.unsent_reads.is_empty();
+        let times = [waiting.then(Time::default), self.force_at(), self.chore_at()];
+        times.into_iter().flatten().min().filter(|_| !self.stopped)
     }
 }

@@ -1,0 +1,172 @@
+//! What the log asks of a disk. Requests that are under way together never depend on each other,
+//! so the driver may execute them in any order, and on any thread.
+
+use std::io;
+
+use bytes::Bytes;
+
+use super::{
+    Location,
+    format::{Header, Label, Position},
+};
+use crate::Fatal;
+
+/// Frames this close to each other are fetched with one read.
+const READ_GAP_BYTES_MAX: u32 = 1024;
+
+/// A directory of numbered files: all that the log needs of a disk. That a file exists, or does
+/// not, outlives a power loss once `create` or `remove` returns, and its bytes once `sync` does.
+pub trait Storage {
+    /// The number and length of every file.
+    fn list(&mut self) -> io::Result<Vec<(u64, u64)>>;
+    /// Makes a file of zeros, written in full and synced. A full disk is `StorageFull`.
+    fn create(&mut self, file: u64, len: u64) -> io::Result<()>;
+    /// Deletes a file. Its number may be used again.
+    fn remove(&mut self, file: u64) -> io::Result<()>;
+    /// Fills `buffer` from within a file.
+    fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Overwrites bytes within a file.
+    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes a file's bytes durable.
+    fn sync(&mut self, file: u64) -> io::Result<()>;
+}
+
+/// Work for a disk thread.
+#[derive(Debug)]
+pub struct DiskRequest(pub(super) Work);
+
+/// What became of a [`DiskRequest`].
+#[derive(Debug)]
+pub struct DiskReply(pub(super) Result<Done, Fatal>);
+
+#[derive(Debug)]
+pub(super) enum Work {
+    Force { file: u64, offset: u32, bytes: Bytes },
+    Read { token: u64, oldest_segment: u64, frames: Vec<Source> },
+    Create { file: u64, label: Label },
+    Relabel { file: u64, label: Label },
+    Remove { file: u64 },
+}
+
+#[derive(Debug)]
+pub(super) enum Done {
+    Forced,
+    Read { token: u64, oldest_segment: u64, frames: Vec<Bytes> },
+    Labelled { file: u64, label: Label },
+    NoSpace,
+    Removed,
+}
+
+/// Where a read finds a frame.
+#[derive(Debug)]
+pub(super) enum Source {
+    Memory(Bytes),
+    File(u64, Location),
+}
+
+impl DiskRequest {
+    /// Whether this is anything but a force. Such work may take long, and belongs on a thread that
+    /// commits do not wait for.
+    pub fn is_background(&self) -> bool {
+        !matches!(self.0, Work::Force { .. })
+    }
+
+    /// Does the work.
+    pub fn execute(self, storage: &mut impl Storage) -> DiskReply {
+        DiskReply(self.0.execute(storage))
+    }
+}
+
+impl Work {
+    fn execute(self, storage: &mut impl Storage) -> Result<Done, Fatal> {
+        Ok(match self {
+            Self::Force { file, offset, bytes } => {
+                write_durably(storage, file, offset, &bytes)?;
+                Done::Forced
+            }
+            Self::Read { token, oldest_segment, frames } => {
+                Done::Read { token, oldest_segment, frames: read(storage, &frames)? }
+            }
+            Self::Create { file, label } => match create(storage, file, label) {
+                Ok(()) => Done::Labelled { file, label },
+                Err(error) if is_full(&error) => {
+                    remove_if_present(storage, file)?;
+                    Done::NoSpace
+                }
+                Err(error) => return Err(error.into()),
+            },
+            Self::Relabel { file, label } => {
+                write_durably(storage, file, 0, &label.encode())?;
+                Done::Labelled { file, label }
+            }
+            Self::Remove { file } => {
+                storage.remove(file)?;
+                Done::Removed
+            }
+        })
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+fn remove_if_present(storage: &mut impl Storage, file: u64) -> io::Result<()> {
+    match storage.remove(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+pub(super) fn create(storage: &mut impl Storage, file: u64, label: Label) -> io::Result<()> {
+    storage.create(file, label.segment_bytes.into())?;
+    write_durably(storage, file, 0, &label.encode())
+}
+
+pub(super) fn write_durably(
+    storage: &mut impl Storage,
+    file: u64,
+    offset: u32,
+    bytes: &[u8],
+) -> io::Result<()> {
+    storage.write(file, offset.into(), bytes)?;
+    storage.sync(file)
+}
+
+fn read(storage: &mut impl Storage, sources: &[Source]) -> Result<Vec<Bytes>, Fatal> {
+    let mut frames = Vec::with_capacity(sources.len());
+    for run in sources.chunk_by(are_close) {
+        let (file, start, end) = match (&run[0], &run[run.len() - 1]) {
+            (Source::File(file, first), Source::File(_, last)) => {
+                (*file, first.offset, last.end_offset())
+            }
+            _ => (0, 0, 0),
+        };
+        let mut buffer = vec![0; (end - start) as usize];
+        if !buffer.is_empty() {
+            storage.read(file, start.into(), &mut buffer)?;
+        }
+        let buffer = Bytes::from(buffer);
+        for source in run {
+            frames.push(match source {
+                Source::Memory(frame) => frame.clone(),
+                Source::File(_, at) => verify(*at, buffer.slice((at.offset - start) as usize..))?,
+            });
+        }
+    }
+    Ok(frames)
+}
+
+fn are_close(first: &Source, second: &Source) -> bool {
+    let (Source::File(_, first), Source::File(_, second)) = (first, second) else { return false };
+    let gap = second.offset.checked_sub(first.end_offset());
+    first.segment == second.segment && gap.is_some_and(|gap| gap <= READ_GAP_BYTES_MAX)
+}
+
+fn verify(location: Location, bytes: Bytes) -> Result<Bytes, Fatal> {
+    let place @ Position { segment, offset } = location.start();
+    Header::decode(place, &bytes)
+        .and_then(|header| header.contents(&bytes))
+        .map(|contents| bytes.slice_ref(contents))
+        .ok_or_else(|| Fatal::Damaged(format!("bad checksum in segment {segment} at {offset}")))
+}

@@ -1,0 +1,165 @@
+//! The bytes of a segment: a label, then frames, then a seal. `docs/log-format.md` draws them.
+
+use bytes::{Buf, BufMut};
+use crc32c::{crc32c, crc32c_append};
+
+use super::Location;
+use crate::Fatal;
+
+const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
+const VERSION: u32 = 1;
+/// A label's size, which is also where a segment's first frame starts.
+pub const LABEL_BYTES: u32 = 36;
+/// The size of what precedes a frame's contents. A seal is a header alone.
+pub const HEADER_BYTES: u32 = 16;
+/// The length that marks a header as a seal.
+const SEAL: u32 = u32::MAX;
+
+/// Says which segment a file holds. It is durable before anything else of that segment is written.
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    pub segment: u64,
+    pub segment_bytes: u32,
+    /// The segments below this one are no longer part of the log.
+    pub floor: u64,
+}
+
+impl Label {
+    pub fn encode(self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        bytes.put_u64_le(MAGIC);
+        bytes.put_u32_le(VERSION);
+        bytes.put_u32_le(self.segment_bytes);
+        bytes.put_u64_le(self.segment);
+        bytes.put_u64_le(self.floor);
+        bytes.put_u32_le(crc32c(&bytes));
+        bytes
+    }
+
+    /// `None` if this is no label at all.
+    pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Fatal> {
+        let (mut fields, mut checksum) = bytes.split_at(bytes.len() - 4);
+        if crc32c(fields) != checksum.get_u32_le() || fields.get_u64_le() != MAGIC {
+            return Ok(None);
+        }
+        let version = fields.get_u32_le();
+        if version != VERSION {
+            let why = format!("its log has format {version}, and this build reads only {VERSION}");
+            return Err(Fatal::Unusable(why));
+        }
+        let segment_bytes = fields.get_u32_le();
+        let (segment, floor) = (fields.get_u64_le(), fields.get_u64_le());
+        let sensible = segment_bytes >= LABEL_BYTES + 2 * HEADER_BYTES
+            && floor <= segment
+            && segment < u64::MAX / 2;
+        Ok(sensible.then_some(Self { segment, segment_bytes, floor }))
+    }
+}
+
+/// A place between frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub segment: u64,
+    pub offset: u32,
+}
+
+impl Position {
+    pub fn start_of(segment: u64) -> Self {
+        Self { segment, offset: LABEL_BYTES }
+    }
+
+    /// A header's checksum covers its place, so what a reused file held before never passes.
+    fn checksum(self, fields: &[u8]) -> u32 {
+        let mut place = [0; 12];
+        place[..8].copy_from_slice(&self.segment.to_le_bytes());
+        place[8..].copy_from_slice(&self.offset.to_le_bytes());
+        crc32c_append(crc32c(&place), fields)
+    }
+}
+
+/// Frames that reach the disk in one write, which starts only when all before it are durable.
+#[derive(Debug)]
+pub struct Batch {
+    pub start: Position,
+    pub bytes: Vec<u8>,
+    pub last_frame: Option<Location>,
+}
+
+impl Batch {
+    pub fn new(start: Position) -> Self {
+        Self { start, bytes: Vec::new(), last_frame: None }
+    }
+
+    pub fn end(&self) -> Position {
+        Position { offset: self.start.offset + self.bytes.len() as u32, ..self.start }
+    }
+
+    /// Whether this frame and a seal would still fit into the segment.
+    pub fn has_room(&self, frame: &[u8], segment_bytes: u32) -> bool {
+        (self.end().offset + 2 * HEADER_BYTES) as usize + frame.len() <= segment_bytes as usize
+    }
+
+    pub fn push(&mut self, frame: &[u8]) -> Location {
+        let Position { segment, offset } = self.end();
+        let location = Location { segment, offset, len: frame.len() as u32 };
+        self.put(location.len, frame);
+        *self.last_frame.insert(location)
+    }
+
+    /// Says that the log goes on in the next segment, whose label must be durable by now.
+    pub fn seal(&mut self) {
+        self.put(SEAL, &[]);
+    }
+
+    fn put(&mut self, len: u32, contents: &[u8]) {
+        let (place, fields) = (self.end(), self.bytes.len());
+        self.bytes.put_u32_le(self.start.offset);
+        self.bytes.put_u32_le(len);
+        self.bytes.put_u32_le(crc32c(contents));
+        self.bytes.put_u32_le(place.checksum(&self.bytes[fields..]));
+        self.bytes.put_slice(contents);
+    }
+}
+
+/// A header that was written for the place where it was found.
+pub struct Header {
+    /// Where its batch starts: all before that was durable when it was written.
+    pub batch_offset: u32,
+    len: u32,
+    contents_checksum: u32,
+}
+
+impl Header {
+    /// From the bytes that start at `place`.
+    pub fn decode(place: Position, bytes: &[u8]) -> Option<Self> {
+        let header = bytes.get(..HEADER_BYTES as usize)?;
+        let mut fields = header;
+        let batch_offset = fields.get_u32_le();
+        if !(LABEL_BYTES..=place.offset).contains(&batch_offset) {
+            return None;
+        }
+        let (len, contents_checksum) = (fields.get_u32_le(), fields.get_u32_le());
+        let intact = fields.get_u32_le() == place.checksum(&header[..header.len() - 4]);
+        intact.then_some(Self { batch_offset, len, contents_checksum })
+    }
+
+    pub fn is_seal(&self) -> bool {
+        self.len == SEAL
+    }
+
+    /// The frame's contents if they are intact, from the bytes that start with this header.
+    pub fn contents<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let contents = bytes[HEADER_BYTES as usize..].get(..self.len as usize)?;
+        (crc32c(contents) == self.contents_checksum).then_some(contents)
+    }
+}
+
+impl Location {
+    pub(super) fn start(self) -> Position {
+        Position { segment: self.segment, offset: self.offset }
+    }
+
+    pub(super) fn end_offset(self) -> u32 {
+        self.offset + HEADER_BYTES + self.len
+    }
+}

@@ -1,0 +1,102 @@
+//! Which file holds which segment, and the housekeeping that keeps empty ones ready: released files
+//! are labelled anew, more are created if those do not suffice, and a surplus is removed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use super::{disk::Work, format::Label};
+use crate::Time;
+
+/// The next segment, and one in reserve: a full disk shows while there is still room to clean up.
+const SPARES_MIN: u64 = 2;
+/// Up to here released files are kept, which saves writing zeros when the log grows again.
+const SPARES_MAX: u64 = 4;
+const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+
+/// The labelled files: released ones, those in use, and spares.
+#[derive(Debug, Default)]
+pub struct Segments {
+    segment_bytes: u32,
+    /// The segment in `files[0]`; the others follow without gaps.
+    first: u64,
+    files: VecDeque<u64>,
+    /// The highest floor in a durable label. A file above it that vanished would look like damage.
+    recorded_floor: u64,
+    /// One chore at a time keeps the labels on disk free of gaps.
+    busy: bool,
+    short_of_space: bool,
+    create_at: Time,
+}
+
+impl Segments {
+    pub fn new(segment_bytes: u32, floor: u64, files: VecDeque<u64>) -> Self {
+        Self { segment_bytes, first: floor, files, recorded_floor: floor, ..Self::default() }
+    }
+
+    pub fn segment_bytes(&self) -> u32 {
+        self.segment_bytes
+    }
+
+    /// The file of a segment, once its label is durable.
+    pub fn file(&self, segment: u64) -> Option<u64> {
+        self.files.get(segment.checked_sub(self.first)? as usize).copied()
+    }
+
+    pub fn is_short_of_space(&self) -> bool {
+        self.short_of_space
+    }
+
+    /// When the next chore may start, if `head` is being written and nothing below `floor` is needed.
+    pub fn chore_at(&self, floor: u64, head: u64) -> Option<Time> {
+        if self.busy {
+            None
+        } else if self.first < floor {
+            Some(Time::default())
+        } else {
+            (self.end() <= head + SPARES_MIN).then_some(self.create_at)
+        }
+    }
+
+    /// Starts the chore that [`Self::chore_at`] announced.
+    pub fn start_chore(&mut self, floor: u64, head: u64) -> Work {
+        self.busy = true;
+        let label = Label { segment: self.end(), segment_bytes: self.segment_bytes, floor };
+        if self.first >= floor {
+            // Files are numbered after their first segment, so no other has this number.
+            Work::Create { file: label.segment, label }
+        } else if label.segment <= head + SPARES_MAX {
+            Work::Relabel { file: self.take_oldest(), label }
+        } else if self.first < self.recorded_floor {
+            Work::Remove { file: self.take_oldest() }
+        } else {
+            // The last spare records the new floor, and then the surplus can go.
+            let file = self.files.pop_back().expect("there are spares");
+            Work::Relabel { file, label: Label { segment: self.end(), ..label } }
+        }
+    }
+
+    pub fn handle_labelled(&mut self, file: u64, label: Label, head: u64) {
+        self.busy = false;
+        self.files.push_back(file);
+        self.recorded_floor = label.floor;
+        self.short_of_space &= self.end() <= head + SPARES_MIN;
+    }
+
+    pub fn handle_removed(&mut self) {
+        self.busy = false;
+    }
+
+    pub fn handle_no_space(&mut self, now: Time) {
+        self.busy = false;
+        self.short_of_space = true;
+        self.create_at = now + FULL_DISK_RETRY;
+    }
+
+    fn end(&self) -> u64 {
+        self.first + self.files.len() as u64
+    }
+
+    fn take_oldest(&mut self) -> u64 {
+        self.first += 1;
+        self.files.pop_front().expect("a released segment has a file")
+    }
+}

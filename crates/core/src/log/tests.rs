@@ -1,0 +1,392 @@
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::*;
+use crate::Placement;
+
+const SEGMENT_BYTES: u32 = 4096;
+
+fn config() -> Config {
+    Config { segment_bytes: SEGMENT_BYTES, ..Config::new(0, Placement::ring(1, 1)) }
+}
+
+type Frames = BTreeMap<Location, Bytes>;
+
+fn recover(disk: &mut MemoryStorage) -> Result<(SharedLog, Condition, Frames), Fatal> {
+    let mut frames = Frames::new();
+    let visit = |location, frame| drop(frames.insert(location, frame));
+    let (log, condition) = SharedLog::recover(&config(), disk, visit)?;
+    Ok((log, condition, frames))
+}
+
+fn is_damaged(disk: &MemoryStorage) -> bool {
+    matches!(recover(&mut disk.clone()).unwrap().1, Condition::Damaged(_))
+}
+
+/// A log on a disk that works in any order, and what the log has promised so far.
+struct Rig {
+    log: SharedLog,
+    disk: MemoryStorage,
+    out: Outbox,
+    now: Time,
+    rng: SmallRng,
+    requests: Vec<DiskRequest>,
+    appended: Frames,
+    synced: Location,
+    reads: BTreeMap<u64, Vec<Bytes>>,
+    /// Each release, with the last frame before it.
+    releases: Vec<(u64, Location)>,
+    stopped: Option<Fatal>,
+}
+
+impl Rig {
+    fn new(seed: u64) -> Self {
+        Self::with(seed, config())
+    }
+
+    fn with(seed: u64, config: Config) -> Self {
+        let mut disk = MemoryStorage::new();
+        let (log, _) = SharedLog::erase(&config, &mut disk, &[]).unwrap();
+        Self {
+            log,
+            disk,
+            out: Outbox::default(),
+            now: Time::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            requests: Vec::new(),
+            appended: Frames::new(),
+            synced: Location::default(),
+            reads: BTreeMap::new(),
+            releases: vec![(1, Location::default())],
+            stopped: None,
+        }
+    }
+
+    fn append(&mut self, len: usize) -> Location {
+        let frame: Bytes = (0..len).map(|_| self.rng.random::<u8>()).collect();
+        let location = self.log.append(&frame);
+        assert!(location > self.last_appended());
+        self.appended.insert(location, frame);
+        location
+    }
+
+    fn last_appended(&self) -> Location {
+        self.appended.keys().next_back().copied().unwrap_or_default()
+    }
+
+    fn force(&mut self, len: usize) -> Location {
+        let location = self.append(len);
+        self.log.sync();
+        self.settle();
+        location
+    }
+
+    fn release_below(&mut self, segment: u64) {
+        self.log.release_below(segment);
+        self.releases.push((segment, self.last_appended()));
+    }
+
+    fn turn(&mut self) {
+        self.log.flush(self.now, &mut self.out);
+        while let Some(event) = self.log.poll_event() {
+            match event {
+                LogEvent::Synced(location) => self.synced = location,
+                LogEvent::Read(token, frames) => {
+                    assert_eq!(self.reads.remove(&token), Some(frames))
+                }
+            }
+        }
+        while let Some(output) = self.out.poll() {
+            assert!(self.stopped.is_none(), "an output after Stop");
+            match output {
+                Output::Disk(request) => self.requests.push(request),
+                Output::Stop(fatal) => self.stopped = Some(fatal),
+                other => panic!("unexpected {other:?}"),
+            }
+        }
+        assert!(self.requests.iter().filter(|request| !request.is_background()).count() <= 1);
+        assert!(self.log.wake_at().is_none_or(|at| at > self.now), "it would spin");
+    }
+
+    fn execute_one(&mut self) {
+        if !self.requests.is_empty() {
+            let request = self.requests.swap_remove(self.rng.random_range(0..self.requests.len()));
+            self.log.handle_disk(self.now, request.execute(&mut self.disk), &mut self.out);
+        }
+        self.turn();
+    }
+
+    fn settle(&mut self) {
+        self.turn();
+        while !self.requests.is_empty() {
+            self.execute_one();
+        }
+    }
+
+    fn read(&mut self, frames: Vec<Location>) {
+        let token = self.rng.random();
+        self.reads.insert(token, frames.iter().map(|at| self.appended[at].clone()).collect());
+        self.log.read(token, frames);
+    }
+
+    fn random_step(&mut self) {
+        let (floor, head) = self.log.segments().into_inner();
+        match self.rng.random_range(0..20) {
+            // Few sizes, so that new frames often line up with stale ones.
+            0..7 => {
+                let len = [0, 496, 496, 496, 1008, self.log.frame_bytes_max()];
+                let len = len[self.rng.random_range(0..len.len())];
+                self.append(len);
+            }
+            7..10 => self.log.sync(),
+            10 => {
+                let segment = self.rng.random_range(floor..=head);
+                self.release_below(segment);
+            }
+            11 => {
+                let wanted = |at: &Location| at.segment >= floor && self.rng.random_bool(0.7);
+                let frames = self.appended.keys().copied().filter(wanted).collect();
+                self.read(frames);
+            }
+            _ => self.execute_one(),
+        }
+        self.turn();
+    }
+
+    /// Recovers, and checks that the log is a prefix that holds all that was promised.
+    fn restart(&mut self) -> Result<(), Fatal> {
+        let (log, condition, found) = recover(&mut self.disk)?;
+        assert_eq!(condition, Condition::Sound);
+        let (floor, head) = log.segments().into_inner();
+        let all_released = Location { segment: floor, ..Location::default() };
+        let end = found.keys().next_back().copied().unwrap_or(all_released);
+        assert!(end >= self.synced, "a synced frame is lost");
+        self.appended.retain(|at, _| at.segment >= floor && *at <= end);
+        assert!(found == self.appended, "the log is not a prefix of what was appended");
+        self.releases.retain(|&(segment, after)| after <= end && segment <= head);
+        assert!(self.releases.iter().any(|release| release.0 >= floor), "released too early");
+        (self.log, self.synced, self.stopped) = (log, end, None);
+        self.requests.clear();
+        self.reads.clear();
+        Ok(())
+    }
+
+    fn counter(&self, name: &str) -> u64 {
+        self.out.counters().find(|counter| counter.0 == name).map_or(0, |counter| counter.1)
+    }
+
+    fn files(&mut self) -> Vec<u64> {
+        self.disk.list().unwrap().into_iter().map(|(file, _)| file).collect()
+    }
+}
+
+#[test]
+fn a_failure_or_power_loss_at_any_operation_leaves_a_prefix_with_all_that_was_synced() {
+    for seed in 0..40 {
+        for failing in 0..120 {
+            let mut rig = Rig::new(seed);
+            rig.disk.fail_after(Some(failing));
+            for life in 0..4 {
+                while rig.stopped.is_none() {
+                    rig.random_step();
+                }
+                assert!(matches!(rig.stopped, Some(Fatal::Disk(_))));
+                rig.force(1);
+                // Recovery fails too, and only some of the crashes take the page cache with them.
+                loop {
+                    if rig.rng.random_bool(0.6) {
+                        rig.disk.power_loss(seed + failing + life);
+                    }
+                    rig.disk.fail_after(Some(rig.rng.random_range(0..80)));
+                    if rig.restart().is_ok() {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn every_sync_and_read_is_answered_and_the_files_stay_few() {
+    for seed in 0..50 {
+        let mut rig = Rig::new(seed);
+        (0..2000).for_each(|_| rig.random_step());
+        rig.log.sync();
+        rig.settle();
+        assert_eq!((rig.synced, rig.log.backlog_bytes()), (rig.last_appended(), 0));
+        assert!(rig.reads.is_empty() && rig.stopped.is_none());
+        assert!(rig.files().len() <= rig.log.segments().count() + 4);
+    }
+}
+
+#[test]
+fn all_who_arrive_during_one_fsync_share_the_next() {
+    let mut rig = Rig::new(0);
+    for _ in 0..30 {
+        rig.append(10);
+        rig.log.sync();
+        rig.turn();
+    }
+    rig.settle();
+    assert_eq!((rig.counter("fsyncs"), rig.synced), (2, rig.last_appended()));
+}
+
+#[test]
+fn a_sync_with_nothing_new_is_reported_without_an_fsync() {
+    let mut rig = Rig::new(0);
+    let last = rig.force(10);
+    rig.log.sync();
+    assert!(matches!(rig.log.poll_event(), Some(LogEvent::Synced(at)) if at == last));
+    rig.settle();
+    assert_eq!(rig.counter("fsyncs"), 1);
+}
+
+#[test]
+fn forces_keep_their_pace() {
+    let force_pace = Duration::from_millis(2);
+    let mut rig = Rig::with(0, Config { force_pace, ..config() });
+    let (first, second) = (rig.force(10), rig.force(10));
+    assert_eq!((rig.synced, rig.log.wake_at()), (first, Some(rig.now + force_pace)));
+    rig.now = rig.now + force_pace;
+    rig.settle();
+    assert_eq!((rig.synced, rig.log.wake_at()), (second, None));
+}
+
+#[test]
+fn only_a_large_backlog_is_written_unasked() {
+    let mut rig = Rig::with(0, Config { segment_bytes: 1 << 20, ..config() });
+    rig.append(1000);
+    rig.settle();
+    assert_eq!(rig.counter("fsyncs"), 0);
+    rig.append(UNASKED_BYTES);
+    rig.settle();
+    assert_eq!(rig.log.backlog_bytes(), 0);
+}
+
+#[test]
+fn a_steady_log_reuses_its_files_and_a_shrinking_one_gives_them_back() {
+    let mut rig = Rig::new(0);
+    for _ in 0..100 {
+        let head = rig.force(3000).segment;
+        rig.release_below(head);
+    }
+    assert!(rig.counter("log_segments_created") <= 3);
+    let head = (0..20).map(|_| rig.force(3000).segment).max().unwrap();
+    rig.release_below(head);
+    rig.settle();
+    assert_eq!(rig.files().len(), 5);
+    rig.restart().unwrap();
+}
+
+#[test]
+fn a_full_disk_shows_early_loses_nothing_and_passes() {
+    let mut rig = Rig::new(0);
+    rig.disk.set_capacity(Some(4 * u64::from(SEGMENT_BYTES) + 100));
+    while !rig.log.is_short_of_space() {
+        rig.force(3000);
+    }
+    assert_eq!(rig.force(3000), rig.synced, "the reserve takes it");
+    let (fits, waits) = (rig.append(100), rig.force(3000));
+    assert_eq!(rig.synced, fits);
+    rig.read(vec![fits, waits]);
+    rig.settle();
+    rig.disk.set_capacity(None);
+    rig.now = rig.log.wake_at().unwrap();
+    rig.settle();
+    assert!(rig.synced == waits && !rig.log.is_short_of_space() && rig.reads.is_empty());
+    rig.restart().unwrap();
+}
+
+#[test]
+fn releasing_segments_ends_a_shortage() {
+    let mut rig = Rig::new(0);
+    rig.disk.set_capacity(Some(4 * u64::from(SEGMENT_BYTES)));
+    while !rig.log.is_short_of_space() {
+        rig.force(3000);
+    }
+    rig.release_below(*rig.log.segments().end());
+    rig.settle();
+    assert!(!rig.log.is_short_of_space());
+}
+
+/// Three segments in files 1 to 3, and two spares.
+fn three_segments() -> Rig {
+    let mut rig = Rig::new(0);
+    while rig.force(1000).segment < 3 {}
+    rig.force(1000);
+    rig
+}
+
+#[test]
+fn a_flipped_bit_before_the_last_batch_is_damage() {
+    let mut rig = three_segments();
+    let last = rig.last_appended();
+    for file in rig.files() {
+        let in_file = rig.appended.keys().filter(|at| at.segment == file && **at < last);
+        let seal = if file < last.segment { HEADER_BYTES } else { 0 };
+        let protected = in_file.map(|at| at.end_offset() + seal).max().unwrap_or(0);
+        for offset in 0..SEGMENT_BYTES {
+            let mut disk = rig.disk.clone();
+            disk.flip_bit(file, offset.into(), offset as u8 % 8);
+            assert_eq!(is_damaged(&disk), offset < protected, "file {file} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_short_file_is_damage_unless_it_is_a_spare() {
+    let mut rig = three_segments();
+    for file in rig.files() {
+        let (mut missing, mut short) = (rig.disk.clone(), rig.disk.clone());
+        missing.remove(file).unwrap();
+        short.truncate(file, u64::from(SEGMENT_BYTES) - 1);
+        assert_eq!((is_damaged(&missing), is_damaged(&short)), (file <= 3, file <= 3));
+    }
+}
+
+#[test]
+fn a_bad_checksum_on_read_stops_the_log() {
+    let mut rig = Rig::new(0);
+    let frame = rig.force(100);
+    rig.disk.flip_bit(1, u64::from(frame.offset) + 50, 0);
+    rig.read(vec![frame]);
+    rig.settle();
+    assert!(matches!(rig.stopped, Some(Fatal::Damaged(_))));
+    rig.force(100);
+    assert_eq!(rig.synced, frame);
+}
+
+#[test]
+fn an_unknown_format_is_refused() {
+    let mut rig = Rig::new(0);
+    let mut label = [0; LABEL_BYTES as usize];
+    rig.disk.read(1, 0, &mut label).unwrap();
+    label[8] = 2;
+    let checksum = crc32c::crc32c(&label[..32]);
+    label[32..].copy_from_slice(&checksum.to_le_bytes());
+    rig.disk.write(1, 0, &label).unwrap();
+    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 2")));
+}
+
+#[test]
+fn an_interrupted_erase_leaves_the_old_log_damage_or_the_new_log() {
+    assert_eq!(recover(&mut MemoryStorage::new()).unwrap().1, Condition::Empty);
+    let old = three_segments();
+    let new = vec![Bytes::from(vec![7; 3000]); 3];
+    for failing in 0.. {
+        let mut disk = old.disk.clone();
+        disk.fail_after(Some(failing));
+        let erased = SharedLog::erase(&config(), &mut disk, &new).is_ok();
+        disk.fail_after(None);
+        disk.power_loss(failing);
+        let (_, condition, found) = recover(&mut disk).unwrap();
+        if erased {
+            return assert!(condition == Condition::Sound && found.values().eq(&new));
+        }
+        assert!(matches!(condition, Condition::Damaged(_)) || found == old.appended);
+        SharedLog::erase(&config(), &mut disk, &new).unwrap();
+    }
+}
