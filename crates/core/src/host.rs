@@ -1,11 +1,21 @@
-//! Joins the parts of one host.
-#![allow(unused_variables)]
+//! Joins the parts of one host: every input is routed from here.
 
-use amalgam_wire::{HostId, local::Request, peer::Message};
+use amalgam_wire::{
+    Abort, HostId, Reason, TxnId, VERSION,
+    local::{Refused, Request, Status, Welcome},
+    peer::{Message, Pong},
+};
+use rustc_hash::FxHashSet;
 
 use crate::{
-    Config, Fatal, Outbox, SessionId, Time,
+    Config, Fatal, Outbox, Output, SessionId, Time,
+    context::{Context, Violation},
+    deadlock::{Detector, Transactions},
     log::{DiskReply, Storage},
+    peers::Peers,
+    replica::{Event, Replicas, Standing},
+    servers::{Servers, Streams},
+    txn::Manager,
 };
 
 /// One thing that happened outside.
@@ -25,12 +35,20 @@ pub enum Input {
 
 /// A host's recovery manager. One turn of its driver is any number of [`Host::handle`], then
 /// [`Host::flush`], then carrying out what is in [`Host::outbox`].
-pub struct Host {}
+pub struct Host {
+    cx: Context,
+    txns: Manager,
+    streams: Streams,
+    detector: Detector,
+    /// Those that have said hello.
+    sessions: FxHashSet<SessionId>,
+    was_short_of_space: bool,
+}
 
 impl Host {
     /// Prepares an empty disk for a host of a new cluster.
     pub fn init(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
-        todo!()
+        Replicas::init(config, storage)
     }
 
     /// Starts from whatever the disk holds. `seed` differs from run to run.
@@ -40,26 +58,246 @@ impl Host {
         now: Time,
         seed: u64,
     ) -> Result<Self, Fatal> {
-        todo!()
+        Ok(Self {
+            txns: Manager::default(),
+            streams: Streams::default(),
+            detector: Detector::new(&config, seed),
+            sessions: FxHashSet::default(),
+            was_short_of_space: false,
+            cx: Context {
+                now,
+                out: Outbox::default(),
+                replicas: Replicas::recover(&config, storage, now, seed)?,
+                servers: Servers::default(),
+                peers: Peers::new(&config),
+                loopback: Default::default(),
+                config,
+            },
+        })
     }
 
     /// Takes one input.
     pub fn handle(&mut self, now: Time, input: Input) {
-        todo!()
+        let cx = &mut self.cx;
+        cx.now = now;
+        let is_peer = |host| host != cx.config.host && host < cx.config.placement.hosts();
+        match input {
+            Input::Request(session, request) => {
+                if let Err(Violation(why)) = self.handle_request(session, request) {
+                    self.cx.notify(session, Refused { tag: 0, why });
+                    self.cx.out.push(Output::Close(session));
+                    self.handle_disconnected(session);
+                }
+            }
+            Input::Disconnected(session) => self.handle_disconnected(session),
+            Input::Message(from, message) if is_peer(from) => {
+                cx.peers.heard(now, from);
+                self.handle_message(from, message);
+            }
+            Input::LinkLost(peer) if is_peer(peer) => {
+                cx.peers.link_lost(now, peer);
+                cx.replicas.handle_link_lost(now, peer, &mut cx.out);
+                self.txns.handle_link_lost(cx, peer);
+            }
+            Input::Message(..) | Input::LinkLost(_) => {}
+            Input::Disk(reply) => cx.replicas.handle_disk(now, reply, &mut cx.out),
+        }
+        self.settle();
     }
 
     /// Fires timers, and sends and writes what this turn has gathered.
     pub fn flush(&mut self, now: Time) {
-        todo!()
+        self.cx.now = now;
+        // What one part flushes can give another more to flush.
+        loop {
+            let Self { cx, txns, detector, .. } = self;
+            detector.flush(now, &View { txns, servers: &cx.servers }, &mut cx.out);
+            txns.flush(cx);
+            cx.replicas.flush(now, &mut cx.out);
+            if !self.settle() {
+                break;
+            }
+        }
+        self.cx.peers.flush(now, &mut self.cx.out);
+        let is_short = self.cx.replicas.is_short_of_space();
+        if !std::mem::replace(&mut self.was_short_of_space, is_short) && is_short {
+            self.streams.handle_short_of_space(&mut self.cx);
+        }
     }
 
     /// What the driver must do.
     pub fn outbox(&mut self) -> &mut Outbox {
-        todo!()
+        &mut self.cx.out
     }
 
     /// When the next turn is due if nothing happens.
     pub fn wake_at(&self) -> Option<Time> {
-        todo!()
+        let Self { cx, txns, detector, .. } = self;
+        let times = [txns.wake_at(), detector.wake_at(), cx.replicas.wake_at(), cx.peers.wake_at()];
+        times.into_iter().flatten().min()
+    }
+
+    /// What an operator sees.
+    pub fn status(&self) -> Status {
+        let cx = &self.cx;
+        let standing = cx.replicas.standing();
+        let servers = cx.servers.iter().filter(|server| server.ready().is_some());
+        Status {
+            tag: 0,
+            open: standing == Standing::Open,
+            standing: standing.to_string(),
+            replicas: cx.config.placement.guardians(cx.config.host).len() as u32 + 1,
+            servers: servers.map(|server| server.name.clone()).collect(),
+            transactions: self.txns.len() as u64,
+            in_doubt: self.txns.in_doubt(cx).take(IN_DOUBT_SHOWN_MAX).collect(),
+            counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
+        }
+    }
+
+    /// The replicas that this host keeps.
+    pub fn replicas(&self) -> &Replicas {
+        &self.cx.replicas
+    }
+
+    fn handle_request(&mut self, session: SessionId, request: Request) -> Result<(), Violation> {
+        let Self { cx, txns, streams, detector, sessions, .. } = self;
+        match request {
+            Request::Hello(hello) if hello.version != VERSION => {
+                let why = format!("this daemon speaks version {VERSION}, not {}", hello.version);
+                return Err(Violation(why));
+            }
+            Request::Hello(_) => {
+                sessions.insert(session);
+                let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
+                cx.notify(session, Welcome { host, hosts });
+            }
+            _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
+
+            Request::Begin(begin) => txns.begin(cx, session, begin),
+            Request::Call(call) => txns.call(cx, session, call),
+            Request::Commit(commit) => txns.commit(cx, session, commit),
+            Request::Cancel(cancel) => txns.cancel(cx, session, cancel.txn),
+            Request::AskOutcome(ask) => txns.ask_outcome(cx, session, ask),
+
+            Request::Attach(attach) => streams.attach(cx, txns, session, attach),
+            Request::Ready(_) => streams.ready(cx, session)?,
+            Request::Reply(reply) => txns.reply(cx, session, reply),
+            Request::Ballot(ballot) => txns.handle_ballot(cx, session, ballot),
+
+            Request::Write(write) => streams.write(cx, txns, session, write)?,
+            Request::Force(force) => streams.force(cx, session, force.tag)?,
+            Request::Scan(scan) => streams.scan(cx, session, scan)?,
+            Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
+
+            Request::Deadlock(request) => {
+                let view = View { txns, servers: &cx.servers };
+                detector.handle_request(cx.now, session, request, &view, &mut cx.out);
+            }
+            Request::AskStatus(ask) => {
+                let status = Status { tag: ask.tag, ..self.status() };
+                self.cx.notify(session, status);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, from: HostId, message: Message) {
+        let Self { cx, txns, detector, .. } = self;
+        match message {
+            Message::Call(call) => txns.handle_call(cx, from, call),
+            Message::Return(returned) => txns.handle_return(cx, from, returned),
+            Message::Prepare(prepare) => txns.handle_prepare(cx, from, prepare),
+            Message::Voted(voted) => txns.handle_voted(cx, from, voted),
+            Message::Commit(commit) => txns.handle_commit(cx, from, commit),
+            Message::Abort(abort) => txns.handle_abort(cx, from, abort),
+            Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),
+            Message::Finish(finish) => txns.finish(cx, finish.txn),
+
+            Message::Inquire(inquire) => txns.handle_inquire(cx, from, inquire),
+            Message::Verdicts(verdicts) => txns.handle_verdicts(cx, from, verdicts),
+            Message::MayForget(ask) => txns.handle_may_forget(cx, from, ask.below),
+            Message::NoDoubts(answer) => txns.handle_no_doubts(cx, from, answer.below),
+
+            Message::Ping(_) => cx.send(from, Pong {}),
+            Message::Pong(_) => {}
+            Message::Replica(message) => {
+                cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
+            }
+            Message::Deadlock(message) => {
+                let view = View { txns, servers: &cx.servers };
+                detector.handle_message(cx.now, from, message, &view, &mut cx.out);
+            }
+        }
+    }
+
+    fn handle_disconnected(&mut self, session: SessionId) {
+        let Self { cx, txns, streams, detector, sessions, .. } = self;
+        sessions.remove(&session);
+        detector.handle_disconnected(session);
+        streams.handle_disconnected(session);
+        if let Some(server) = cx.servers.release(session) {
+            txns.handle_server_lost(cx, server, session);
+        }
+        txns.handle_owner_lost(cx, session);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let Self { cx, txns, streams, .. } = self;
+        match event {
+            Event::Opened(term) => {
+                txns.handle_opened(cx, term);
+                streams.handle_opened(cx, txns);
+            }
+            Event::Deposed => txns.handle_deposed(cx),
+            Event::Forced(ticket) => {
+                txns.handle_forced(cx, ticket);
+                streams.handle_forced(cx, ticket);
+            }
+            Event::Confirmed(ticket) => txns.handle_confirmed(cx, ticket),
+            Event::Advanced(group) => txns.answer_questions(cx, group),
+            Event::Read(token, records) => streams.handle_read(cx, token, records),
+        }
+    }
+
+    /// Passes on whatever the parts have for each other. True if there was anything.
+    fn settle(&mut self) -> bool {
+        let mut any = false;
+        loop {
+            if let Some(cycle) = self.detector.poll_victim() {
+                let victim = cycle[0].waiter;
+                let detail = format!("it was in a cycle of {} waits", cycle.len());
+                let abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
+                self.txns.fail(&mut self.cx, victim, abort);
+            } else if let Some(event) = self.cx.replicas.poll_event() {
+                self.handle_event(event);
+            } else if let Some(message) = self.cx.loopback.pop_front() {
+                self.handle_message(self.cx.config.host, message);
+            } else {
+                return any;
+            }
+            any = true;
+        }
+    }
+}
+
+const IN_DOUBT_SHOWN_MAX: usize = 1000;
+
+/// The transactions, as the detector sees them.
+struct View<'a> {
+    txns: &'a Manager,
+    servers: &'a Servers,
+}
+
+impl Transactions for View<'_> {
+    fn is_active(&self, txn: TxnId) -> bool {
+        self.txns.is_active(txn)
+    }
+
+    fn callees(&self, txn: TxnId) -> Vec<HostId> {
+        self.txns.callees(txn)
+    }
+
+    fn server_name(&self, session: SessionId) -> Option<&str> {
+        Some(&self.servers[self.servers.of(session)?].name)
     }
 }

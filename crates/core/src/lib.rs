@@ -3,12 +3,15 @@
 //! the very same code. Start at [`Host`].
 
 mod config;
+mod context;
 pub mod deadlock;
 mod host;
 pub mod ledger;
 pub mod log;
 mod outbox;
+mod peers;
 pub mod replica;
+mod servers;
 mod time;
 mod txn;
 

@@ -20,6 +20,11 @@ impl Decisions {
         &self.milestones
     }
 
+    /// The newest point at which the set was, or could be, cut.
+    pub fn last_mark(&self) -> Stamp {
+        self.milestones.last().map_or(self.forgotten_below, |last| last.below)
+    }
+
     pub(super) fn outcome(&self, txn: Stamp) -> Option<Outcome> {
         if txn < self.forgotten_below {
             return Some(Outcome::Forgotten);

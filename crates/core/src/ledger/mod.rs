@@ -78,12 +78,12 @@ impl Ledger {
         }
     }
 
-    /// A server's records, if it ever wrote any.
+    /// A server's records, if it ever attached.
     pub fn stream(&self, server: &str) -> Option<&Stream> {
         self.streams.get(server)
     }
 
-    /// Every server that ever wrote, by name.
+    /// Every server that ever attached, by name.
     pub fn streams(&self) -> &BTreeMap<String, Stream> {
         &self.streams
     }
@@ -114,7 +114,7 @@ impl Ledger {
     }
 
     fn move_tail(&mut self, tail: &Tail) {
-        let Some(stream) = self.streams.get_mut(&tail.server) else { return };
+        let stream = self.streams.entry(tail.server.clone()).or_default();
         stream.tail = tail.lsn;
         stream.bytes = tail.kept_bytes;
         stream.kept_bytes = tail.kept_bytes;

@@ -1,1 +1,199 @@
-//! The transaction manager.
+//! The transaction manager: two-phase commit down a tree of hosts, with presumed abort.
+//!
+//! Each host keeps a [`Branch`] for every transaction that has touched it, and the files follow its
+//! life: [`owner`] begins it, [`call`] grows the tree, [`vote`] collects the votes, and [`end`]
+//! commits or aborts. When that walk is interrupted, [`watch`] notices, and [`inquiry`] asks the
+//! birth group what happened. [`forget`] trims the record of old commits.
+
+mod branch;
+mod call;
+mod end;
+mod forget;
+mod inquiry;
+mod owner;
+mod vote;
+mod watch;
+
+use amalgam_wire::{Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, record::Ended};
+use rustc_hash::FxHashMap;
+
+use self::{
+    branch::{Asking, Branch, Member, Phase, Records, Role},
+    forget::Forgetter,
+    inquiry::Questions,
+};
+use crate::{
+    SessionId, Time,
+    context::{Awaiting, Context},
+    replica::Ticket,
+    servers::ServerId,
+};
+
+#[derive(Default)]
+pub(crate) struct Manager {
+    branches: FxHashMap<TxnId, Branch>,
+    /// The transaction of each outstanding call, by the sequence number of its stamp.
+    calls: FxHashMap<u64, TxnId>,
+    /// Transactions born here that have aborted, until their owners have heard why.
+    failed: FxHashMap<TxnId, (SessionId, Abort)>,
+    /// How many branches are roots.
+    roots: usize,
+    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
+    last_calls: FxHashMap<HostId, Stamp>,
+
+    /// The last term in which this host opened; 0 until it has.
+    term: u64,
+    last_txn: u64,
+    last_stamp: u64,
+
+    forces: Awaiting<Proved>,
+    confirmations: Awaiting<Proved>,
+    questions: Questions,
+    forgetter: Forgetter,
+    watch_at: Time,
+}
+
+/// What a force or a confirmation was for.
+enum Proved {
+    Vote { txn: TxnId, branch: Stamp },
+    Decision(TxnId),
+    EndsAreForced { birth: HostId, below: Stamp },
+    NoDoubts { birth: HostId, below: Stamp },
+}
+
+impl Manager {
+    pub fn has_opened(&self) -> bool {
+        self.term > 0
+    }
+
+    pub fn handle_opened(&mut self, cx: &mut Context, term: u64) {
+        if !self.has_opened() {
+            self.recover(cx);
+        }
+        (self.term, self.last_txn) = (term, 0);
+        self.forgetter.schedule(cx);
+        self.answer_questions(cx, cx.config.host);
+    }
+
+    /// The guardians now answer "aborted" for whatever this host has not proposed.
+    pub fn handle_deposed(&mut self, cx: &mut Context) {
+        let abort = Abort::new(Reason::Failure, "its birth host lost the lead of its group");
+        for txn in self.select(Branch::is_root) {
+            self.fail(cx, txn, abort.clone());
+        }
+    }
+
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some(proved) = self.forces.pop_done(done) {
+            self.handle_proved(cx, proved);
+        }
+        self.answer_questions(cx, cx.config.host);
+    }
+
+    pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some(proved) = self.confirmations.pop_done(done) {
+            self.handle_proved(cx, proved);
+        }
+    }
+
+    fn handle_proved(&mut self, cx: &mut Context, proved: Proved) {
+        match proved {
+            Proved::Vote { txn, branch } => self.handle_proof(cx, txn, branch),
+            Proved::Decision(txn) => self.handle_decision(cx, txn),
+            Proved::EndsAreForced { birth, below } => {
+                self.confirmations.push(cx.replicas.confirm(), Proved::NoDoubts { birth, below });
+            }
+            Proved::NoDoubts { birth, below } => {
+                cx.send(birth, amalgam_wire::peer::NoDoubts { below });
+            }
+        }
+    }
+
+    /// What the last run had prepared is in doubt. What it had not, it cannot have promised.
+    fn recover(&mut self, cx: &mut Context) {
+        let ledger = cx.replicas.ledger(cx.config.host).expect("an open host has its ledger");
+        for (txn, open) in ledger.open().clone() {
+            if !open.prepared {
+                cx.replicas.write(Ended { txn, committed: false }.into());
+                cx.out.count("unprepared_records_aborted");
+                continue;
+            }
+            let mut branch = Branch::new(txn, Stamp::default(), 0, Role::Recovered, cx.now, cx.now);
+            branch.phase = Phase::Voted(0);
+            branch.promised = true;
+            branch.records = Records::Prepared;
+            for record in open.records {
+                let server = cx.servers.intern(&record.server);
+                if branch.member(server).is_none() {
+                    let (style, state) = (Style::TwoPhase, Asking::Answered);
+                    branch.members.push(Member { server, style, state, wrote: true });
+                }
+            }
+            self.branches.insert(txn, branch);
+            cx.out.count("recovered_in_doubt");
+        }
+    }
+
+    /// The transactions that a server has a part in.
+    pub fn joined_by(&self, server: ServerId) -> Vec<TxnId> {
+        self.select(|branch| branch.members.iter().any(|member| member.server == server))
+    }
+
+    /// The transaction was born here, and its owner is still at work.
+    pub fn is_active(&self, txn: TxnId) -> bool {
+        let active = |branch: &Branch| branch.is_root() && branch.phase == Phase::Working;
+        self.branches.get(&txn).is_some_and(active)
+    }
+
+    /// The other hosts to which the transaction has calls outstanding from here.
+    pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
+        let mut hosts: Vec<_> =
+            self.branches.get(&txn).into_iter().flat_map(Branch::callees).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
+    /// How many transactions this host holds any state for.
+    pub fn len(&self) -> usize {
+        self.branches.len() + self.failed.len()
+    }
+
+    /// The transactions that this host may not decide, and what each waits for.
+    pub fn in_doubt(&self, cx: &Context) -> impl Iterator<Item = InDoubt> {
+        self.branches.values().filter_map(move |branch| {
+            let Branch { txn, since, .. } = *branch;
+            let why = match branch.phase {
+                Phase::Deciding => "its decision is not yet on a majority of the replicas".into(),
+                Phase::Voted(_) if branch.inquiry.unanswered => {
+                    format!("neither host {} nor a majority of its replicas answers", txn.birth)
+                }
+                Phase::Voted(_) => format!("it has voted, and host {} is deciding", txn.birth),
+                _ => return None,
+            };
+            Some(InDoubt { txn, waited_ms: cx.now.since(since).as_millis() as u64, why })
+        })
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        if self.watch_at <= cx.now {
+            self.watch(cx);
+        }
+        self.send_inquiries(cx);
+        self.tend_milestones(cx);
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let busy = !self.branches.is_empty() || !self.questions.is_empty();
+        busy.then_some(self.watch_at).into_iter().chain(self.forgetter.wake_at()).min()
+    }
+
+    fn select(&self, wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {
+        self.branches.values().filter(|branch| wanted(branch)).map(|branch| branch.txn).collect()
+    }
+
+    fn next_stamp(&mut self) -> Stamp {
+        self.last_stamp += 1;
+        Stamp { term: self.term, sequence: self.last_stamp }
+    }
+}

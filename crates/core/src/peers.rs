@@ -1,0 +1,116 @@
+//! Which peers are up. A peer is pinged only while somebody waits for it and it has been silent.
+//!
+//! Silence is counted in unanswered pings, not in time, so that a host which was itself paused does
+//! not wake up and blame everybody else. A wrong verdict costs an abort, never a wrong answer.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use amalgam_wire::{HostId, peer::Ping};
+
+use crate::{Config, Outbox, Time};
+
+/// A peer that was heard this recently needs no ping.
+const FRESH: Duration = Duration::from_millis(80);
+const PING_INTERVAL: Duration = Duration::from_millis(50);
+const PING_INTERVAL_DOWN: Duration = Duration::from_millis(200);
+/// A peer that is down is pinged for this long after anybody last cared.
+const INTEREST: Duration = Duration::from_secs(30);
+/// The first ping to a peer also waits for a connection and a handshake.
+const FIRST_CONTACT_FACTOR: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    Fine,
+    /// Worth asking others about.
+    Quiet,
+    /// Worth aborting for.
+    Down,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    heard_at: Option<Time>,
+    wanted_at: Time,
+    ping_at: Time,
+    unanswered: u32,
+    link_lost: bool,
+}
+
+pub(crate) struct Peers {
+    this_host: HostId,
+    pings_max: u32,
+    peers: Vec<Peer>,
+    /// Those that are being pinged.
+    suspects: BTreeSet<HostId>,
+}
+
+impl Peers {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            this_host: config.host,
+            pings_max: config.patience.div_duration_f32(PING_INTERVAL).ceil() as u32,
+            peers: vec![Peer::default(); config.placement.hosts() as usize],
+            suspects: BTreeSet::new(),
+        }
+    }
+
+    pub fn heard(&mut self, now: Time, host: HostId) {
+        self.peers[host as usize] = Peer { heard_at: Some(now), ..Peer::default() };
+        self.suspects.remove(&host);
+    }
+
+    pub fn link_lost(&mut self, now: Time, host: HostId) {
+        self.peers[host as usize].link_lost = true;
+        if self.suspects.insert(host) {
+            self.peers[host as usize].wanted_at = now;
+        }
+    }
+
+    /// Whether a call to this host should fail at once.
+    pub fn is_down(&mut self, now: Time, host: HostId) -> bool {
+        self.peers[host as usize].wanted_at = now;
+        self.health(host) == Health::Down
+    }
+
+    /// The health of a host that somebody has been waiting for, for a while.
+    pub fn watch(&mut self, now: Time, host: HostId) -> Health {
+        let peer = &mut self.peers[host as usize];
+        peer.wanted_at = now;
+        if host != self.this_host && peer.heard_at.is_none_or(|at| now.since(at) >= FRESH) {
+            self.suspects.insert(host);
+        }
+        self.health(host)
+    }
+
+    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        let due = self.suspects.iter().filter(|&&host| self.peers[host as usize].ping_at <= now);
+        for host in due.copied().collect::<Vec<_>>() {
+            let down = self.health(host) == Health::Down;
+            let peer = &mut self.peers[host as usize];
+            if now.since(peer.wanted_at) > INTEREST {
+                *peer = Peer::default();
+                self.suspects.remove(&host);
+                continue;
+            }
+            peer.unanswered = peer.unanswered.saturating_add(1);
+            peer.ping_at = now + if down { PING_INTERVAL_DOWN } else { PING_INTERVAL };
+            out.send(host, Ping {});
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.suspects.iter().map(|&host| self.peers[host as usize].ping_at).min()
+    }
+
+    fn health(&self, host: HostId) -> Health {
+        let peer = &self.peers[host as usize];
+        let factor = if peer.heard_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
+        if peer.link_lost || peer.unanswered > self.pings_max * factor {
+            Health::Down
+        } else if peer.unanswered > 1 {
+            Health::Quiet
+        } else {
+            Health::Fine
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The log as a server sees it: a stream of its own records, to write, force, scan and cut.
+
+use amalgam_wire::{
+    Lsn, PAYLOAD_BYTES_MAX, TxnId,
+    local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Write},
+    record::{Data, Tail},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    SessionId,
+    context::{Awaiting, Context, Violation},
+    ledger::Stream,
+    replica::Ticket,
+    txn::Manager,
+};
+
+/// Only a server that ignores the rule to wait for its forces can make this much pile up.
+const BACKLOG_BYTES_MAX: usize = 256 << 20;
+const FORCES_MAX: usize = 1 << 16;
+const SCANS_MAX: usize = 16;
+const SCAN_RECORDS_MAX: u32 = 4096;
+
+/// The stream of an attached server, with what it has written but the ledger has yet to see.
+struct Cursor {
+    server: String,
+    tail: Lsn,
+    next: Lsn,
+    bytes: u64,
+    kept_bytes: u64,
+    checkpoint_wanted: bool,
+    scans: usize,
+}
+
+enum AfterForce {
+    Attached { tag: u64, in_doubt: Vec<TxnId> },
+    Forced { tag: u64 },
+}
+
+#[derive(Default)]
+pub(crate) struct Streams {
+    cursors: FxHashMap<SessionId, Cursor>,
+    /// Attach requests that came before the host first opened.
+    early: Vec<(SessionId, u64)>,
+    forces: Awaiting<(SessionId, AfterForce)>,
+    scans: FxHashMap<u64, (SessionId, Scan)>,
+    last_scan: u64,
+}
+
+impl Streams {
+    pub fn attach(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, attach: Attach) {
+        match cx.servers.claim(session, &attach.name, attach.style()) {
+            Err(why) => cx.refuse(session, attach.tag, why),
+            Ok(()) if txns.has_opened() => self.settle(cx, txns, session, attach.tag),
+            Ok(()) => self.early.push((session, attach.tag)),
+        }
+    }
+
+    pub fn handle_opened(&mut self, cx: &mut Context, txns: &Manager) {
+        for (session, tag) in std::mem::take(&mut self.early) {
+            self.settle(cx, txns, session, tag);
+        }
+    }
+
+    /// After this force, each of the server's records has its fate in the ledger, or belongs to one
+    /// of the transactions that are in doubt now, whose ends are held until the server is ready.
+    fn settle(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, tag: u64) {
+        let Some(id) = cx.servers.of(session) else { return };
+        let server = &cx.servers[id].name;
+        if stream(cx, server).is_none() {
+            // Lets a later run tell a service that is down from one that does not exist.
+            cx.replicas.write(Tail { server: server.clone(), lsn: 0, kept_bytes: 0 }.into());
+        }
+        cx.servers.start_recovery(id);
+        let then = AfterForce::Attached { tag, in_doubt: txns.joined_by(id) };
+        self.forces.push(cx.replicas.force(), (session, then));
+    }
+
+    pub fn ready(&mut self, cx: &mut Context, session: SessionId) -> Result<(), Violation> {
+        self.cursor(session)?.ask_for_checkpoint_if_due(cx, session);
+        if let Some(id) = cx.servers.of(session) {
+            cx.servers.finish_recovery(id, &mut cx.out);
+        }
+        Ok(())
+    }
+
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Manager,
+        session: SessionId,
+        Write { lsn, txn, data }: Write,
+    ) -> Result<(), Violation> {
+        let cursor = self.cursor(session)?;
+        if lsn != cursor.next {
+            return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
+        }
+        if data.len() > PAYLOAD_BYTES_MAX {
+            return Err(Violation(format!("a record has at most {PAYLOAD_BYTES_MAX} bytes")));
+        }
+        if cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
+            return Err(Violation("wrote too much without waiting for a force".into()));
+        }
+        let void = txn.is_some_and(|txn| !txns.note_record(cx, session, txn));
+        cursor.next += 1;
+        cursor.bytes += data.len() as u64;
+        cx.replicas.write(Data { server: cursor.server.clone(), lsn, txn, data, void }.into());
+        cursor.ask_for_checkpoint_if_due(cx, session);
+        Ok(())
+    }
+
+    pub fn force(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        tag: u64,
+    ) -> Result<(), Violation> {
+        self.cursor(session)?;
+        if self.forces.len() >= FORCES_MAX {
+            return Err(Violation("too many forces are outstanding".into()));
+        }
+        self.forces.push(cx.replicas.force(), (session, AfterForce::Forced { tag }));
+        Ok(())
+    }
+
+    pub fn scan(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        scan: Scan,
+    ) -> Result<(), Violation> {
+        self.last_scan += 1;
+        let token = self.last_scan;
+        let cursor = self.cursor(session)?;
+        if cursor.scans >= SCANS_MAX {
+            cx.refuse(session, scan.tag, format!("at most {SCANS_MAX} scans may run at once"));
+            return Ok(());
+        }
+        cursor.scans += 1;
+        let limit = scan.limit.unwrap_or(u32::MAX).clamp(1, SCAN_RECORDS_MAX);
+        cx.replicas.read(token, &cursor.server, scan.from.max(cursor.tail), limit as usize);
+        self.scans.insert(token, (session, scan));
+        Ok(())
+    }
+
+    pub fn move_tail(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        lsn: Lsn,
+    ) -> Result<(), Violation> {
+        let cursor = self.cursor(session)?;
+        if lsn > cursor.next {
+            return Err(Violation(format!("moved its tail to {lsn}, past its last record")));
+        }
+        cursor.tail = cursor.tail.max(lsn);
+        let kept_bytes = cx.replicas.stream_bytes(&cursor.server, cursor.tail);
+        (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
+        cursor.checkpoint_wanted = false;
+        let server = cursor.server.clone();
+        cx.replicas.write(Tail { server, lsn: cursor.tail, kept_bytes }.into());
+        cx.out.count("checkpoints");
+        Ok(())
+    }
+
+    /// Asks for those checkpoints that free more than they write, and fit in the log's reserve.
+    pub fn handle_short_of_space(&mut self, cx: &mut Context) {
+        for (&session, cursor) in &mut self.cursors {
+            let fits = cursor.kept_bytes < u64::from(cx.config.segment_bytes);
+            if fits && cursor.bytes > 2 * cursor.kept_bytes {
+                cursor.ask_for_checkpoint(cx, session);
+            }
+        }
+    }
+
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some((session, then)) = self.forces.pop_done(done) {
+            let Some(id) = cx.servers.of(session) else { continue };
+            match then {
+                AfterForce::Forced { tag } => cx.notify(session, Forced { tag }),
+                AfterForce::Attached { tag, in_doubt } => {
+                    let cursor = Cursor::new(cx, &cx.servers[id].name);
+                    let (tail, next) = (cursor.tail, cursor.next);
+                    self.cursors.insert(session, cursor);
+                    cx.notify(session, Attached { tag, tail, next, in_doubt });
+                }
+            }
+        }
+    }
+
+    pub fn handle_read(&mut self, cx: &mut Context, token: u64, found: Vec<Data>) {
+        let Some((session, scan)) = self.scans.remove(&token) else { return };
+        let Some(cursor) = self.cursors.get_mut(&session) else { return };
+        cursor.scans -= 1;
+        let stream = stream(cx, &cursor.server).expect("attaching made the stream");
+        let next = found.last().map(|last| last.lsn + 1).filter(|&next| next < stream.next);
+        let records = found
+            .into_iter()
+            .filter(|record| record.lsn >= stream.tail)
+            .filter(|record| scan.txn.is_none() || record.txn == scan.txn)
+            .map(|Data { lsn, txn, data, .. }| {
+                let aborted = stream.aborted.contains(&lsn);
+                LogRecord { lsn, txn, data, aborted }
+            })
+            .collect();
+        cx.notify(session, Scanned { tag: scan.tag, records, next });
+    }
+
+    pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.cursors.remove(&session);
+        self.early.retain(|&(waiting, _)| waiting != session);
+    }
+
+    fn cursor(&mut self, session: SessionId) -> Result<&mut Cursor, Violation> {
+        let unattached = || Violation("only an attached server may do that".into());
+        self.cursors.get_mut(&session).ok_or_else(unattached)
+    }
+}
+
+impl Cursor {
+    fn new(cx: &Context, server: &str) -> Self {
+        let &Stream { tail, next, bytes, kept_bytes, .. } =
+            stream(cx, server).expect("attaching made the stream");
+        let server = server.into();
+        Self { server, tail, next, bytes, kept_bytes, checkpoint_wanted: false, scans: 0 }
+    }
+
+    /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.
+    fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId) {
+        if self.bytes > 2 * self.kept_bytes + cx.config.checkpoint_bytes {
+            self.ask_for_checkpoint(cx, session);
+        }
+    }
+
+    fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId) {
+        if !std::mem::replace(&mut self.checkpoint_wanted, true) {
+            cx.notify(session, CheckpointWanted {});
+        }
+    }
+}
+
+fn stream<'a>(cx: &'a Context, server: &str) -> Option<&'a Stream> {
+    cx.replicas.ledger(cx.config.host)?.stream(server)
+}

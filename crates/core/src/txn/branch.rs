@@ -1,0 +1,223 @@
+//! One host's part of one transaction.
+
+use amalgam_wire::{HostId, Stamp, Style, TxnId, Vote};
+
+use crate::{SessionId, Time, servers::ServerId};
+
+pub(super) struct Branch {
+    pub txn: TxnId,
+    /// Tells this branch from an earlier one of the same transaction, which was lost.
+    pub stamp: Stamp,
+    pub age: u64,
+    pub role: Role,
+    pub phase: Phase,
+    pub deadline: Time,
+    /// When it last made progress.
+    pub since: Time,
+
+    pub members: Vec<Member>,
+    pub subordinates: Vec<Subordinate>,
+    pub calls: Vec<Call>,
+
+    /// Votes are being collected somewhere in the tree.
+    pub late: bool,
+    /// It has voted to commit, so it may never again decide alone.
+    pub promised: bool,
+    /// It has promised, and then lost work that came late. It will not vote again.
+    pub doomed: bool,
+    /// The strongest vote so far in its subtree.
+    pub strongest: Vote,
+    /// Its subtree has a server of the delayed style.
+    pub delayed: bool,
+    pub records: Records,
+    pub inquiry: Inquiry,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    /// `commit` is the tag of the owner's request, until that is answered.
+    Root {
+        owner: Option<SessionId>,
+        commit: Option<u64>,
+    },
+    Subordinate {
+        superior: HostId,
+    },
+    /// Found prepared in the log. It can only wait for its end.
+    Recovered,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    Working,
+    Voting(Round),
+    /// A subordinate has voted in this round.
+    Voted(u32),
+    /// The root has proposed to commit. From here on only the log decides.
+    Deciding,
+    /// Committed, and kept for delayed servers until everyone has heard.
+    Lingering,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Round {
+    pub number: u32,
+    pub proof: Proof,
+    /// Calls were made during this round, so it cannot be the last.
+    pub again: bool,
+}
+
+/// What this host owes for its own servers' votes: a force, or the word of its group that this
+/// copy is the current one.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Proof {
+    Needless,
+    Needed,
+    Pending,
+    Done,
+}
+
+/// What the log holds of this branch.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Records {
+    None,
+    Unprepared,
+    Prepared,
+}
+
+/// The last question to the birth group.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Inquiry {
+    pub at: Time,
+    pub unanswered: bool,
+}
+
+/// A server of this host that wants to vote, or to hear the end.
+pub(super) struct Member {
+    pub server: ServerId,
+    pub style: Style,
+    pub state: Asking,
+    pub wrote: bool,
+}
+
+pub(super) struct Subordinate {
+    pub host: HostId,
+    pub stamp: Stamp,
+    pub state: Asking,
+}
+
+/// Where a member or a subordinate stands in a round of questions.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Asking {
+    NotYet,
+    Asked,
+    /// A member was called again after it was asked, so its vote will not cover everything.
+    Overtaken,
+    Answered,
+}
+
+/// A call that starts or ends on this host, or both.
+pub(super) struct Call {
+    pub stamp: Stamp,
+    pub caller: Caller,
+    pub callee: Callee,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Caller {
+    Session { session: SessionId, tag: u64, within: Option<u64> },
+    Peer { host: HostId, call: Stamp },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Callee {
+    Server(ServerId),
+    Peer(HostId),
+}
+
+impl Asking {
+    pub fn is_awaited(self) -> bool {
+        matches!(self, Self::Asked | Self::Overtaken)
+    }
+}
+
+impl Caller {
+    pub fn session(self) -> Option<SessionId> {
+        match self {
+            Self::Session { session, .. } => Some(session),
+            Self::Peer { .. } => None,
+        }
+    }
+}
+
+impl Branch {
+    pub fn new(txn: TxnId, stamp: Stamp, age: u64, role: Role, now: Time, deadline: Time) -> Self {
+        Self {
+            txn,
+            stamp,
+            age,
+            role,
+            phase: Phase::Working,
+            deadline,
+            since: now,
+            members: Vec::new(),
+            subordinates: Vec::new(),
+            calls: Vec::new(),
+            late: false,
+            promised: false,
+            doomed: false,
+            strongest: Vote::ReadOnly,
+            delayed: false,
+            records: Records::None,
+            inquiry: Inquiry::default(),
+        }
+    }
+
+    pub fn is_root(&self) -> bool {
+        matches!(self.role, Role::Root { .. })
+    }
+
+    pub fn owner(&self) -> Option<SessionId> {
+        match self.role {
+            Role::Root { owner, .. } => owner,
+            _ => None,
+        }
+    }
+
+    pub fn superior(&self) -> Option<HostId> {
+        match self.role {
+            Role::Subordinate { superior } => Some(superior),
+            _ => None,
+        }
+    }
+
+    /// Whether anything that happens on this host can still keep it from committing.
+    pub fn can_fail(&self) -> bool {
+        !matches!(self.phase, Phase::Deciding | Phase::Lingering)
+            && self.role != Role::Recovered
+            && !self.doomed
+    }
+
+    pub fn member(&mut self, server: ServerId) -> Option<&mut Member> {
+        self.members.iter_mut().find(|member| member.server == server)
+    }
+
+    pub fn subordinate(&mut self, host: HostId) -> Option<&mut Subordinate> {
+        self.subordinates.iter_mut().find(|subordinate| subordinate.host == host)
+    }
+
+    /// The hosts to which it has calls outstanding.
+    pub fn callees(&self) -> impl Iterator<Item = HostId> {
+        self.calls.iter().filter_map(|call| match call.callee {
+            Callee::Peer(host) => Some(host),
+            Callee::Server(_) => None,
+        })
+    }
+
+    /// The hosts without which it cannot get to its vote, or its vote cannot get to the root.
+    pub fn depends_on(&self) -> impl Iterator<Item = HostId> {
+        let unvoted = self.subordinates.iter().filter(|below| below.state != Asking::Answered);
+        let above = self.superior().filter(|_| !self.promised).map(|up| [up, self.txn.birth]);
+        self.callees().chain(unvoted.map(|below| below.host)).chain(above.into_iter().flatten())
+    }
+}

@@ -1,0 +1,284 @@
+//! Calls, which carry a transaction to servers and so grow its tree.
+//!
+//! A server may call only while it is itself being called or asked to vote, and may not answer
+//! before its own calls have returned. So when the owner has no call outstanding, nobody has. And a
+//! call that is lost aborts the transaction, so every branch of one that commits is in its tree.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, Answer, CallResult, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId,
+    local::{self, Invoke, Reply, Returned},
+    peer::{self, Return},
+};
+use bytes::Bytes;
+
+use super::{
+    Manager,
+    branch::{Asking, Branch, Call, Callee, Caller, Member, Phase, Records, Role, Subordinate},
+};
+use crate::{SessionId, context::Context, servers::ServerId};
+
+/// A subordinate outlives the root's deadline by this much, so that the root gives the reason.
+pub(super) const DEADLINE_SLACK: Duration = Duration::from_secs(1);
+/// A host joins this many times as many transactions as may be born on it.
+const JOINED_FACTOR: usize = 8;
+const CALLS_MAX: usize = 1 << 17;
+
+impl Manager {
+    /// A local owner or server calls.
+    pub fn call(&mut self, cx: &mut Context, session: SessionId, call: local::Call) {
+        let local::Call { tag, txn, host, service, payload, within } = call;
+        let caller = Caller::Session { session, tag, within };
+        if host >= cx.config.placement.hosts() {
+            return cx.refuse(session, tag, format!("there is no host {host}"));
+        }
+        if payload.len() > PAYLOAD_BYTES_MAX {
+            return cx.refuse(
+                session,
+                tag,
+                format!("a call has at most {PAYLOAD_BYTES_MAX} bytes"),
+            );
+        }
+        let server = cx.servers.of(session);
+        let admitted = |branch: &mut Branch| branch.admit_caller(session, server, within);
+        if !self.branches.get_mut(&txn).is_some_and(admitted) {
+            let abort = match self.failed.get(&txn) {
+                Some((owner, abort)) if *owner == session => abort.clone(),
+                _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
+            };
+            return caller.answer(cx, abort.into(), None);
+        }
+        if host == cx.config.host {
+            self.invoke(cx, txn, caller, &service, payload);
+        } else if cx.peers.is_down(cx.now, host) {
+            cx.out.count("calls_to_down_hosts");
+            self.fail_call(cx, txn, caller, unreachable(host));
+        } else if let Some((call, branch)) = self.track(cx, txn, caller, Callee::Peer(host)) {
+            let Branch { age, late, deadline, .. } = *branch;
+            let timeout_ms = deadline.since(cx.now).as_millis().try_into().unwrap_or(u32::MAX);
+            cx.send(host, peer::Call { call, txn, age, timeout_ms, service, payload, late });
+        }
+    }
+
+    /// Another host calls. If this one has no branch yet, it becomes that host's subordinate.
+    pub fn handle_call(&mut self, cx: &mut Context, from: HostId, call: peer::Call) {
+        let caller = Caller::Peer { host: from, call: call.call };
+        let last = self.last_calls.entry(from).or_default();
+        if call.call <= *last {
+            cx.out.count("calls_out_of_order");
+            let abort = Abort::new(Reason::Failure, "a call was repeated or overtaken");
+            return caller.answer(cx, abort.into(), None);
+        }
+        *last = call.call;
+        match self.join(cx, from, &call) {
+            Ok(()) => self.invoke(cx, call.txn, caller, &call.service, call.payload),
+            Err(abort) => caller.answer(cx, abort.into(), None),
+        }
+    }
+
+    fn join(&mut self, cx: &mut Context, from: HostId, call: &peer::Call) -> Result<(), Abort> {
+        let txn = call.txn;
+        let ended = || Abort::new(Reason::Failure, "it had already ended");
+        if let Some(branch) = self.branches.get_mut(&txn) {
+            branch.late |= call.late;
+            return if branch.can_fail() { Ok(()) } else { Err(ended()) };
+        }
+        if txn.birth == cx.config.host || txn.birth >= cx.config.placement.hosts() {
+            return Err(ended());
+        }
+        self.admit(cx, self.branches.len() >= JOINED_FACTOR * cx.config.transactions_max)?;
+        let deadline = cx.now + Duration::from_millis(call.timeout_ms.into()) + DEADLINE_SLACK;
+        let role = Role::Subordinate { superior: from };
+        let branch = Branch::new(txn, self.next_stamp(), call.age, role, cx.now, deadline);
+        self.branches.insert(txn, Branch { late: call.late, ..branch });
+        Ok(())
+    }
+
+    fn invoke(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, name: &str, payload: Bytes) {
+        let host = cx.config.host;
+        let server = cx.servers.named(name);
+        let Some((server, session)) = server.and_then(|id| Some((id, cx.servers[id].ready()?)))
+        else {
+            let logged = cx.replicas.ledger(host).is_some_and(|log| log.stream(name).is_some());
+            if server.is_some() || logged {
+                let detail = format!("the service {name:?} on host {host} is not running");
+                return self.fail_call(cx, txn, caller, Abort::new(Reason::Failure, detail));
+            }
+            let unknown = Answer::Rejected(format!("host {host} has no service named {name:?}"));
+            return self.branches[&txn].answer(cx, caller, unknown.into());
+        };
+        let Some((stamp, branch)) = self.track(cx, txn, caller, Callee::Server(server)) else {
+            return;
+        };
+        branch.enlist(server, cx.servers[server].style);
+        let Branch { age, late, .. } = *branch;
+        cx.notify(session, Invoke { call: stamp.sequence, txn, age, payload, late });
+    }
+
+    /// A local server answers an invocation.
+    pub fn reply(&mut self, cx: &mut Context, session: SessionId, Reply { call, result }: Reply) {
+        let Some(server) = cx.servers.of(session) else { return };
+        let is_it = |tracked: &Call| tracked.callee == Callee::Server(server);
+        let Some((caller, branch)) = self.untrack(cx, call, is_it) else { return };
+        let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
+        let nested = |other: &Call| matches!(other.caller, Caller::Session { within, .. } if within == Some(call));
+        let abort = match result.answer {
+            // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
+            Some(Answer::Aborted(abort)) if abort.reason() == Reason::Deadlock => {
+                veto(&abort.detail)
+            }
+            Some(Answer::Aborted(abort)) => abort,
+            _ if branch.calls.iter().any(nested) => {
+                veto("a server replied before its own calls had returned")
+            }
+            Some(Answer::Reply(reply)) if reply.len() > PAYLOAD_BYTES_MAX => {
+                veto("a reply was too large")
+            }
+            Some(answer) => return branch.answer(cx, caller, answer.into()),
+            None => veto("a reply was empty"),
+        };
+        let txn = branch.txn;
+        self.fail_call(cx, txn, caller, abort);
+    }
+
+    /// Another host answers a call.
+    pub fn handle_return(&mut self, cx: &mut Context, from: HostId, returned: Return) {
+        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
+        let Some((caller, branch)) = self.untrack(cx, returned.call.sequence, is_it) else {
+            return;
+        };
+        let txn = branch.txn;
+        if let Some(Answer::Aborted(abort)) = returned.result.answer {
+            return self.fail_call(cx, txn, caller, abort);
+        }
+        match (returned.branch, branch.subordinate(from)) {
+            (Some(stamp), Some(known)) if known.stamp != stamp => {
+                cx.out.count("branches_lost_between_calls");
+                return self.fail_call(cx, txn, caller, lost_its_part(from));
+            }
+            (Some(stamp), None) => {
+                branch.subordinates.push(Subordinate { host: from, stamp, state: Asking::NotYet });
+            }
+            _ => {}
+        }
+        branch.answer(cx, caller, returned.result);
+    }
+
+    /// A server writes a record for a transaction. False if the record cannot count.
+    pub fn note_record(&mut self, cx: &Context, session: SessionId, txn: TxnId) -> bool {
+        let Some(branch) = self.branches.get_mut(&txn) else { return false };
+        let Some(server) = cx.servers.of(session) else { return false };
+        match branch.member(server) {
+            Some(member) if member.style == Style::TwoPhase && member.state != Asking::Answered => {
+                member.wrote = true;
+                branch.records = Records::Unprepared;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn track(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        caller: Caller,
+        callee: Callee,
+    ) -> Option<(Stamp, &mut Branch)> {
+        if self.calls.len() >= CALLS_MAX {
+            let detail = format!("host {} has too many calls outstanding", cx.config.host);
+            self.fail_call(cx, txn, caller, Abort::new(Reason::Overload, detail));
+            return None;
+        }
+        let stamp = self.next_stamp();
+        let branch = self.branches.get_mut(&txn)?;
+        self.calls.insert(stamp.sequence, txn);
+        branch.calls.push(Call { stamp, caller, callee });
+        branch.since = cx.now;
+        Some((stamp, branch))
+    }
+
+    fn untrack(
+        &mut self,
+        cx: &Context,
+        sequence: u64,
+        is_it: impl Fn(&Call) -> bool,
+    ) -> Option<(Caller, &mut Branch)> {
+        let branch = self.branches.get_mut(self.calls.get(&sequence)?)?;
+        let at =
+            branch.calls.iter().position(|call| call.stamp.sequence == sequence && is_it(call))?;
+        self.calls.remove(&sequence);
+        branch.since = cx.now;
+        Some((branch.calls.swap_remove(at).caller, branch))
+    }
+
+    /// Aborts for the sake of a call that is not, or no longer, tracked.
+    fn fail_call(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, abort: Abort) {
+        self.fail(cx, txn, abort.clone());
+        caller.answer(cx, abort.into(), None);
+    }
+}
+
+impl Branch {
+    fn admit_caller(
+        &mut self,
+        session: SessionId,
+        server: Option<ServerId>,
+        within: Option<u64>,
+    ) -> bool {
+        if let Some(within) = within {
+            let Some(callee) = server.map(Callee::Server) else { return false };
+            return self
+                .calls
+                .iter()
+                .any(|call| call.stamp.sequence == within && call.callee == callee);
+        }
+        let voter = server.and_then(|server| self.member(server));
+        let is_voting = voter.is_some_and(|member| member.state.is_awaited());
+        match &mut self.phase {
+            Phase::Working => self.owner() == Some(session),
+            Phase::Voting(round) if is_voting && !self.doomed => {
+                round.again = true;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Makes a server a member. If it is one already, new work voids its vote.
+    fn enlist(&mut self, server: ServerId, style: Style) {
+        self.delayed |= style == Style::Delayed;
+        match self.member(server) {
+            Some(member) if member.state.is_awaited() => member.state = Asking::Overtaken,
+            Some(member) => member.state = Asking::NotYet,
+            None if style == Style::Stateless => {}
+            None => {
+                self.members.push(Member { server, style, state: Asking::NotYet, wrote: false })
+            }
+        }
+    }
+
+    fn answer(&self, cx: &mut Context, caller: Caller, result: CallResult) {
+        let from_superior =
+            matches!(caller, Caller::Peer { host, .. } if Some(host) == self.superior());
+        caller.answer(cx, result, from_superior.then_some(self.stamp));
+    }
+}
+
+impl Caller {
+    pub(super) fn answer(self, cx: &mut Context, result: CallResult, branch: Option<Stamp>) {
+        match self {
+            Self::Session { session, tag, .. } => cx.notify(session, Returned { tag, result }),
+            Self::Peer { host, call } => cx.send(host, Return { call, result, branch }),
+        }
+    }
+}
+
+pub(super) fn unreachable(host: HostId) -> Abort {
+    Abort::new(Reason::Failure, format!("host {host} cannot be reached"))
+}
+
+pub(super) fn lost_its_part(host: HostId) -> Abort {
+    Abort::new(Reason::Failure, format!("host {host} has lost its part"))
+}

@@ -1,0 +1,201 @@
+//! The second phase: the outcome goes down the tree. Nobody acknowledges it, since whoever misses
+//! it will ask.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, HostId, Outcome, Reason, Style, TxnId,
+    local::End,
+    peer::{self, Commit, Finish, Heard},
+    record::Ended,
+};
+
+use super::{
+    Manager,
+    branch::{Asking, Branch, Call, Callee, Phase, Records},
+};
+use crate::{SessionId, context::Context, servers::ServerId};
+
+/// Delayed servers only clean up, so they do not wait for ever on a host that is down.
+const LINGERING_TIME: Duration = Duration::from_secs(2);
+
+impl Manager {
+    /// Something on this host keeps the transaction from committing.
+    pub fn fail(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
+        let Some(branch) = self.branches.get_mut(&txn).filter(|branch| branch.can_fail()) else {
+            return;
+        };
+        if branch.promised {
+            // The root may have its vote already, so only the root can say.
+            cx.out.count("failures_after_promise");
+            branch.doomed = true;
+            cx.send(txn.birth, peer::Abort { txn, abort: abort.clone() });
+            for call in branch.calls.drain(..) {
+                self.calls.remove(&call.stamp.sequence);
+                call.caller.answer(cx, abort.clone().into(), None);
+            }
+            return;
+        }
+        if let Some(superior) = branch.superior() {
+            cx.send(superior, peer::Abort { txn, abort: abort.clone() });
+        }
+        self.abort_branch(cx, txn, abort);
+    }
+
+    pub fn handle_abort(&mut self, cx: &mut Context, from: HostId, message: peer::Abort) {
+        let peer::Abort { txn, abort } = message;
+        let Some(branch) = self.branches.get(&txn) else { return };
+        if branch.superior() == Some(from) && branch.phase != Phase::Lingering {
+            self.abort_branch(cx, txn, abort);
+        } else if !matches!(branch.phase, Phase::Voted(_)) || !branch.calls.is_empty() {
+            self.fail(cx, txn, abort);
+        }
+    }
+
+    /// Undoes a branch that has not promised, or whose transaction is known to be aborted.
+    pub(super) fn abort_branch(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
+        let Some(mut branch) = self.remove(txn) else { return };
+        branch.log_end(cx, false);
+        branch.tell_members(cx, false, |_| true);
+        // A callee hears of the abort after the call itself, on the same link.
+        let mut below: Vec<_> = branch.subordinates.iter().map(|below| below.host).collect();
+        below.extend(branch.callees());
+        below.sort_unstable();
+        below.dedup();
+        for host in below {
+            cx.send(host, peer::Abort { txn, abort: abort.clone() });
+        }
+        for call in branch.calls.drain(..) {
+            self.calls.remove(&call.stamp.sequence);
+            call.caller.answer(cx, abort.clone().into(), None);
+        }
+        if branch.is_root() {
+            cx.out.count(aborts_counter(abort.reason()));
+        }
+        branch.tell_owner(cx, Outcome::Aborted, Some(&abort));
+        if let Some(owner) = branch.owner() {
+            self.failed.insert(txn, (owner, abort));
+        }
+    }
+
+    pub fn handle_commit(&mut self, cx: &mut Context, from: HostId, commit: Commit) {
+        if let Some(branch) = self.branches.get_mut(&commit.txn)
+            && branch.superior() == Some(from)
+            && matches!(branch.phase, Phase::Voted(_))
+        {
+            branch.delayed = commit.delayed;
+            self.commit_branch(cx, commit.txn, true);
+        }
+    }
+
+    /// `may_linger` is false if the news came past the superior, which then awaits no answer.
+    pub(super) fn commit_branch(&mut self, cx: &mut Context, txn: TxnId, may_linger: bool) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let delayed = branch.delayed && may_linger;
+        if branch.is_root() {
+            cx.out.count("commits");
+        }
+        branch.log_end(cx, true);
+        branch.tell_owner(cx, Outcome::Committed, None);
+        branch.tell_members(cx, true, |style| !delayed || style != Style::Delayed);
+        for subordinate in &mut branch.subordinates {
+            subordinate.state = Asking::Asked;
+            cx.send(subordinate.host, Commit { txn, delayed });
+        }
+        if delayed {
+            branch.phase = Phase::Lingering;
+            branch.deadline = cx.now + LINGERING_TIME;
+            self.pass_on_heard(cx, txn);
+        } else {
+            self.remove(txn);
+        }
+    }
+
+    pub fn handle_heard(&mut self, cx: &mut Context, from: HostId, txn: TxnId) {
+        if let Some(branch) = self.branches.get_mut(&txn)
+            && branch.phase == Phase::Lingering
+            && let Some(subordinate) = branch.subordinate(from)
+        {
+            subordinate.state = Asking::Answered;
+            self.pass_on_heard(cx, txn);
+        }
+    }
+
+    fn pass_on_heard(&mut self, cx: &mut Context, txn: TxnId) {
+        let branch = &self.branches[&txn];
+        if branch.subordinates.iter().all(|below| below.state == Asking::Answered) {
+            match branch.superior() {
+                Some(superior) => cx.send(superior, Heard { txn }),
+                None => self.finish(cx, txn),
+            }
+        }
+    }
+
+    /// Everyone has heard of the commit, or has had the time to: now the delayed servers do.
+    pub fn finish(&mut self, cx: &mut Context, txn: TxnId) {
+        if self.branches.get(&txn).is_some_and(|branch| branch.phase == Phase::Lingering)
+            && let Some(mut branch) = self.remove(txn)
+        {
+            branch.tell_members(cx, true, |_| true);
+            branch.subordinates.iter().for_each(|below| cx.send(below.host, Finish { txn }));
+        }
+    }
+
+    /// A server's process has gone, and its locks with it.
+    pub fn handle_server_lost(&mut self, cx: &mut Context, server: ServerId, session: SessionId) {
+        let (name, host) = (&cx.servers[server].name, cx.config.host);
+        let abort = Abort::new(Reason::Failure, format!("{name:?} on host {host} has gone"));
+        for txn in self.select(|branch| branch.needs(server, session)) {
+            self.fail(cx, txn, abort.clone());
+        }
+        // What remains can commit without it. With records, it is in doubt when it returns.
+        for branch in self.branches.values_mut() {
+            branch.members.retain(|member| member.server != server || member.wrote);
+        }
+    }
+
+    fn remove(&mut self, txn: TxnId) -> Option<Branch> {
+        let branch = self.branches.remove(&txn)?;
+        self.roots -= usize::from(branch.is_root());
+        Some(branch)
+    }
+}
+
+impl Branch {
+    fn needs(&self, server: ServerId, session: SessionId) -> bool {
+        let has_voted = matches!(self.phase, Phase::Voted(_));
+        let in_call = |call: &Call| {
+            call.callee == Callee::Server(server) || call.caller.session() == Some(session)
+        };
+        self.calls.iter().any(in_call)
+            || self.members.iter().any(|member| {
+                let covered = has_voted && member.state == Asking::Answered;
+                member.server == server && member.style == Style::TwoPhase && !covered
+            })
+    }
+
+    /// Needs no force: it comes before whatever depends on it in the same log, and if it is lost
+    /// the host asks again. At the root, the decision has already said it.
+    fn log_end(&self, cx: &mut Context, committed: bool) {
+        if self.records != Records::None && self.phase != Phase::Deciding {
+            cx.replicas.write(Ended { txn: self.txn, committed }.into());
+        }
+    }
+
+    fn tell_members(&mut self, cx: &mut Context, committed: bool, now: impl Fn(Style) -> bool) {
+        for member in self.members.extract_if(.., |member| now(member.style)) {
+            cx.servers.tell(member.server, End { txn: self.txn, committed }, &mut cx.out);
+        }
+    }
+}
+
+fn aborts_counter(reason: Reason) -> &'static str {
+    match reason {
+        Reason::Failure => "aborts_failure",
+        Reason::Deadlock => "aborts_deadlock",
+        Reason::Timeout => "aborts_timeout",
+        Reason::Requested => "aborts_requested",
+        Reason::Vetoed => "aborts_vetoed",
+        Reason::Overload => "aborts_overload",
+    }
+}

@@ -1,0 +1,112 @@
+//! What an owner asks for: begin, commit and cancel.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, Outcome, Reason, TxnId,
+    local::{Begin, Begun, Commit, Finished},
+};
+
+use super::{
+    Manager,
+    branch::{Branch, Phase, Role},
+};
+use crate::{SessionId, context::Context, replica::Standing};
+
+/// With this much waiting for the disks, new work would only wait behind it.
+const BACKLOG_BYTES_MAX: usize = 64 << 20;
+
+impl Manager {
+    pub fn begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
+        let tag = begin.tag;
+        let crowded = self.roots + self.failed.len() >= cx.config.transactions_max;
+        if let Err(abort) = self.admit(cx, crowded) {
+            return cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
+        }
+        self.last_txn += 1;
+        let txn = TxnId { birth: cx.config.host, term: self.term, sequence: self.last_txn };
+        let age = begin.age.unwrap_or(cx.now.0);
+        let role = Role::Root { owner: Some(session), commit: None };
+        let deadline = cx.now + Duration::from_millis(begin.timeout_ms.into());
+        self.branches.insert(txn, Branch::new(txn, txn.stamp(), age, role, cx.now, deadline));
+        self.roots += 1;
+        cx.notify(session, Begun { tag, txn, age });
+    }
+
+    /// Whether this host takes a new branch. It is cheapest to refuse before any lock is held.
+    pub(super) fn admit(&self, cx: &mut Context, crowded: bool) -> Result<(), Abort> {
+        let host = cx.config.host;
+        let standing = cx.replicas.standing();
+        let (reason, detail) = if standing != Standing::Open || !self.has_opened() {
+            (Reason::Failure, format!("host {host} is not open: {standing}"))
+        } else if cx.replicas.is_short_of_space() {
+            (Reason::Overload, format!("the disk of host {host} is full"))
+        } else if crowded || cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
+            (Reason::Overload, format!("host {host} has too much unfinished work"))
+        } else {
+            return Ok(());
+        };
+        cx.out.count("refusals");
+        Err(Abort::new(reason, detail))
+    }
+
+    pub fn commit(&mut self, cx: &mut Context, session: SessionId, Commit { tag, txn }: Commit) {
+        if let Some(abort) = self.take_failed(session, txn) {
+            return cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
+        }
+        let Some(branch) = self.owned(session, txn) else {
+            let why = format!("this connection is not the owner of a running transaction {txn}");
+            return cx.refuse(session, tag, why);
+        };
+        if !branch.calls.is_empty() {
+            return cx.refuse(
+                session,
+                tag,
+                "a transaction cannot commit while calls are outstanding",
+            );
+        }
+        branch.role = Role::Root { owner: Some(session), commit: Some(tag) };
+        self.start_round(cx, txn, 1);
+    }
+
+    pub fn cancel(&mut self, cx: &mut Context, session: SessionId, txn: TxnId) {
+        if self.owned(session, txn).is_some() {
+            self.fail(cx, txn, Abort::new(Reason::Requested, "its owner aborted it"));
+        }
+        self.take_failed(session, txn);
+    }
+
+    pub fn handle_owner_lost(&mut self, cx: &mut Context, session: SessionId) {
+        for txn in self.select(|branch| branch.owner() == Some(session)) {
+            if let Some(branch) = self.branches.get_mut(&txn) {
+                branch.role = Role::Root { owner: None, commit: None };
+            }
+            self.fail(cx, txn, Abort::new(Reason::Requested, "its owner has gone"));
+        }
+        self.failed.retain(|_, (owner, _)| *owner != session);
+    }
+
+    fn owned(&mut self, session: SessionId, txn: TxnId) -> Option<&mut Branch> {
+        let branch = self.branches.get_mut(&txn)?;
+        (branch.owner() == Some(session) && branch.phase == Phase::Working).then_some(branch)
+    }
+
+    fn take_failed(&mut self, session: SessionId, txn: TxnId) -> Option<Abort> {
+        self.failed.get(&txn).filter(|(owner, _)| *owner == session)?;
+        self.failed.remove(&txn).map(|(_, abort)| abort)
+    }
+}
+
+impl Branch {
+    /// Answers the owner's request to commit, if one is waiting. The owner hears no more after it.
+    pub(super) fn tell_owner(&mut self, cx: &mut Context, outcome: Outcome, abort: Option<&Abort>) {
+        if let Role::Root { owner: Some(owner), commit: Some(tag) } = self.role {
+            cx.notify(owner, finished(tag, outcome, abort.cloned()));
+            self.role = Role::Root { owner: None, commit: None };
+        }
+    }
+}
+
+fn finished(tag: u64, outcome: Outcome, abort: Option<Abort>) -> Finished {
+    Finished { tag, outcome: outcome.into(), abort }
+}

@@ -1,0 +1,231 @@
+//! The first phase: a round of questions goes down the tree, and the strongest vote comes up.
+//!
+//! One round is the rule. If a server makes calls while it prepares, the votes say so, and the root
+//! asks again. Then only those servers vote that were called since they last did.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, HostId, Outcome, Reason, Stamp, Style, TxnId, Vote,
+    local::{self, Ballot, End},
+    peer::{self, Voted},
+    record::{Decided, Prepared},
+};
+
+use super::{
+    Manager, Proved,
+    branch::{Asking, Branch, Callee, Caller, Phase, Proof, Records, Round, Subordinate},
+    call::{DEADLINE_SLACK, lost_its_part},
+};
+use crate::{SessionId, context::Context};
+
+/// Whatever the deadline, the root gives up on votes in time to decide within 5 seconds.
+const VOTING_TIME: Duration = Duration::from_secs(3);
+
+impl Manager {
+    /// The superior asks for this subtree's vote.
+    pub fn handle_prepare(&mut self, cx: &mut Context, from: HostId, prepare: peer::Prepare) {
+        let txn = prepare.txn;
+        let is_it = |branch: &&Branch| {
+            branch.stamp == prepare.branch && branch.superior() == Some(from) && !branch.doomed
+        };
+        match self.branches.get(&txn).filter(is_it).map(|branch| branch.phase) {
+            Some(Phase::Working) => self.start_round(cx, txn, prepare.round),
+            Some(Phase::Voted(round)) if round < prepare.round => {
+                self.start_round(cx, txn, prepare.round);
+            }
+            Some(_) => {}
+            None => {
+                cx.out.count("branches_lost_before_vote");
+                cx.send(from, peer::Abort { txn, abort: lost_its_part(cx.config.host) });
+            }
+        }
+    }
+
+    pub(super) fn start_round(&mut self, cx: &mut Context, txn: TxnId, round: u32) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let slack = if branch.is_root() { Duration::ZERO } else { DEADLINE_SLACK };
+        branch.deadline = branch.deadline.min(cx.now + VOTING_TIME + slack);
+        branch.since = cx.now;
+        branch.late = true;
+        for subordinate in &mut branch.subordinates {
+            subordinate.state = Asking::Asked;
+            cx.send(subordinate.host, peer::Prepare { txn, branch: subordinate.stamp, round });
+        }
+        let proof = if branch.ask_members(cx) { Proof::Needed } else { Proof::Needless };
+        // The root proves itself only once, after the last round.
+        let owed = matches!(branch.phase, Phase::Voting(last) if last.proof == Proof::Needed);
+        let proof = if owed { Proof::Needed } else { proof };
+        branch.phase = Phase::Voting(Round { number: round, proof, again: false });
+        self.advance(cx, txn);
+    }
+
+    /// A local server votes.
+    pub fn handle_ballot(&mut self, cx: &mut Context, session: SessionId, ballot: Ballot) {
+        let txn = ballot.txn;
+        let Some(server) = cx.servers.of(session) else { return };
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let calling = branch.calls.iter().any(|call| {
+            matches!(call.caller, Caller::Session { session: by, within: None, .. } if by == session)
+        });
+        let Some(member) = branch.member(server).filter(|member| member.state.is_awaited()) else {
+            return;
+        };
+        if calling || ballot.vote() == Vote::Abort {
+            let did = if calling { "voted before its calls had returned" } else { "voted no" };
+            let (name, host) = (&cx.servers[server].name, cx.config.host);
+            let detail = format!("{name:?} on host {host} {did}");
+            return self.fail(cx, txn, Abort::new(Reason::Vetoed, detail));
+        }
+        let vote = if member.wrote { Vote::Recoverable } else { ballot.vote() };
+        match (member.state, vote) {
+            (Asking::Overtaken, _) => member.state = Asking::NotYet,
+            (_, Vote::ReadOnly) => branch.members.retain(|member| member.server != server),
+            _ => member.state = Asking::Answered,
+        }
+        branch.strongest = branch.strongest.max(vote);
+        self.advance(cx, txn);
+    }
+
+    /// A subordinate votes for its subtree.
+    pub fn handle_voted(&mut self, cx: &mut Context, from: HostId, voted: Voted) {
+        let Some(branch) = self.branches.get_mut(&voted.txn) else { return };
+        let Phase::Voting(round) = &mut branch.phase else { return };
+        let asked = |below: &Subordinate| below.host == from && below.state == Asking::Asked;
+        let Some(at) = branch.subordinates.iter().position(asked) else { return };
+        if voted.round != round.number {
+            return;
+        }
+        round.again |= voted.again;
+        branch.strongest = branch.strongest.max(voted.vote());
+        branch.delayed |= voted.delayed;
+        if voted.stays {
+            branch.subordinates[at].state = Asking::Answered;
+        } else {
+            branch.subordinates.swap_remove(at);
+        }
+        self.advance(cx, voted.txn);
+    }
+
+    pub(super) fn handle_proof(&mut self, cx: &mut Context, txn: TxnId, stamp: Stamp) {
+        if let Some(branch) = self.branches.get_mut(&txn)
+            && branch.stamp == stamp
+            && let Phase::Voting(round) = &mut branch.phase
+        {
+            round.proof = Proof::Done;
+            self.advance(cx, txn);
+        }
+    }
+
+    /// Takes a round as far as the answers so far allow.
+    fn advance(&mut self, cx: &mut Context, txn: TxnId) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let Phase::Voting(round) = branch.phase else { return };
+        if branch.doomed || branch.members.iter().any(|member| member.state.is_awaited()) {
+            return;
+        }
+        let is_root = branch.is_root();
+        let all_voted = !branch.subordinates.iter().any(|below| below.state.is_awaited());
+        let again = round.again || branch.has_unasked_work();
+        match round.proof {
+            // A subordinate's force runs while its own subordinates are still voting.
+            Proof::Needed if !is_root => self.prove(cx, txn),
+            _ if !all_voted => {}
+            Proof::Pending => {}
+            _ if !is_root => self.send_vote(cx, txn, Round { again, ..round }),
+            _ if again => {
+                cx.out.count("extra_rounds");
+                self.start_round(cx, txn, round.number.saturating_add(1));
+            }
+            // Volatile changes need a decision too, or a root that died while telling them would
+            // leave a mix.
+            _ if branch.strongest > Vote::ReadOnly => {
+                branch.phase = Phase::Deciding;
+                branch.since = cx.now;
+                cx.replicas.write(Decided { txn }.into());
+                self.forces.push(cx.replicas.force(), Proved::Decision(txn));
+            }
+            Proof::Needed => self.prove(cx, txn),
+            Proof::Needless | Proof::Done => self.commit_branch(cx, txn, true),
+        }
+    }
+
+    /// Without records there is nothing to force, but an old copy of a host that has been replaced
+    /// would be voting on stale state. Its group will not confirm it.
+    fn prove(&mut self, cx: &mut Context, txn: TxnId) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let Phase::Voting(round) = &mut branch.phase else { return };
+        round.proof = Proof::Pending;
+        let proved = Proved::Vote { txn, branch: branch.stamp };
+        if branch.records == Records::Unprepared {
+            branch.records = Records::Prepared;
+            cx.replicas.write(Prepared { txn }.into());
+            self.forces.push(cx.replicas.force(), proved);
+        } else {
+            self.confirmations.push(cx.replicas.confirm(), proved);
+        }
+    }
+
+    fn send_vote(&mut self, cx: &mut Context, txn: TxnId, round: Round) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let Some(superior) = branch.superior() else { return };
+        let stays = !(branch.members.is_empty()
+            && branch.subordinates.is_empty()
+            && branch.calls.is_empty());
+        let Branch { strongest, delayed, .. } = *branch;
+        let (vote, again) = (strongest.into(), round.again);
+        cx.send(superior, Voted { txn, round: round.number, vote, stays, again, delayed });
+        if stays {
+            branch.phase = Phase::Voted(round.number);
+            branch.promised = true;
+            branch.since = cx.now;
+        } else {
+            self.branches.remove(&txn);
+        }
+    }
+
+    /// The decision has come through the log, in its own term or a later one.
+    pub(super) fn handle_decision(&mut self, cx: &mut Context, txn: TxnId) {
+        let ledger = cx.replicas.ledger(txn.birth).expect("an open host has its ledger");
+        if ledger.outcome(txn) == Outcome::Committed {
+            self.commit_branch(cx, txn, true);
+        } else {
+            cx.out.count("decisions_too_late");
+            let detail = "its birth host lost the lead of its group while deciding";
+            self.abort_branch(cx, txn, Abort::new(Reason::Failure, detail));
+        }
+    }
+}
+
+impl Branch {
+    /// Asks the two-phase servers that have work to vote on. True if there were any.
+    fn ask_members(&mut self, cx: &mut Context) -> bool {
+        let Self { txn, ref calls, ref mut members, .. } = *self;
+        let mut asked = false;
+        members.retain_mut(|member| {
+            let busy = calls.iter().any(|call| call.callee == Callee::Server(member.server));
+            let Some(session) = cx.servers[member.server].ready() else { return true };
+            match member.style {
+                _ if busy || member.state != Asking::NotYet => {}
+                Style::TwoPhase => {
+                    member.state = Asking::Asked;
+                    asked = true;
+                    cx.notify(session, local::Prepare { txn });
+                }
+                Style::Immediate => {
+                    cx.notify(session, End { txn, committed: false });
+                    return false;
+                }
+                _ => member.state = Asking::Answered,
+            }
+            true
+        });
+        asked
+    }
+
+    fn has_unasked_work(&self) -> bool {
+        !self.calls.is_empty()
+            || self.members.iter().any(|member| member.state == Asking::NotYet)
+            || self.subordinates.iter().any(|below| below.state == Asking::NotYet)
+    }
+}

@@ -1,0 +1,125 @@
+//! Branches that make no progress: deadlines, hosts that are down, and outcomes that do not come.
+//!
+//! There is no timer for each transaction. While there are any, all are looked over at a fixed
+//! interval, and the usual one is gone before it has been looked at twice.
+
+use std::time::Duration;
+
+use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
+
+use super::{
+    Manager,
+    branch::{Branch, Phase, Proof, Role},
+    call::unreachable,
+};
+use crate::{context::Context, peers::Health, replica::Standing};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// A branch that moved this recently is left alone.
+const STALLED: Duration = Duration::from_millis(50);
+/// How often a branch asks for its outcome: when its birth host is in doubt, when it has voted,
+/// and when it only wants to be sure that it is no orphan.
+const ASK_URGENTLY: Duration = Duration::from_millis(100);
+const ASK_PROMISED: Duration = Duration::from_millis(250);
+const ASK_WORKING: Duration = Duration::from_secs(1);
+/// How long an owner waits for a decision before it hears that there is none yet: when the host
+/// knows that it has no majority, and at most.
+const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
+const UNDECIDED_AFTER_MAX: Duration = Duration::from_secs(5);
+
+impl Manager {
+    pub(super) fn watch(&mut self, cx: &mut Context) {
+        self.watch_at = cx.now + WATCH_INTERVAL;
+        self.expire_questions(cx);
+        let now = cx.now;
+        for txn in
+            self.select(|branch| now.since(branch.since) >= STALLED || branch.deadline <= now)
+        {
+            self.look_at(cx, txn);
+        }
+    }
+
+    fn look_at(&mut self, cx: &mut Context, txn: TxnId) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let overdue = branch.deadline <= cx.now;
+        match branch.phase {
+            Phase::Lingering if overdue => self.finish(cx, txn),
+            Phase::Lingering => {}
+            Phase::Deciding => branch.give_up_on_decision_if_due(cx),
+            Phase::Voting(round)
+                if !branch.promised
+                    && round.proof == Proof::Pending
+                    && cx.replicas.standing() == Standing::NoMajority =>
+            {
+                let detail =
+                    format!("host {} cannot reach a majority of its replicas", cx.config.host);
+                self.fail(cx, txn, Abort::new(Reason::Failure, detail));
+            }
+            _ if overdue && !branch.promised => {
+                let late = if branch.late {
+                    "the votes did not come in time"
+                } else {
+                    "its deadline passed"
+                };
+                self.fail(cx, txn, Abort::new(Reason::Timeout, late));
+            }
+            _ => {
+                let down =
+                    branch.depends_on().find(|&host| cx.peers.watch(cx.now, host) == Health::Down);
+                if !branch.is_root()
+                    && let Some(widely) = branch.inquiry_due(cx)
+                {
+                    self.questions.ask(cx, txn, widely);
+                }
+                if let Some(host) = down {
+                    self.fail(cx, txn, unreachable(host));
+                }
+            }
+        }
+    }
+
+    /// Messages to and from `peer` may be lost, and most likely it has died.
+    pub fn handle_link_lost(&mut self, cx: &mut Context, peer: HostId) {
+        for txn in self.select(|branch| branch.depends_on().any(|host| host == peer)) {
+            self.fail(cx, txn, unreachable(peer));
+        }
+        for branch in self.branches.values_mut() {
+            let is_above = branch.txn.birth == peer || branch.superior() == Some(peer);
+            if is_above && branch.promised && branch.note_inquiry(cx, ASK_URGENTLY) {
+                self.questions.ask(cx, branch.txn, branch.txn.birth == peer);
+            }
+        }
+    }
+}
+
+impl Branch {
+    /// Whether it is time to ask for the outcome, and if so, whether to ask the guardians too.
+    fn inquiry_due(&mut self, cx: &mut Context) -> Option<bool> {
+        let is_quiet = cx.peers.watch(cx.now, self.txn.birth) != Health::Fine;
+        let widely = is_quiet || self.inquiry.unanswered;
+        let interval = match self.promised {
+            _ if widely => ASK_URGENTLY,
+            true => ASK_PROMISED,
+            false => ASK_WORKING,
+        };
+        let is_overdue =
+            widely || self.role == Role::Recovered || cx.now.since(self.since) >= interval;
+        (is_overdue && self.note_inquiry(cx, interval)).then_some(widely)
+    }
+
+    fn note_inquiry(&mut self, cx: &Context, interval: Duration) -> bool {
+        let is_due = self.inquiry.at + interval <= cx.now;
+        if is_due {
+            self.inquiry.at = cx.now;
+            self.inquiry.unanswered = true;
+        }
+        is_due
+    }
+
+    fn give_up_on_decision_if_due(&mut self, cx: &mut Context) {
+        let is_open = cx.replicas.standing() == Standing::Open;
+        if cx.now.since(self.since) >= if is_open { UNDECIDED_AFTER_MAX } else { UNDECIDED_AFTER } {
+            self.tell_owner(cx, Outcome::Undecided, None);
+        }
+    }
+}
