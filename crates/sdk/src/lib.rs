@@ -1,3 +1,39 @@
-//! What an owner or a server links.
+//! What an owner or a server links. Everything here talks to the daemon on the same host.
+//!
+//! - An *owner* connects to its [`Host`], and runs transactions that call servers on any host.
+//! - A *server* answers those calls. Most keep their state in a [`store`], which does the locking,
+//!   voting and recovery. One that wants to do those itself is a [`server::Server`].
+//!
+//! ```no_run
+//! # async fn example() -> amalgam::Result<()> {
+//! let host = amalgam::Host::connect("amalgam.sock").await?;
+//! host.transact(|txn| async move {
+//!     txn.call(1, "inventory", "take tea 3").await?;
+//!     txn.call(2, "inventory", "add tea 3").await
+//! })
+//! .await?;
+//! # Ok(()) }
+//! ```
+//!
+//! It needs a Tokio runtime, of which one thread is enough. `docs/guide.md` has more examples.
 
+mod backoff;
+mod caller;
+mod error;
+mod link;
 pub mod locks;
+mod owner;
+pub mod server;
+pub mod store;
+
+pub use amalgam_wire::{
+    Abort, HostId, Lsn, Outcome, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote, Wait,
+    local::{LogRecord, Status},
+};
+pub use bytes::Bytes;
+
+pub use self::{
+    caller::Caller,
+    error::{Error, Result},
+    owner::{Host, Transaction},
+};

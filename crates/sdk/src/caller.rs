@@ -1,0 +1,109 @@
+//! Calls, as owners and servers alike make them.
+
+use std::sync::Arc;
+
+use amalgam_wire::{
+    Answer, HostId, PAYLOAD_BYTES_MAX, TxnId,
+    local::{Call, Invoke, Notice},
+};
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+
+use crate::{
+    Error, Result,
+    link::{Link, unexpected},
+};
+
+/// More calls than this at once, from one owner's transaction or one handler, wait their turn.
+const CALLS_MAX: u32 = 256;
+
+/// Makes calls for one transaction. An owner has one until it commits, and a server's handler until
+/// it returns. Clones are cheap.
+#[derive(Clone)]
+pub struct Caller {
+    pub(crate) link: Link,
+    txn: TxnId,
+    age: u64,
+    /// The call that this server is handling.
+    within: Option<u64>,
+    late: bool,
+    outstanding: Arc<Semaphore>,
+}
+
+impl Caller {
+    pub(crate) fn for_owner(link: Link, txn: TxnId, age: u64) -> Self {
+        let outstanding = Arc::new(Semaphore::new(CALLS_MAX as usize));
+        Self { link, txn, age, within: None, late: false, outstanding }
+    }
+
+    pub(crate) fn for_handler(link: Link, invoke: &Invoke) -> Self {
+        let (within, late) = (Some(invoke.call), invoke.late);
+        Self { within, late, ..Self::for_owner(link, invoke.txn, invoke.age) }
+    }
+
+    /// A voter waits for no lock, so its age does not matter.
+    pub(crate) fn for_voter(link: Link, txn: TxnId) -> Self {
+        Self { late: true, ..Self::for_owner(link, txn, 0) }
+    }
+
+    /// The transaction.
+    pub fn id(&self) -> TxnId {
+        self.txn
+    }
+
+    /// When its first try began, in microseconds. The youngest in a deadlock is the victim.
+    pub fn age(&self) -> u64 {
+        self.age
+    }
+
+    /// Whether votes are already being collected. Readers may then have let go, so a server that
+    /// keeps its own locks must [`Error::veto`] rather than take a new one.
+    pub fn is_late(&self) -> bool {
+        self.late
+    }
+
+    /// Calls a server, which thereby joins the transaction. Calls may run in parallel. Dropping
+    /// the future does not recall the call: what it does is still part of the transaction.
+    pub async fn call(
+        &self,
+        host: HostId,
+        service: &str,
+        request: impl Into<Bytes>,
+    ) -> Result<Bytes> {
+        let payload = within_limit(request.into())?;
+        let permit = self.outstanding.clone().acquire_owned().await;
+        let permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
+        let (txn, within, service) = (self.txn, self.within, service.to_owned());
+        let call = |tag| Call { tag, txn, host, service, payload, within };
+        match self.link.ask_holding(Some(permit), call).await.map_err(Error::before_commit)? {
+            Notice::Returned(returned) => match returned.result.answer {
+                Some(Answer::Reply(reply)) => Ok(reply),
+                Some(Answer::Rejected(why)) => Err(Error::Rejected(why)),
+                Some(Answer::Aborted(abort)) => Err(abort.into()),
+                None => Err(Error::veto("a server's answer was empty")),
+            },
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Waits for every call to return, also those whose futures were dropped, and allows no more.
+    /// The daemon takes no commit, reply or vote before that.
+    pub(crate) async fn settle(&self) {
+        let _all = self.outstanding.acquire_many(CALLS_MAX).await;
+        self.outstanding.close();
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.outstanding.is_closed()
+    }
+}
+
+/// Refuses here what would make the daemon close the connection that everybody shares.
+pub(crate) fn within_limit(payload: Bytes) -> Result<Bytes> {
+    match payload.len() {
+        ..=PAYLOAD_BYTES_MAX => Ok(payload),
+        len => {
+            Err(Error::Refused(format!("{len} bytes are over the limit of {PAYLOAD_BYTES_MAX}")))
+        }
+    }
+}

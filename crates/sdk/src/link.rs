@@ -1,0 +1,296 @@
+//! One connection to the daemon, in two halves.
+//!
+//! A [`Link`] is the half that everybody shares: sending appends to a buffer and never waits. The
+//! [`Socket`] does the I/O, a turn at a time, so all that was sent during a turn leaves in one
+//! write. Neither half outlives its connection: whoever still holds a link after that reaches
+//! nobody, which is what keeps the work of an old connection out of a new one.
+
+use std::{
+    collections::VecDeque,
+    fmt::Display,
+    future::poll_fn,
+    path::Path,
+    pin::{Pin, pin},
+    sync::{Arc, Mutex, MutexGuard},
+    task::{Context, Poll, Waker},
+};
+
+use amalgam_wire::{
+    VERSION,
+    frame::Framed,
+    local::{Cancel, Hello, Notice, Request, Welcome},
+};
+use bytes::{Buf, BytesMut};
+use rustc_hash::FxHashMap;
+use tokio::{
+    io::{AsyncReadExt, AsyncWrite},
+    net::UnixStream,
+    sync::{OwnedSemaphorePermit, oneshot},
+};
+
+use crate::{Error, Result};
+
+/// Tags below this are left to the store's machine, which matches its own answers.
+const TAG_FIRST: u64 = 16;
+
+const READ_BYTES_MIN: usize = 16 << 10;
+const BUFFER_BYTES: usize = 128 << 10;
+
+/// The sending half. The connection closes when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Link(Arc<Closer>);
+
+struct Closer(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    outgoing: BytesMut,
+    /// Set between the socket's turns.
+    socket: Option<Waker>,
+    questions: FxHashMap<u64, Question>,
+    asked: u64,
+    closed: bool,
+}
+
+struct Question {
+    answer: oneshot::Sender<Notice>,
+    /// Given back when the daemon answers, even if the asker has stopped listening.
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+/// Locks a mutex whose holders do not panic.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}
+
+impl State {
+    fn send(&mut self, request: &Request) {
+        if !self.closed {
+            request.write(&mut self.outgoing);
+            self.wake_socket();
+        }
+    }
+
+    /// Takes an answer whose asker has gone. A transaction would wait for its owner for ever.
+    fn discard(&mut self, answer: Notice) {
+        if let Notice::Begun(begun) = answer {
+            self.send(&Cancel { txn: begun.txn }.into());
+        }
+    }
+
+    fn close(&mut self) {
+        self.closed = true;
+        self.questions.clear();
+        self.wake_socket();
+    }
+
+    fn wake_socket(&mut self) {
+        if let Some(socket) = self.socket.take() {
+            socket.wake();
+        }
+    }
+}
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        lock(&self.0).close();
+    }
+}
+
+impl Link {
+    /// Connects, and waits to be welcomed.
+    pub async fn open(path: &Path) -> Result<(Self, Socket, Welcome)> {
+        let stream = UnixStream::connect(path).await;
+        let stream = stream.map_err(|error| lost(format!("{}: {error}", path.display())))?;
+        let state = Arc::<Mutex<State>>::default();
+        let link = Self(Arc::new(Closer(state.clone())));
+        let mut socket =
+            Socket { stream, state, incoming: BytesMut::new(), notices: VecDeque::new() };
+        link.send(Hello { version: VERSION });
+        let first = socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
+        match first.await? {
+            Notice::Welcome(welcome) => Ok((link, socket, welcome)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Sends a request that has no answer.
+    pub fn send(&self, request: impl Into<Request>) {
+        self.state().send(&request.into());
+    }
+
+    /// Sends a tagged request at once, and returns its future answer.
+    pub fn ask<R: Into<Request>>(&self, request: impl FnOnce(u64) -> R) -> Asked {
+        self.ask_holding(None, request)
+    }
+
+    /// Like [`Self::ask`], and holds `permit` until the daemon has answered.
+    pub fn ask_holding<R: Into<Request>>(
+        &self,
+        permit: Option<OwnedSemaphorePermit>,
+        request: impl FnOnce(u64) -> R,
+    ) -> Asked {
+        let (answer, asked) = oneshot::channel();
+        let mut state = self.state();
+        if !state.closed {
+            let tag = TAG_FIRST + state.asked;
+            state.asked += 1;
+            state.questions.insert(tag, Question { answer, _permit: permit });
+            state.send(&request(tag).into());
+        }
+        Asked { link: self.clone(), answer: asked }
+    }
+
+    /// Makes the socket take a turn, unless it is taking one.
+    pub fn wake(&self) {
+        self.state().wake_socket();
+    }
+
+    pub fn close(&self) {
+        self.state().close();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state().closed
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0.0)
+    }
+}
+
+/// The answer to a tagged request.
+pub(crate) struct Asked {
+    link: Link,
+    answer: oneshot::Receiver<Notice>,
+}
+
+impl Drop for Asked {
+    fn drop(&mut self) {
+        self.answer.close();
+        if let Ok(unheard) = self.answer.try_recv() {
+            self.link.state().discard(unheard);
+        }
+    }
+}
+
+impl Future for Asked {
+    type Output = Result<Notice>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<Notice>> {
+        Pin::new(&mut self.answer).poll(context).map(|answer| match answer {
+            Ok(Notice::Refused(refused)) => Err(Error::Refused(refused.why)),
+            Ok(notice) => Ok(notice),
+            Err(_) => Err(lost("the connection closed")),
+        })
+    }
+}
+
+/// The half that reads and writes.
+pub(crate) struct Socket {
+    stream: UnixStream,
+    state: Arc<Mutex<State>>,
+    incoming: BytesMut,
+    /// Those that answer no question of the link's.
+    notices: VecDeque<Notice>,
+}
+
+impl Socket {
+    /// Takes turns until `work` is ready or the connection is lost. A turn reads what has arrived,
+    /// lets `work` take notices and send, and writes.
+    pub async fn run<T>(
+        &mut self,
+        mut work: impl FnMut(&mut Context<'_>, &mut VecDeque<Notice>) -> Poll<T>,
+    ) -> Result<T> {
+        poll_fn(|context| {
+            // What is sent during the turn needs no wake-up.
+            lock(&self.state).socket = None;
+            let read = self.read(context);
+            let done = work(context, &mut self.notices);
+            match (read.and_then(|()| self.write(context)), done) {
+                (_, Poll::Ready(done)) => Poll::Ready(Ok(done)),
+                (Err(error), _) => Poll::Ready(Err(error)),
+                (Ok(()), Poll::Pending) => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    /// Takes turns until `work` is done. Notices wait for a later [`Self::run`].
+    pub async fn run_until<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = pin!(work);
+        self.run(|context, _| work.as_mut().poll(context)).await?
+    }
+
+    fn read(&mut self, context: &mut Context<'_>) -> Result<()> {
+        loop {
+            if self.incoming.capacity() - self.incoming.len() < READ_BYTES_MIN {
+                self.incoming.reserve(BUFFER_BYTES);
+            }
+            match pin!(self.stream.read_buf(&mut self.incoming)).poll(context).map_err(lost)? {
+                Poll::Pending => return Ok(()),
+                Poll::Ready(0) => return Err(lost("the connection closed")),
+                Poll::Ready(_) => {}
+            }
+            while let Some(notice) = Notice::read(&mut self.incoming).map_err(lost)? {
+                self.deliver(notice);
+            }
+        }
+    }
+
+    fn deliver(&mut self, notice: Notice) {
+        let question = tag_of(&notice).and_then(|tag| lock(&self.state).questions.remove(&tag));
+        let Some(question) = question else { return self.notices.push_back(notice) };
+        if let Err(unheard) = question.answer.send(notice) {
+            lock(&self.state).discard(unheard);
+        }
+    }
+
+    fn write(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let mut state = lock(&self.state);
+        if state.closed {
+            return Err(lost("this process closed the connection"));
+        }
+        state.socket = Some(context.waker().clone());
+        while !state.outgoing.is_empty() {
+            match Pin::new(&mut self.stream).poll_write(context, &state.outgoing).map_err(lost)? {
+                Poll::Ready(written) => state.outgoing.advance(written),
+                Poll::Pending => break,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        lock(&self.state).close();
+    }
+}
+
+fn tag_of(notice: &Notice) -> Option<u64> {
+    match notice {
+        Notice::Refused(answer) => Some(answer.tag),
+        Notice::Begun(answer) => Some(answer.tag),
+        Notice::Returned(answer) => Some(answer.tag),
+        Notice::Finished(answer) => Some(answer.tag),
+        Notice::Known(answer) => Some(answer.tag),
+        Notice::Attached(answer) => Some(answer.tag),
+        Notice::Forced(answer) => Some(answer.tag),
+        Notice::Scanned(answer) => Some(answer.tag),
+        Notice::Status(answer) => Some(answer.tag),
+        _ => None,
+    }
+}
+
+fn lost(why: impl Display) -> Error {
+    Error::Disconnected(why.to_string())
+}
+
+/// The error for a notice that is not the one that the protocol promises.
+pub(crate) fn unexpected(notice: Notice) -> Error {
+    match notice {
+        Notice::Refused(refused) => Error::Refused(refused.why),
+        other => lost(format!("it broke the protocol with {other:?}")),
+    }
+}

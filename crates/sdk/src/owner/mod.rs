@@ -1,0 +1,188 @@
+//! The owner's side: beginning transactions, ending them, and asking what became of them.
+
+mod transaction;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId, Outcome, TxnId,
+    local::{AskOutcome, AskStatus, Notice, Status, Welcome},
+};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout_at},
+};
+
+pub use self::transaction::Transaction;
+use crate::{
+    Caller, Error, Result,
+    backoff::Backoff,
+    link::{Link, unexpected},
+};
+
+/// This machine's host, as an owner sees it. Clones share one connection, which carries any number
+/// of transactions. While the daemon is away requests fail at once, and when it is back they work.
+#[derive(Clone)]
+pub struct Host {
+    connection: Arc<Connection>,
+    timeout: Duration,
+    patience: Duration,
+}
+
+struct Connection {
+    socket: PathBuf,
+    welcome: Welcome,
+    link: Mutex<Link>,
+}
+
+impl Host {
+    /// Connects to the daemon's Unix socket.
+    pub async fn connect(socket: impl AsRef<Path>) -> Result<Self> {
+        let socket = socket.as_ref().to_owned();
+        let (link, welcome) = open(&socket).await?;
+        Ok(Self {
+            connection: Arc::new(Connection { socket, welcome, link: Mutex::new(link) }),
+            timeout: Duration::from_secs(10),
+            patience: Duration::from_secs(30),
+        })
+    }
+
+    /// A clone whose transactions are aborted this long after they begin, instead of 10 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// A clone that keeps trying for this long in [`Self::transact`] and [`Self::resolve`], instead
+    /// of 30 s.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// This host's place in the cluster.
+    pub fn id(&self) -> HostId {
+        self.connection.welcome.host
+    }
+
+    /// The size of the cluster.
+    pub fn hosts(&self) -> u32 {
+        self.connection.welcome.hosts
+    }
+
+    /// Runs `work` in a transaction and commits it, or aborts it if `work` fails.
+    ///
+    /// After a deadlock, a timeout, a failure or overload, `work` runs again in a new transaction
+    /// of the same age. An unknown outcome is resolved first, so at most one run ever takes effect.
+    /// When patience runs out, the last error is returned.
+    pub async fn transact<T, F>(&self, mut work: impl FnMut(Caller) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let started = Instant::now();
+        let mut backoff = Backoff::new();
+        let mut age = None;
+        loop {
+            match self.try_once(&mut age, &mut work).await {
+                Err(error) if error.is_transient() && started.elapsed() < self.patience => {
+                    backoff.pause().await;
+                }
+                done => return done,
+            }
+        }
+    }
+
+    async fn try_once<T, F>(
+        &self,
+        age: &mut Option<u64>,
+        work: impl FnOnce(Caller) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let txn = self.begin_aged(*age).await?;
+        *age = Some(txn.age());
+        let value = work(Caller::clone(&txn)).await?;
+        match txn.commit().await {
+            Err(Error::Unknown(id)) if self.resolve(id).await? => Ok(value),
+            Err(Error::Unknown(id)) => Err(transaction::lost_in_commit(id)),
+            known => known.map(|()| value),
+        }
+    }
+
+    /// Begins a transaction.
+    pub async fn begin(&self) -> Result<Transaction> {
+        self.begin_aged(None).await
+    }
+
+    /// Begins a transaction. A retry passes the [`Caller::age`] of the first try, so that it does
+    /// not lose every deadlock.
+    pub async fn begin_aged(&self, age: Option<u64>) -> Result<Transaction> {
+        let begin = async { Transaction::begin(self.link().await?, self.timeout, age).await };
+        begin.await.map_err(Error::before_commit)
+    }
+
+    /// What is known now of a transaction that was born on any host.
+    pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
+        match self.link().await?.ask(|tag| AskOutcome { tag, txn }).await? {
+            Notice::Known(known) => Ok(known.outcome()),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Waits for a transaction's outcome, through restarts of the daemon: true if it committed,
+    /// false if it aborted or changed nothing. The error is [`Error::Unknown`] if patience runs out
+    /// or the outcome is forgotten.
+    pub async fn resolve(&self, txn: TxnId) -> Result<bool> {
+        let decided = async {
+            let mut backoff = Backoff::new();
+            loop {
+                match self.outcome(txn).await {
+                    Ok(Outcome::Committed) => return Some(true),
+                    Ok(Outcome::Aborted) => return Some(false),
+                    Ok(Outcome::Undecided) | Err(Error::Disconnected(_)) => backoff.pause().await,
+                    Ok(Outcome::Forgotten) | Err(_) => return None,
+                }
+            }
+        };
+        let decided = timeout_at(Instant::now() + self.patience, decided).await;
+        decided.ok().flatten().ok_or(Error::Unknown(txn))
+    }
+
+    /// How the host is doing.
+    pub async fn status(&self) -> Result<Status> {
+        match self.link().await?.ask(|tag| AskStatus { tag }).await? {
+            Notice::Status(status) => Ok(status),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Drops the connection, as the death of this process would. The next request makes a new one.
+    pub async fn disconnect(&self) {
+        self.connection.link.lock().await.close();
+    }
+
+    async fn link(&self) -> Result<Link> {
+        let mut link = self.connection.link.lock().await;
+        if link.is_closed() {
+            *link = open(&self.connection.socket).await?.0;
+        }
+        Ok(link.clone())
+    }
+}
+
+/// Opens a link whose socket is run by a task of its own.
+async fn open(path: &Path) -> Result<(Link, Welcome)> {
+    let (link, mut socket, welcome) = Link::open(path).await?;
+    tokio::spawn(async move {
+        let unasked =
+            socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
+        if let Ok(notice) = unasked.await {
+            tracing::error!(?notice, "closing the connection to the daemon");
+        }
+    });
+    Ok((link, welcome))
+}

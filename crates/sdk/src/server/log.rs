@@ -1,0 +1,125 @@
+//! A server's own part of its host's shared log.
+
+use std::{
+    sync::{Arc, Mutex},
+    vec,
+};
+
+use amalgam_wire::{
+    Lsn, TxnId,
+    local::{self, Attached, Force, LogRecord, MoveTail, Notice, Write},
+};
+use bytes::Bytes;
+
+use crate::{
+    Result,
+    caller::within_limit,
+    link::{Asked, Link, lock, unexpected},
+};
+
+/// The records of one server, and nobody else's. It belongs to one connection: after that is lost,
+/// nothing that it writes arrives.
+#[derive(Clone)]
+pub struct Log {
+    link: Link,
+    extent: Arc<Mutex<Extent>>,
+}
+
+struct Extent {
+    tail: Lsn,
+    next: Lsn,
+}
+
+impl Log {
+    pub(super) fn new(link: Link, attached: &Attached) -> Self {
+        let extent = Extent { tail: attached.tail, next: attached.next };
+        Self { link, extent: Arc::new(Mutex::new(extent)) }
+    }
+
+    /// The first record that is kept.
+    pub fn tail(&self) -> Lsn {
+        lock(&self.extent).tail
+    }
+
+    /// The number that the next record will get.
+    pub fn next(&self) -> Lsn {
+        lock(&self.extent).next
+    }
+
+    /// Appends a record, which stands or falls with `txn` if there is one. A recoverable vote
+    /// forces it. Outside of votes, wait for a [`Self::force`] at least once in every 4 MiB.
+    pub fn write(&self, txn: Option<TxnId>, data: impl Into<Bytes>) -> Result<Lsn> {
+        let data = within_limit(data.into())?;
+        let mut extent = lock(&self.extent);
+        let lsn = extent.next;
+        extent.next += 1;
+        self.link.send(Write { lsn, txn, data });
+        Ok(lsn)
+    }
+
+    /// Waits until all earlier records are on the disks of a majority.
+    pub async fn force(&self) -> Result<()> {
+        self.link.ask(|tag| Force { tag }).await.map(drop)
+    }
+
+    /// Reads one forced record.
+    pub async fn read(&self, lsn: Lsn) -> Result<Option<LogRecord>> {
+        let scan = |tag| local::Scan { tag, from: lsn, limit: Some(1), txn: None };
+        match self.link.ask(scan).await? {
+            Notice::Scanned(page) => Ok(page.records.into_iter().find(|record| record.lsn == lsn)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Reads the forced records from `from` on, in order.
+    pub fn scan(&self, from: Lsn) -> Scan {
+        Scan::new(self.link.clone(), from, None)
+    }
+
+    /// Reads the forced records of one transaction, in order.
+    pub fn scan_transaction(&self, txn: TxnId) -> Scan {
+        Scan::new(self.link.clone(), self.tail(), Some(txn))
+    }
+
+    /// Gives up the records below `lsn`.
+    pub fn move_tail(&self, lsn: Lsn) {
+        let mut extent = lock(&self.extent);
+        extent.tail = lsn.clamp(extent.tail, extent.next);
+        self.link.send(MoveTail { lsn: extent.tail });
+    }
+}
+
+/// Records on their way from the log. The next page is fetched while this one is read.
+pub struct Scan {
+    link: Link,
+    txn: Option<TxnId>,
+    page: vec::IntoIter<LogRecord>,
+    next_page: Option<Asked>,
+}
+
+impl Scan {
+    fn new(link: Link, from: Lsn, txn: Option<TxnId>) -> Self {
+        let mut scan = Self { link, txn, page: Vec::new().into_iter(), next_page: None };
+        scan.next_page = Some(scan.ask(from));
+        scan
+    }
+
+    /// The next record. Its bytes share a whole page's memory, so copy what is kept.
+    pub async fn next(&mut self) -> Result<Option<LogRecord>> {
+        while let (0, Some(asked)) = (self.page.len(), &mut self.next_page) {
+            let answer = asked.await;
+            self.next_page = None;
+            let page = match answer? {
+                Notice::Scanned(page) => page,
+                other => return Err(unexpected(other)),
+            };
+            self.next_page = page.next.map(|from| self.ask(from));
+            self.page = page.records.into_iter();
+        }
+        Ok(self.page.next())
+    }
+
+    fn ask(&self, from: Lsn) -> Asked {
+        self.link.ask(|tag| local::Scan { tag, from, limit: None, txn: self.txn })
+    }
+}

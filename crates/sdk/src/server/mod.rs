@@ -1,0 +1,142 @@
+//! Servers that keep their own state and choose their own commit style.
+//!
+//! Most servers want [`crate::store`] instead. One that does not implements [`Server`], and gives
+//! [`serve`] a function that makes it. That function runs again for each new connection to the
+//! daemon, because the daemon takes a lost connection for the server's crash.
+
+mod alarm;
+mod handlers;
+mod log;
+mod reconnect;
+mod waits;
+
+use std::{convert::Infallible, path::Path, task::Poll};
+
+use amalgam_wire::{
+    HostId, Style, TxnId, Vote,
+    local::{Attach, Notice, Ready, Welcome},
+};
+use bytes::Bytes;
+
+pub(crate) use self::{alarm::Alarm, handlers::Handlers, reconnect::keep_connected};
+pub use self::{
+    log::{Log, Scan},
+    waits::{Waiting, Waits},
+};
+use crate::{
+    Caller, Result,
+    link::{Link, Socket, unexpected},
+};
+
+/// A server. Its methods run concurrently on the task that called [`serve`], and start in the order
+/// in which the daemon asked for them. Which of them are used depends on its [`Style`].
+pub trait Server: Sync {
+    /// Answers a call. If the transaction aborts meanwhile, this future takes no further step.
+    fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// Votes, for a two-phase server, which must override this. It may call other servers first.
+    /// If it is itself called after that, it is asked again.
+    fn vote(&self, _txn: Caller) -> impl Future<Output = Vote> + Send {
+        async { Vote::Abort }
+    }
+
+    /// The transaction is over, and whatever it held must be let go. Not for a stateless server,
+    /// nor after a read-only vote. An immediate server hears this too early for `committed` to be
+    /// true.
+    fn end(&self, _txn: TxnId, _committed: bool) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
+    /// The server's records take too much room: write a checkpoint, force it, and move the tail.
+    fn checkpoint(&self) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
+}
+
+/// What a server starts from.
+pub struct Start {
+    /// Where it runs.
+    pub host: HostId,
+    /// Its records. One whose transaction is neither marked aborted nor in doubt is committed.
+    pub log: Log,
+    /// The transactions that it voted recoverable for and that are still undecided. It must take
+    /// their locks again now. [`Server::end`] follows for each.
+    pub in_doubt: Vec<TxnId>,
+    /// Where it reports waits.
+    pub waits: Waits,
+}
+
+/// Serves calls to `name`, through any number of restarts of the daemon. `recover` makes the
+/// server, which gets no call before that. Returns only if the name is taken or `recover` fails.
+pub async fn serve<S: Server, F>(
+    socket: impl AsRef<Path>,
+    name: &str,
+    style: Style,
+    recover: impl Fn(Start) -> F,
+) -> Result<Infallible>
+where
+    F: Future<Output = Result<S>>,
+{
+    let recover = &recover;
+    let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
+        let attach = |tag| Attach { tag, name: name.to_owned(), style: style.into() };
+        let attached = match socket.run_until(link.ask(attach)).await? {
+            Notice::Attached(attached) => attached,
+            other => return Err(unexpected(other)),
+        };
+        let alarm = Alarm::new();
+        let waits = Waits::new(link.clone(), alarm.clock());
+        let log = Log::new(link.clone(), &attached);
+        let in_doubt = attached.in_doubt;
+        let start = Start { host: welcome.host, log, in_doubt, waits: waits.clone() };
+        let server = socket.run_until(recover(start)).await?;
+        link.send(Ready {});
+        run(&server, link, socket, waits, alarm).await
+    };
+    keep_connected(socket.as_ref(), session).await
+}
+
+async fn run(
+    server: &impl Server,
+    link: Link,
+    mut socket: Socket,
+    waits: Waits,
+    mut alarm: Alarm,
+) -> Result<Infallible> {
+    let mut handlers = Handlers::default();
+    let turns = socket.run(|context, notices| {
+        for notice in notices.drain(..) {
+            match notice {
+                Notice::Invoke(invoke) => {
+                    let txn = Caller::for_handler(link.clone(), &invoke);
+                    handlers.answer(invoke.call, txn.clone(), server.handle(txn, invoke.payload));
+                }
+                Notice::Prepare(prepare) => {
+                    let txn = Caller::for_voter(link.clone(), prepare.txn);
+                    handlers.vote(txn.clone(), server.vote(txn));
+                }
+                Notice::End(end) => {
+                    handlers.stop(end.txn);
+                    handlers.run(server.end(end.txn, end.committed));
+                }
+                Notice::CheckpointWanted(_) => handlers.run(checkpoint(server)),
+                Notice::Deadlock(notice) => {
+                    // An earlier notice may have ended a wait, and the answer must show that.
+                    handlers.poll(context);
+                    waits.handle_detector(&notice);
+                }
+                other => return Poll::Ready(unexpected(other)),
+            }
+        }
+        handlers.poll(context);
+        alarm.set(waits.flush(), context);
+        Poll::Pending
+    });
+    Err(turns.await?)
+}
+
+async fn checkpoint(server: &impl Server) {
+    if let Err(error) = server.checkpoint().await {
+        tracing::warn!(%error, "the checkpoint failed");
+    }
+}

@@ -1,0 +1,48 @@
+//! A server's life is a series of connections that share nothing.
+
+use std::{convert::Infallible, path::Path, time::Duration};
+
+use amalgam_wire::local::Welcome;
+use tokio::time::Instant;
+
+use crate::{
+    Error, Result,
+    backoff::Backoff,
+    link::{Link, Socket},
+};
+
+/// The name may still be held by this server's last process, whose death the daemon has yet to see.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Runs `session` on a new connection whenever the daemon can be reached, until it fails for good.
+pub(crate) async fn keep_connected<F>(
+    path: &Path,
+    mut session: impl FnMut(Link, Socket, Welcome) -> F,
+) -> Result<Infallible>
+where
+    F: Future<Output = Result<Infallible>>,
+{
+    let mut backoff = Backoff::new();
+    let mut first_refusal = None;
+    loop {
+        let (link, socket, welcome) = match Link::open(path).await {
+            Err(Error::Disconnected(_)) => {
+                backoff.pause().await;
+                continue;
+            }
+            opened => opened?,
+        };
+        let Err(error) = session(link, socket, welcome).await;
+        match &error {
+            Error::Disconnected(_) => (backoff, first_refusal) = (Backoff::new(), None),
+            Error::Refused(_) => {
+                if first_refusal.get_or_insert_with(Instant::now).elapsed() > REFUSAL_PATIENCE {
+                    return Err(error);
+                }
+            }
+            _ => return Err(error),
+        }
+        tracing::warn!(%error, "starting over");
+        backoff.pause().await;
+    }
+}

@@ -1,0 +1,139 @@
+//! A transactional key-value store, for a server that wants to write no recovery code.
+//!
+//! [`serve`] runs a handler for each call, and the handler reads and writes through an [`Access`].
+//! Locks are held until the transaction ends, so transactions are serializable. All values are in
+//! memory. A recoverable store also keeps them in its host's log, as redo and checkpoints.
+//!
+//! The logic is in [`Machine`], which does no I/O, so that the simulator can run it as it is. This
+//! file and `access.rs` only connect it to a socket and to futures.
+
+mod access;
+mod batch;
+mod machine;
+mod recovery;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    path::Path,
+    sync::{Arc, Mutex},
+    task::{Context, Poll},
+};
+
+use amalgam_wire::local::{Invoke, Notice};
+use bytes::Bytes;
+
+use self::access::Shared;
+pub use self::{
+    access::Access,
+    batch::ENTRY_BYTES_MAX,
+    machine::{Hurdle, Machine, Operation, Step},
+};
+use crate::{
+    Caller, Result,
+    link::{Link, Socket, lock},
+    server::{Alarm, Handlers, keep_connected},
+};
+
+type Values = BTreeMap<Bytes, Bytes>;
+
+/// `None` deletes.
+type Writes = BTreeMap<Bytes, Option<Bytes>>;
+
+/// What a store keeps through a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// Every commit.
+    Recoverable,
+    /// Nothing: it starts empty whenever its process or its daemon does. It never uses a disk.
+    Volatile,
+}
+
+/// Serves calls to `name` with `handler`, through any number of restarts of the daemon. Returns
+/// only if the name is taken or its records are not a store's.
+///
+/// Handlers run concurrently on the calling task. One whose transaction aborts is dropped. One that
+/// fails after it has written aborts the transaction, so that half a call never commits.
+pub async fn serve<F>(
+    socket: impl AsRef<Path>,
+    name: &str,
+    durability: Durability,
+    handler: impl Fn(Access, Bytes) -> F,
+) -> Result<Infallible>
+where
+    F: Future<Output = Result<Bytes>> + Send,
+{
+    let session = |link, socket, _| run(link, socket, Machine::new(name, durability), &handler);
+    keep_connected(socket.as_ref(), session).await
+}
+
+async fn run<F>(
+    link: Link,
+    mut socket: Socket,
+    machine: Machine,
+    handler: impl Fn(Access, Bytes) -> F,
+) -> Result<Infallible>
+where
+    F: Future<Output = Result<Bytes>> + Send,
+{
+    let alarm = Alarm::new();
+    let shared = Arc::new(Mutex::new(Shared::new(machine, alarm.clock())));
+    let mut driver = Driver { link, shared, handlers: Handlers::default(), alarm };
+    let turn = socket.run(|context, notices| match driver.turn(context, notices, &handler) {
+        Ok(()) => Poll::Pending,
+        Err(error) => Poll::Ready(error),
+    });
+    Err(turn.await?)
+}
+
+struct Driver<'a> {
+    link: Link,
+    shared: Arc<Mutex<Shared>>,
+    handlers: Handlers<'a>,
+    alarm: Alarm,
+}
+
+impl<'a> Driver<'a> {
+    fn turn<F>(
+        &mut self,
+        context: &mut Context<'_>,
+        notices: &mut VecDeque<Notice>,
+        handler: impl Fn(Access, Bytes) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<Bytes>> + Send + 'a,
+    {
+        lock(&self.shared).machine.replay_backlog()?;
+        for notice in notices.drain(..) {
+            lock(&self.shared).machine.handle_notice(&notice)?;
+            match notice {
+                Notice::Invoke(invoke) => self.start(invoke, &handler),
+                Notice::End(end) => self.handlers.stop(end.txn),
+                _ => {}
+            }
+        }
+        lock(&self.shared).flush(&self.link);
+        self.handlers.poll(context);
+        let mut shared = lock(&self.shared);
+        shared.flush(&self.link);
+        self.alarm.set(shared.machine.wake_at(), context);
+        if shared.machine.has_backlog() {
+            context.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    fn start<F>(&mut self, invoke: Invoke, handler: impl Fn(Access, Bytes) -> F)
+    where
+        F: Future<Output = Result<Bytes>> + Send + 'a,
+    {
+        let caller = Caller::for_handler(self.link.clone(), &invoke);
+        let access = Access::new(caller.clone(), self.shared.clone());
+        let reply = handler(access.clone(), invoke.payload);
+        let reply = async move { reply.await.map_err(|error| access.escalate(error)) };
+        self.handlers.answer(invoke.call, caller, reply);
+    }
+}

@@ -1,0 +1,153 @@
+//! What a store writes to the log, and when: redo, checkpoints, and the pace of both.
+//!
+//! **Pace.** Small redo is written at the vote. Bulk data, which is the redo of a large transaction
+//! and the chunks of a checkpoint, takes turns: one batch, one force, and then the next.
+//!
+//! **Checkpoints** stop nothing. One picks a *base* at or below all undecided redo, copies the
+//! committed values in key order while they go on changing, and moves the tail to the base. Every
+//! change that a chunk misses thus has its redo above the base, and on replay redo wins.
+//!
+//! A chunk of an earlier checkpoint promises that only for its own, lower base. If it outlived that
+//! redo it could bring back a deleted key. So a checkpoint waits until its base can be above all
+//! earlier chunks.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Bound,
+};
+
+use amalgam_wire::{
+    Lsn, TxnId,
+    local::{Force, MoveTail, Request, Write},
+};
+use bytes::Bytes;
+
+use super::{Values, batch::Batch};
+
+/// The machine has one question open at most, so it needs only one tag.
+pub(super) const TAG: u64 = 1;
+
+/// One transaction's writes on their way to the log.
+#[derive(Default)]
+pub(super) struct Redo {
+    pub unwritten: Batch,
+    /// Its first record, if it has one.
+    pub first: Option<Lsn>,
+}
+
+/// Who may write a batch.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Turn {
+    Transaction(TxnId),
+    Checkpoint,
+}
+
+#[derive(Default)]
+enum Checkpoint {
+    #[default]
+    Idle,
+    /// Until no undecided redo lies below `floor`.
+    Waiting { floor: Lsn },
+    /// Has copied the keys before `from`.
+    Copying { base: Lsn, from: Bound<Bytes> },
+    /// Until its last chunk is forced.
+    Copied { base: Lsn },
+}
+
+#[derive(Default)]
+pub(super) struct Writer {
+    next: Lsn,
+    /// The first record of each transaction that has not ended.
+    undecided: BTreeSet<Lsn>,
+    checkpoint: Checkpoint,
+    turns: VecDeque<Turn>,
+    forcing: bool,
+}
+
+impl Writer {
+    pub fn new(next: Lsn, undecided: BTreeSet<Lsn>) -> Self {
+        Self { next, undecided, ..Self::default() }
+    }
+
+    pub fn write_redo(&mut self, txn: TxnId, redo: &mut Redo, out: &mut VecDeque<Request>) {
+        if !redo.unwritten.is_empty() {
+            self.undecided.insert(*redo.first.get_or_insert(self.next));
+            self.write(Some(txn), &mut redo.unwritten, out);
+        }
+    }
+
+    /// Its transaction has ended.
+    pub fn retire(&mut self, redo: &Redo) {
+        if let Some(first) = redo.first {
+            self.undecided.remove(&first);
+            self.begin_copying();
+        }
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        if let Checkpoint::Idle = self.checkpoint {
+            self.checkpoint = Checkpoint::Waiting { floor: self.next };
+            self.begin_copying();
+        }
+    }
+
+    pub fn want_turn(&mut self, turn: Turn) {
+        if !self.turns.contains(&turn) {
+            self.turns.push_back(turn);
+        }
+    }
+
+    /// Whoever gets a turn writes one batch and calls [`Self::force`].
+    pub fn poll_turn(&mut self) -> Option<Turn> {
+        if self.forcing { None } else { self.turns.pop_front() }
+    }
+
+    pub fn force(&mut self, out: &mut VecDeque<Request>) {
+        self.forcing = true;
+        out.push_back(Force { tag: TAG }.into());
+    }
+
+    pub fn handle_forced(&mut self, out: &mut VecDeque<Request>) {
+        self.forcing = false;
+        if let Checkpoint::Copied { base } = self.checkpoint {
+            self.checkpoint = Checkpoint::Idle;
+            out.push_back(MoveTail { lsn: base }.into());
+        }
+    }
+
+    /// Takes the checkpoint's turn.
+    pub fn write_chunk(&mut self, values: &Values, out: &mut VecDeque<Request>) {
+        let Checkpoint::Copying { base, from } = &self.checkpoint else { return };
+        let mut rest = values.range::<Bytes, _>((from.as_ref(), Bound::Unbounded));
+        let mut chunk = Batch::default();
+        let last = rest.find(|(key, value)| {
+            chunk.push((key, Some(value)));
+            chunk.is_full()
+        });
+        self.checkpoint = match last {
+            Some((key, _)) => {
+                self.turns.push_back(Turn::Checkpoint);
+                Checkpoint::Copying { base: *base, from: Bound::Excluded(key.clone()) }
+            }
+            None => Checkpoint::Copied { base: *base },
+        };
+        if !chunk.is_empty() {
+            self.write(None, &mut chunk, out);
+        }
+        self.force(out);
+    }
+
+    fn begin_copying(&mut self) {
+        let Checkpoint::Waiting { floor } = self.checkpoint else { return };
+        let base = self.undecided.first().copied().unwrap_or(self.next);
+        if base >= floor {
+            self.checkpoint = Checkpoint::Copying { base, from: Bound::Unbounded };
+            self.want_turn(Turn::Checkpoint);
+        }
+    }
+
+    fn write(&mut self, txn: Option<TxnId>, batch: &mut Batch, out: &mut VecDeque<Request>) {
+        out.push_back(Write { lsn: self.next, txn, data: batch.take() }.into());
+        self.next += 1;
+    }
+}
