@@ -31,7 +31,7 @@ use crate::{
 /// A server. Its methods run concurrently on the task that called [`serve`], and start in the order
 /// in which the daemon asked for them. Which of them are used depends on its [`Style`].
 pub trait Server: Sync {
-    /// Answers a call. If the transaction aborts meanwhile, this future takes no further step.
+    /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
 
     /// Votes, for a two-phase server, which must override this. It may call other servers first.
