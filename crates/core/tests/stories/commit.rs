@@ -1,0 +1,216 @@
+//! Commit while every host stays up.
+
+use amalgam_core::Input;
+use amalgam_wire::{Outcome, Reason, Style, Vote, local, peer::Message};
+
+use crate::stage::{Stage, hears};
+
+#[test]
+fn a_deep_tree_commits_and_a_reader_hears_no_more() {
+    let mut stage = Stage::new(5);
+    let owner = stage.owner(0);
+    let [a, b, c] = [1, 2, 3].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, a, b, c]);
+    stage.commit(owner, txn);
+    stage.vote(a, Vote::ReadOnly);
+    stage.vote(b, Vote::Volatile);
+    assert_eq!(stage.next(owner), None, "one vote is still missing");
+    stage.vote(c, Vote::Recoverable);
+
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(b) && stage.ended(c));
+    assert_eq!(stage.next(a), None);
+    assert!(stage.is_idle());
+    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+}
+
+#[test]
+fn each_vote_costs_only_what_it_must() {
+    let cost_of = |vote| {
+        let mut stage = Stage::new(5);
+        let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+        let forces = |stage: &Stage| [0, 1].map(|host| stage.counter(host, "forces"));
+        let before = forces(&stage);
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, server]);
+        stage.commit(owner, txn);
+        stage.vote(server, vote);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        [0, 1].map(|host| forces(&stage)[host] - before[host])
+    };
+    assert_eq!(cost_of(Vote::ReadOnly), [0, 0]);
+    assert_eq!(cost_of(Vote::Volatile), [1, 0]);
+    assert_eq!(cost_of(Vote::Recoverable), [1, 1]);
+}
+
+#[test]
+fn one_no_undoes_what_others_have_prepared() {
+    let mut stage = Stage::new(5);
+    let owner = stage.owner(0);
+    let [yes, no] = [1, 2].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, yes]);
+    stage.call(txn, &[owner, no]);
+    stage.commit(owner, txn);
+    stage.vote(yes, Vote::Recoverable);
+    stage.vote(no, Vote::Abort);
+
+    assert_eq!(stage.finished(owner), Err(Reason::Vetoed));
+    assert!(!stage.ended(yes));
+    stage.pass_ms(200);
+    assert_eq!(stage.scan(yes), [true]);
+}
+
+#[test]
+fn a_host_reached_twice_votes_once() {
+    let mut stage = Stage::new(5);
+    let owner = stage.owner(0);
+    let [a, b, shared] = [1, 2, 3].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, a, shared]);
+    stage.call(txn, &[owner, b, shared]);
+    stage.commit(owner, txn);
+    for server in [a, b, shared] {
+        stage.vote(server, Vote::Recoverable);
+    }
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(shared));
+    assert_eq!(stage.next(shared), None);
+}
+
+#[test]
+fn late_work_voids_a_vote_and_a_late_joiner_votes_too() {
+    let mut stage = Stage::new(5);
+    let owner = stage.owner(0);
+    let [cache, voted, joiner] = [1, 2, 3].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, cache]);
+    stage.call(txn, &[owner, voted]);
+    stage.commit(owner, txn);
+    stage.vote(voted, Vote::Recoverable);
+
+    hears!(stage, cache, Prepare);
+    for server in [voted, joiner] {
+        stage.send_call(cache, None, txn, server);
+        let invoke = hears!(stage, server, Invoke);
+        assert!(invoke.late);
+        stage.reply(server, invoke.call);
+        assert_eq!(stage.returned(cache), Ok(()));
+    }
+    stage.cast(cache, txn, Vote::ReadOnly);
+    stage.vote(voted, Vote::Recoverable);
+    assert_eq!(stage.next(owner), None, "the joiner has yet to vote");
+    stage.vote(joiner, Vote::Recoverable);
+
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(voted) && stage.ended(joiner));
+}
+
+#[test]
+fn one_phase_servers_hear_the_end_each_at_its_time() {
+    let mut stage = Stage::new(5);
+    let owner = stage.owner(0);
+    let voter = stage.server(1, "voter");
+    let stateless = stage.styled_server(2, "stateless", Style::Stateless);
+    let immediate = stage.styled_server(2, "immediate", Style::Immediate);
+    let standard = stage.styled_server(2, "standard", Style::Standard);
+    let delayed = stage.styled_server(2, "delayed", Style::Delayed);
+    let txn = stage.begin(owner);
+    for server in [voter, stateless, immediate, standard, delayed] {
+        stage.call(txn, &[owner, server]);
+    }
+    stage.commit(owner, txn);
+    hears!(stage, immediate, End);
+    assert_eq!(stage.next(standard), None);
+
+    stage.lose(|_, to, message| to == 1 && matches!(message, Message::Commit(_)));
+    stage.vote(voter, Vote::Recoverable);
+    assert!(stage.ended(standard));
+    assert_eq!(stage.next(delayed), None, "host 1 has not heard");
+
+    let (from, to, commit) = stage.lost.remove(0);
+    stage.input(to, Input::Message(from, commit));
+    assert!(stage.ended(voter) && stage.ended(delayed));
+    assert_eq!(stage.next(stateless), None);
+    assert!(stage.is_idle());
+}
+
+#[test]
+fn only_the_owner_commits_and_only_when_its_calls_have_returned() {
+    let mut stage = Stage::new(4);
+    let (owner, stranger, server) = (stage.owner(0), stage.owner(0), stage.server(1, "s"));
+    let txn = stage.begin(owner);
+    stage.commit(stranger, txn);
+    hears!(stage, stranger, Refused);
+    stage.send_call(stranger, None, txn, server);
+    assert_eq!(stage.returned(stranger), Err(Reason::Failure));
+
+    stage.send_call(owner, None, txn, server);
+    stage.commit(owner, txn);
+    hears!(stage, owner, Refused);
+    let call = hears!(stage, server, Invoke).call;
+    stage.reply(server, call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    stage.vote(server, Vote::ReadOnly);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_server_may_not_leave_a_call_running() {
+    let mut stage = Stage::new(4);
+    let owner = stage.owner(0);
+    let [hasty, slow] = [1, 2].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, hasty);
+    let call = hears!(stage, hasty, Invoke).call;
+    stage.send_call(hasty, Some(call), txn, slow);
+    stage.reply(hasty, call);
+
+    assert_eq!(stage.returned(owner), Err(Reason::Vetoed));
+    hears!(stage, slow, Invoke);
+    assert!(!stage.ended(slow));
+}
+
+#[test]
+fn an_owner_that_dies_or_runs_out_of_time_leaves_nothing_behind() {
+    let mut stage = Stage::new(4);
+    let (dying, idle, server) = (stage.owner(0), stage.owner(0), stage.server(1, "s"));
+    let txn = stage.begin(dying);
+    stage.call(txn, &[dying, server]);
+    stage.kill(dying);
+    assert!(!stage.ended(server));
+
+    let txn = stage.begin(idle);
+    stage.call(txn, &[idle, server]);
+    stage.pass_ms(9_900);
+    assert_eq!(stage.next(server), None);
+    stage.pass_ms(200);
+    assert!(!stage.ended(server));
+    stage.commit(idle, txn);
+    assert_eq!(stage.finished(idle), Err(Reason::Timeout));
+    assert!(stage.is_idle());
+}
+
+#[test]
+fn a_server_that_never_votes_is_given_up_within_the_promise() {
+    let mut stage = Stage::new(4);
+    let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.commit(owner, txn);
+    stage.pass_ms(3_100);
+    assert_eq!(stage.finished(owner), Err(Reason::Timeout));
+}
+
+#[test]
+fn too_much_work_is_refused_at_begin() {
+    let mut stage = Stage::with(4, |config| config.transactions_max = 1);
+    let owner = stage.owner(0);
+    let txn = stage.begin(owner);
+    stage.ask(owner, local::Begin { tag: 2, timeout_ms: 1000, age: None });
+    assert_eq!(stage.finished(owner), Err(Reason::Overload));
+    stage.ask(owner, local::Cancel { txn });
+    stage.begin(owner);
+}

@@ -1,0 +1,6 @@
+//! The commit protocol, one story at a time: whole hosts joined in memory, with scripted owners and
+//! servers, and a network that the story can stop at any message.
+
+mod commit;
+mod stage;
+mod survival;

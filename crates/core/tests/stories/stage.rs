@@ -1,0 +1,302 @@
+//! Hosts in memory. Messages and disks take no time, and the clock moves only when told to.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use amalgam_core::{Config, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage};
+use amalgam_wire::{
+    Answer, HostId, Outcome, Reason, Style, TxnId, VERSION, Vote,
+    local::{self, Notice, Request},
+    peer::Message,
+};
+
+/// Takes a process's next notice, which must be of this kind.
+macro_rules! hears {
+    ($stage:expr, $process:expr, $kind:ident) => {
+        match $stage.next($process) {
+            Some(amalgam_wire::local::Notice::$kind(notice)) => notice,
+            other => panic!("expected {}, got {other:?}", stringify!($kind)),
+        }
+    };
+}
+pub(crate) use hears;
+
+/// A process on some host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Process {
+    pub host: HostId,
+    session: SessionId,
+    name: &'static str,
+}
+
+type Filter = Box<dyn Fn(HostId, HostId, &Message) -> bool>;
+
+pub struct Stage {
+    now: Time,
+    configs: Vec<Config>,
+    disks: Vec<MemoryStorage>,
+    hosts: Vec<Option<Host>>,
+    notices: BTreeMap<SessionId, VecDeque<Notice>>,
+    next_lsns: BTreeMap<SessionId, u64>,
+    loses: Filter,
+    /// What the network has lost, in case a story wants it to turn up after all.
+    pub lost: Vec<(HostId, HostId, Message)>,
+    counter: u64,
+}
+
+impl Stage {
+    pub fn new(hosts: u32) -> Self {
+        Self::with(hosts, |_| {})
+    }
+
+    pub fn with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
+        let config = |host| {
+            let mut config = Config::new(host, Placement::ring(hosts, 4));
+            config.segment_bytes = 64 << 10;
+            config.force_pace = Duration::ZERO;
+            adjust(&mut config);
+            config
+        };
+        let mut stage = Self {
+            now: Time(1 << 40),
+            configs: (0..hosts).map(config).collect(),
+            disks: (0..hosts).map(|_| MemoryStorage::new()).collect(),
+            hosts: (0..hosts).map(|_| None).collect(),
+            notices: BTreeMap::new(),
+            next_lsns: BTreeMap::new(),
+            loses: Box::new(|_, _, _| false),
+            lost: Vec::new(),
+            counter: 0,
+        };
+        for host in 0..hosts {
+            Host::init(&stage.configs[host as usize], &mut stage.disks[host as usize]).unwrap();
+            stage.boot(host);
+        }
+        stage.pass_ms(1000);
+        stage
+    }
+
+    fn boot(&mut self, host: HostId) {
+        let (at, seed) = (host as usize, self.fresh());
+        let recovered =
+            Host::recover(self.configs[at].clone(), &mut self.disks[at], self.now, seed);
+        self.hosts[at] = Some(recovered.unwrap());
+    }
+
+    /// The host loses power, and nobody is told.
+    pub fn crash(&mut self, host: HostId) {
+        self.hosts[host as usize] = None;
+        self.disks[host as usize].power_loss(0);
+    }
+
+    pub fn restart(&mut self, host: HostId) {
+        self.crash(host);
+        self.boot(host);
+        self.settle();
+    }
+
+    /// From now on the network loses these messages, and no others.
+    pub fn lose(&mut self, filter: impl Fn(HostId, HostId, &Message) -> bool + 'static) {
+        self.loses = Box::new(filter);
+    }
+
+    pub fn heal(&mut self) {
+        self.lose(|_, _, _| false);
+    }
+
+    pub fn input(&mut self, host: HostId, input: Input) {
+        self.hosts[host as usize].as_mut().unwrap().handle(self.now, input);
+        self.settle();
+    }
+
+    pub fn pass_ms(&mut self, ms: u64) {
+        let end = self.now + Duration::from_millis(ms);
+        self.settle();
+        while self.now < end {
+            let wake_at = self.hosts.iter().flatten().filter_map(Host::wake_at).min();
+            self.now = wake_at.unwrap_or(end).clamp(Time(self.now.0 + 1), end);
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        loop {
+            let mut outputs = Vec::new();
+            for (from, host) in (0..).zip(&mut self.hosts) {
+                let Some(host) = host else { continue };
+                host.flush(self.now);
+                outputs.extend(std::iter::from_fn(|| host.outbox().poll()).map(|it| (from, it)));
+            }
+            if outputs.is_empty() {
+                return;
+            }
+            outputs.into_iter().for_each(|(from, output)| self.carry_out(from, output));
+        }
+    }
+
+    fn carry_out(&mut self, from: HostId, output: Output) {
+        let (to, input) = match output {
+            Output::Notice(session, notice) => {
+                return self.notices.entry(session).or_default().push_back(notice);
+            }
+            Output::Close(_) => return,
+            Output::Stop(fatal) => panic!("host {from} stopped: {fatal}"),
+            Output::Message(to, message) if (self.loses)(from, to, &message) => {
+                return self.lost.push((from, to, message));
+            }
+            Output::Message(to, message) => (to, Input::Message(from, message)),
+            Output::Disk(request) => {
+                (from, Input::Disk(request.execute(&mut self.disks[from as usize])))
+            }
+        };
+        if let Some(host) = &mut self.hosts[to as usize] {
+            host.handle(self.now, input);
+        }
+    }
+
+    pub fn counter(&self, host: HostId, name: &str) -> u64 {
+        self.status(host).counters.get(name).copied().unwrap_or(0)
+    }
+
+    pub fn status(&self, host: HostId) -> local::Status {
+        self.hosts[host as usize].as_ref().unwrap().status()
+    }
+
+    /// No host that is up holds anything of any transaction.
+    pub fn is_idle(&self) -> bool {
+        self.hosts.iter().flatten().all(|host| host.status().transactions == 0)
+    }
+
+    fn fresh(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+}
+
+/// What processes do.
+impl Stage {
+    pub fn next(&mut self, process: Process) -> Option<Notice> {
+        self.notices.get_mut(&process.session)?.pop_front()
+    }
+
+    pub fn ask(&mut self, process: Process, request: impl Into<Request>) {
+        self.input(process.host, Input::Request(process.session, request.into()));
+    }
+
+    pub fn owner(&mut self, host: HostId) -> Process {
+        let process = Process { host, session: SessionId(self.fresh()), name: "" };
+        self.ask(process, local::Hello { version: VERSION });
+        hears!(self, process, Welcome);
+        process
+    }
+
+    pub fn server(&mut self, host: HostId, name: &'static str) -> Process {
+        self.styled_server(host, name, Style::TwoPhase)
+    }
+
+    pub fn styled_server(&mut self, host: HostId, name: &'static str, style: Style) -> Process {
+        let (server, _) = self.attach(host, name, style);
+        self.ask(server, local::Ready {});
+        server
+    }
+
+    /// A server that has yet to say that it is ready, and what it is in doubt about.
+    pub fn attach(
+        &mut self,
+        host: HostId,
+        name: &'static str,
+        style: Style,
+    ) -> (Process, Vec<TxnId>) {
+        let server = Process { name, ..self.owner(host) };
+        self.ask(server, local::Attach { tag: 1, name: name.into(), style: style.into() });
+        let attached = hears!(self, server, Attached);
+        self.next_lsns.insert(server.session, attached.next);
+        (server, attached.in_doubt)
+    }
+
+    pub fn kill(&mut self, process: Process) {
+        self.input(process.host, Input::Disconnected(process.session));
+    }
+
+    pub fn begin(&mut self, owner: Process) -> TxnId {
+        self.ask(owner, local::Begin { tag: 1, timeout_ms: 10_000, age: None });
+        hears!(self, owner, Begun).txn
+    }
+
+    pub fn send_call(&mut self, from: Process, within: Option<u64>, txn: TxnId, to: Process) {
+        let (tag, host, service) = (self.fresh(), to.host, to.name.into());
+        self.ask(
+            from,
+            local::Call { tag, txn, host, service, payload: Default::default(), within },
+        );
+    }
+
+    pub fn reply(&mut self, server: Process, call: u64) {
+        self.ask(server, local::Reply { call, result: Answer::Reply(Default::default()).into() });
+    }
+
+    /// The first process calls the second, which calls the third, and so on; then all reply.
+    pub fn call(&mut self, txn: TxnId, chain: &[Process]) {
+        self.call_within(txn, None, chain);
+    }
+
+    fn call_within(&mut self, txn: TxnId, within: Option<u64>, chain: &[Process]) {
+        let [from, to, ..] = *chain else { return };
+        self.send_call(from, within, txn, to);
+        let call = hears!(self, to, Invoke).call;
+        self.call_within(txn, Some(call), &chain[1..]);
+        self.reply(to, call);
+        assert_eq!(self.returned(from), Ok(()));
+    }
+
+    pub fn returned(&mut self, caller: Process) -> Result<(), Reason> {
+        match hears!(self, caller, Returned).result.answer {
+            Some(Answer::Aborted(abort)) => Err(abort.reason()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn commit(&mut self, owner: Process, txn: TxnId) {
+        self.ask(owner, local::Commit { tag: 1, txn });
+    }
+
+    /// The server is asked, and votes.
+    pub fn vote(&mut self, server: Process, vote: Vote) {
+        let txn = hears!(self, server, Prepare).txn;
+        self.cast(server, txn, vote);
+    }
+
+    pub fn cast(&mut self, server: Process, txn: TxnId, vote: Vote) {
+        if vote == Vote::Recoverable {
+            let next = self.next_lsns.entry(server.session).or_default();
+            let lsn = std::mem::replace(next, *next + 1);
+            self.ask(server, local::Write { lsn, txn: Some(txn), data: "redo".into() });
+        }
+        self.ask(server, local::Ballot { txn, vote: vote.into() });
+    }
+
+    /// Whether the server is told that the transaction committed.
+    pub fn ended(&mut self, server: Process) -> bool {
+        hears!(self, server, End).committed
+    }
+
+    pub fn finished(&mut self, owner: Process) -> Result<Outcome, Reason> {
+        let finished = hears!(self, owner, Finished);
+        finished.abort.as_ref().map_or(Ok(finished.outcome()), |abort| Err(abort.reason()))
+    }
+
+    pub fn outcome(&mut self, host: HostId, txn: TxnId) -> Outcome {
+        let asker = self.owner(host);
+        self.ask(asker, local::AskOutcome { tag: 1, txn });
+        self.pass_ms(600);
+        hears!(self, asker, Known).outcome()
+    }
+
+    /// Whether each of the server's records is aborted.
+    pub fn scan(&mut self, server: Process) -> Vec<bool> {
+        self.ask(server, local::Scan { tag: 1, from: 0, limit: None, txn: None });
+        hears!(self, server, Scanned).records.iter().map(|record| record.aborted).collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! Commit while hosts, servers and messages are lost.
+
+use std::time::Duration;
+
+use amalgam_core::Input;
+use amalgam_wire::{Outcome, Reason, Style, TxnId, Vote, local, peer::Message};
+
+use crate::stage::{Process, Stage, hears};
+
+/// Born on host 0, which hosts 1 to 3 guard. Hosts 4 and 5 have worked and been asked to vote.
+fn asked_to_vote(stage: &mut Stage) -> (Process, TxnId, [Process; 2]) {
+    let owner = stage.owner(0);
+    let [middle, leaf] = [4, 5].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, middle, leaf]);
+    stage.commit(owner, txn);
+    (owner, txn, [middle, leaf])
+}
+
+fn is_commit(message: &Message) -> bool {
+    matches!(message, Message::Commit(_))
+}
+
+#[test]
+fn guardians_finish_a_commit_past_two_dead_hosts() {
+    let mut stage = Stage::new(8);
+    let (owner, _, [middle, leaf]) = asked_to_vote(&mut stage);
+    stage.lose(|_, _, message| is_commit(message));
+    stage.vote(middle, Vote::Recoverable);
+    stage.vote(leaf, Vote::Volatile);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.crash(0);
+    stage.crash(4);
+    stage.pass_ms(500);
+    assert!(stage.ended(leaf));
+}
+
+#[test]
+fn a_decision_that_missed_its_term_is_void() {
+    let mut stage = Stage::new(8);
+    let (owner, txn, [middle, leaf]) = asked_to_vote(&mut stage);
+    stage.lose(|from, _, _| from == 0);
+    stage.vote(middle, Vote::Recoverable);
+    stage.vote(leaf, Vote::Recoverable);
+    stage.pass_ms(500);
+    assert!(!stage.ended(middle) && !stage.ended(leaf));
+    stage.pass_ms(1000);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Undecided), "the root may not guess");
+
+    stage.heal();
+    stage.pass_ms(2000);
+    assert_eq!(stage.counter(0, "decisions_too_late"), 1);
+    assert_eq!(stage.outcome(0, txn), Outcome::Aborted);
+    assert!(stage.is_idle());
+}
+
+#[test]
+fn without_a_majority_the_prepared_wait_and_say_why() {
+    let mut stage = Stage::new(8);
+    let (_, _, [middle, leaf]) = asked_to_vote(&mut stage);
+    stage.lose(|from, _, _| from <= 1);
+    stage.vote(middle, Vote::Recoverable);
+    stage.vote(leaf, Vote::Recoverable);
+    stage.pass_ms(30_000);
+    assert_eq!(stage.next(leaf), None);
+    assert!(stage.status(5).in_doubt[0].why.contains("majority"));
+
+    stage.lose(|from, _, _| from == 0);
+    stage.pass_ms(1000);
+    assert!(!stage.ended(middle) && !stage.ended(leaf));
+}
+
+#[test]
+fn a_participant_cut_off_from_the_birth_host_alone_hears_through_the_guardians() {
+    let mut stage = Stage::new(8);
+    let (owner, _, [middle, leaf]) = asked_to_vote(&mut stage);
+    stage.vote(leaf, Vote::Recoverable);
+    stage.lose(|from, to, _| (from == 0 && to >= 4) || (from >= 4 && to == 0));
+    stage.vote(middle, Vote::Recoverable);
+    stage.pass_ms(1000);
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+    assert!(!stage.ended(middle) && !stage.ended(leaf));
+}
+
+#[test]
+fn a_restarted_server_hears_its_ends_only_once_it_is_ready() {
+    let mut stage = Stage::new(8);
+    let (_, txn, [middle, leaf]) = asked_to_vote(&mut stage);
+    stage.lose(|_, to, message| {
+        to == 5 && (is_commit(message) || matches!(message, Message::Verdicts(_)))
+    });
+    stage.vote(middle, Vote::Recoverable);
+    stage.vote(leaf, Vote::Recoverable);
+    stage.restart(5);
+    stage.pass_ms(1000);
+    let (leaf, in_doubt) = stage.attach(5, "s", Style::TwoPhase);
+    assert_eq!(in_doubt, [txn]);
+
+    stage.heal();
+    stage.pass_ms(500);
+    assert_eq!(stage.scan(leaf), [false]);
+    stage.ask(leaf, local::Ready {});
+    assert!(stage.ended(leaf));
+}
+
+#[test]
+fn a_host_that_restarted_cannot_commit_the_later_half() {
+    for is_second_path in [false, true] {
+        let mut stage = Stage::new(5);
+        let owner = stage.owner(0);
+        let [first, relay] = [1, 2].map(|host| stage.server(host, "s"));
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, first]);
+        stage.restart(1);
+        stage.pass_ms(1000);
+        let again = stage.server(1, "s");
+        if is_second_path {
+            stage.call(txn, &[owner, relay, again]);
+        } else {
+            stage.send_call(owner, None, txn, again);
+            let call = hears!(stage, again, Invoke).call;
+            stage.reply(again, call);
+            assert_eq!(stage.returned(owner), Err(Reason::Failure));
+        }
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure));
+        stage.pass_ms(1500);
+        assert!(stage.is_idle());
+    }
+}
+
+#[test]
+fn a_reader_that_dies_before_its_vote_takes_the_transaction_with_it() {
+    let mut stage = Stage::new(4);
+    let (owner, reader) = (stage.owner(0), stage.server(1, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, reader]);
+    stage.kill(reader);
+    stage.server(1, "s");
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+}
+
+#[test]
+fn a_call_that_its_abort_overtook_strands_no_lock_and_never_runs_twice() {
+    let mut stage = Stage::new(4);
+    let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+    let txn = stage.begin(owner);
+    stage.lose(|_, _, message| matches!(message, Message::Call(_)));
+    stage.send_call(owner, None, txn, server);
+    stage.ask(owner, local::Cancel { txn });
+
+    let (from, to, call) = stage.lost.remove(0);
+    stage.input(to, Input::Message(from, call.clone()));
+    stage.input(to, Input::Message(from, call));
+    hears!(stage, server, Invoke);
+    stage.pass_ms(1100);
+    assert!(!stage.ended(server));
+    assert!(stage.is_idle());
+}
+
+#[test]
+fn calls_to_a_silent_host_fail_soon_then_at_once_until_it_is_back() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(5, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.lose(|from, to, _| from == 5 || to == 5);
+    stage.send_call(owner, None, txn, server);
+    stage.pass_ms(400);
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
+
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
+
+    stage.heal();
+    stage.pass_ms(1000);
+    assert!(!stage.ended(server));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+}
+
+#[test]
+fn a_commit_is_not_forgotten_while_a_host_may_be_in_doubt() {
+    let retention = Duration::from_secs(8);
+    let mut stage = Stage::with(8, |config| config.outcome_retention = retention);
+    let (_, txn, [middle, leaf]) = asked_to_vote(&mut stage);
+    stage.lose(|_, to, message| to == 5 && is_commit(message));
+    stage.vote(middle, Vote::Recoverable);
+    stage.vote(leaf, Vote::Recoverable);
+    stage.crash(5);
+    stage.pass_ms(60_000);
+    assert_eq!(stage.outcome(6, txn), Outcome::Committed);
+
+    stage.restart(5);
+    stage.pass_ms(5_000);
+    assert_eq!(stage.outcome(6, txn), Outcome::Forgotten);
+    let leaf = stage.server(5, "s");
+    assert_eq!(stage.scan(leaf), [false]);
+}
