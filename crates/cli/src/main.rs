@@ -1,17 +1,46 @@
 //! The one binary. Each command lives in a module of its own.
 
+mod daemon;
+mod init;
+mod outcome;
+mod status;
+mod up;
+
 use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Where a local cluster is, unless a command is told otherwise.
+const DEFAULT_DIRECTORY: &str = ".amalgam";
+
 /// All-or-nothing updates across hosts, through crashes, with deadlocks broken.
 #[derive(Parser)]
 #[command(name = "amalgam", version)]
-enum Command {}
+enum Command {
+    /// Start a local cluster in the background, with the Tidewater Freight services
+    Up(up::Up),
+    /// Stop the local cluster; its data stays
+    Down(up::Down),
+    /// Show how the hosts on this machine are; exits 1 unless all are open
+    Status(status::Args),
+    /// Ask what became of a transaction
+    Outcome(outcome::Args),
+    /// Make the files of a new cluster: placement, certificates and a directory for each host
+    Init(init::Args),
+    /// Run one host's recovery manager
+    Daemon(daemon::Args),
+    #[command(hide = true)]
+    RiggedDaemon(daemon::Args),
+}
 
 fn main() -> anyhow::Result<ExitCode> {
-    match Command::try_parse() {
-        Ok(command) => match command {},
-        Err(error) => error.exit(),
+    match Command::parse() {
+        Command::Up(args) => up::up(args),
+        Command::Down(args) => up::down(args),
+        Command::Status(args) => status::run(args),
+        Command::Outcome(args) => outcome::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Daemon(args) => daemon::run(args),
+        Command::RiggedDaemon(args) => daemon::run_rigged(args),
     }
 }

@@ -1,13 +1,24 @@
-//! Sockets, TLS and the disk thread that drive the core.
+//! Sockets, TLS and the disk that drive the core.
+//!
+//! [`setup`] makes a cluster's files, [`HostConfig`] reads one host's, and [`run`] is that host's
+//! daemon: one event loop for every socket and timer, and threads that only wait for the disk.
+//! [`Probe`] asks a running daemon a question.
 
-/// Overrides of [`amalgam_core::Config`]'s defaults.
-#[derive(Clone, Debug, Default)]
-#[allow(missing_docs)]
-pub struct Settings {
-    pub segment_bytes: Option<u32>,
-    pub force_pace_us: Option<u64>,
-    pub checkpoint_bytes: Option<u64>,
-    pub patience_ms: Option<u64>,
-    pub transactions_max: Option<usize>,
-    pub outcome_retention_s: Option<u64>,
-}
+mod clock;
+mod config;
+mod disk;
+mod event_loop;
+mod links;
+mod poller;
+mod probe;
+mod sessions;
+pub mod setup;
+mod socket_path;
+mod stream;
+
+pub use config::{Cluster, HostConfig, Member, Settings};
+pub use disk::Files;
+pub use event_loop::{run, run_with};
+pub use links::Tap;
+pub use probe::Probe;
+pub use socket_path::SocketPath;

@@ -1,84 +1,210 @@
-//! A cluster of real processes on this machine.
-#![allow(unused_variables)]
+//! A cluster of real processes on this machine: a daemon and some services for each host.
+//! [`crate::faults`] adds what can be done to it.
 
+mod process;
+mod reaper;
 mod spec;
 
 use std::{
+    fs,
     path::{Path, PathBuf},
-    process::ExitStatus,
+    process::Command,
+    sync::{Mutex, MutexGuard, PoisonError},
+    thread,
     time::{Duration, Instant},
 };
 
+use amalgam_daemon::{Cluster, Probe, SocketPath, setup, setup::Layout};
 use amalgam_wire::{HostId, local::Status};
-use anyhow::Result;
+use anyhow::{Context, Result, bail, ensure};
+pub use process::Exit;
+pub(crate) use process::Process;
+use reaper::Reaper;
 pub use spec::{Hosts, Service, Spec};
 
-use crate::faults::{Applied, Fault, Snapshot};
+/// Generous, since it only ends a start that has gone wrong.
+const START_LIMIT: Duration = Duration::from_secs(120);
+const STATUS_PATIENCE: Duration = Duration::from_secs(5);
+const READY_POLL: Duration = Duration::from_millis(10);
+const THREADS_MAX: usize = 16;
 
-/// A daemon and its services for each host. Methods block, and any number of threads may call them
-/// at once. No process outlives this value or its owner, however that ends.
-pub struct LocalCluster {}
+/// Methods block, and any number of threads may call them at once. No process outlives this value
+/// or its owner, however that ends.
+pub struct LocalCluster {
+    pub(crate) layout: Layout,
+    pub(crate) rigged: bool,
+    pub(crate) hosts: Vec<LocalHost>,
+    sockets: SocketPath,
+    reaper: Reaper,
+}
 
-/// A process that ended although nobody killed it.
-#[derive(Clone, Debug)]
-pub struct Exit {
-    /// Where it ran.
-    pub host: HostId,
-    /// "daemon", or a service's name.
-    pub name: String,
-    /// How it ended.
-    pub status: ExitStatus,
-    /// The end of its output.
-    pub last_words: String,
+/// Each process has a lock of its own, so that one fault hardly waits for another.
+pub(crate) struct LocalHost {
+    pub id: HostId,
+    /// The daemon, and then the services in order.
+    pub processes: Vec<Mutex<Process>>,
+}
+
+impl LocalHost {
+    pub fn process(&self, index: usize) -> MutexGuard<'_, Process> {
+        self.processes[index].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn daemon(&self) -> MutexGuard<'_, Process> {
+        self.process(0)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = MutexGuard<'_, Process>> {
+        (0..self.processes.len()).map(|index| self.process(index))
+    }
 }
 
 impl LocalCluster {
     /// Starts every process and waits until the cluster is ready.
     pub fn start(spec: Spec) -> Result<Self> {
-        todo!()
+        let layout = Layout(std::path::absolute(&spec.directory)?);
+        let ids = prepare(&spec, &layout)?;
+        let mut cluster = Self {
+            sockets: SocketPath::new(&layout.0)?,
+            layout,
+            rigged: spec.rigged,
+            hosts: Vec::new(),
+            reaper: Reaper::start().context("cannot start sh")?,
+        };
+        cluster.hosts = ids.into_iter().map(|id| cluster.describe(id, &spec)).collect();
+
+        // Services come second, so that thousands of them do not spin while the daemons start.
+        in_parallel(&cluster.hosts, |host| host.daemon().revive())?;
+        cluster.wait_ready(START_LIMIT)?;
+        in_parallel(&cluster.hosts, |host| host.all().skip(1).try_for_each(|mut it| it.revive()))?;
+        cluster.wait_ready(START_LIMIT)?;
+        Ok(cluster)
     }
-    /// Waits until every host that no fault holds down is open and has all its services.
+
+    /// Waits until every host is open and has all its services, except what is killed or paused.
     pub fn wait_ready(&self, limit: Duration) -> Result<()> {
-        todo!()
+        let deadline = Instant::now() + limit;
+        for host in &self.hosts {
+            while let Err(error) = self.is_ready(host) {
+                self.check()?;
+                if Instant::now() > deadline {
+                    return Err(error.context(format!("host {} is not ready", host.id)));
+                }
+                thread::sleep(READY_POLL);
+            }
+        }
+        Ok(())
     }
+
     /// The hosts that run on this machine.
     pub fn hosts(&self) -> Vec<HostId> {
-        todo!()
+        self.hosts.iter().map(|host| host.id).collect()
     }
+
     /// The cluster's directory.
     pub fn directory(&self) -> &Path {
-        todo!()
+        &self.layout.0
     }
+
+    /// Where its files are.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
     /// A short path to a host's socket.
     pub fn socket(&self, host: HostId) -> PathBuf {
-        todo!()
+        Layout(self.sockets.as_path().to_owned()).socket(host)
     }
+
     /// The running processes of a host, its daemon first.
     pub fn pids(&self, host: HostId) -> Vec<u32> {
-        todo!()
+        let local = self.hosts.iter().filter(|local| local.id == host);
+        local.flat_map(LocalHost::all).filter_map(|process| process.pid()).collect()
     }
+
     /// Asks a host's daemon how it is.
     pub fn status(&self, host: HostId) -> Result<Status> {
-        todo!()
+        Probe::connect(&self.socket(host), STATUS_PATIENCE)?.status()
     }
-    /// The processes that have ended by themselves.
+
+    /// The processes that have ended by themselves. Each stays down until a kill of it is healed.
     pub fn exits(&self) -> Vec<Exit> {
-        todo!()
+        let processes = self.hosts.iter().flat_map(LocalHost::all);
+        processes.flat_map(|mut process| process.exits()).collect()
     }
+
     /// Fails if a process has ended by itself.
     pub fn check(&self) -> Result<()> {
-        todo!()
+        self.exits().first().map_or(Ok(()), |exit| bail!("{exit}"))
     }
-    /// Starts a fault.
-    pub fn apply(&self, fault: Fault, hosts: &[HostId]) -> Result<Applied> {
-        todo!()
+
+    fn describe(&self, id: HostId, spec: &Spec) -> LocalHost {
+        let process = |name: &str, configure: &dyn Fn(&mut Command) -> &mut Command| {
+            let mut command = Command::new(&spec.binary);
+            command.env("AMALGAM_SOCKET", self.socket(id)).env("AMALGAM_HOST", id.to_string());
+            self.reaper.adopt(configure(&mut command));
+            Process::new(id, name, command, self.layout.host(id).join(format!("{name}.out")))
+        };
+        let subcommand = if spec.rigged { "rigged-daemon" } else { "daemon" };
+        let mut daemon = process("daemon", &|it| it.arg(subcommand).arg(self.layout.config(id)));
+        daemon.rig = spec.rigged.then(Default::default);
+        let services = spec.services.iter();
+        let services = services.map(|service| process(&service.name, &|it| it.args(&service.args)));
+        LocalHost { id, processes: [daemon].into_iter().chain(services).map(Mutex::new).collect() }
     }
-    /// Ends a fault.
-    pub fn heal(&self, applied: Applied) -> Result<()> {
-        todo!()
+
+    fn is_ready(&self, host: &LocalHost) -> Result<()> {
+        if host.daemon().is_held() {
+            return Ok(());
+        }
+        let status = self.status(host.id)?;
+        ensure!(status.open, "{}", status.standing);
+        for service in host.all().skip(1).filter(|service| !service.is_held()) {
+            ensure!(status.servers.contains(&service.name), "{} has not attached", service.name);
+        }
+        Ok(())
     }
-    /// Copies the disks of `hosts` as they are at `at`, and returns soon after that time.
-    pub fn snapshot(&self, hosts: &[HostId], at: Instant) -> Result<Snapshot> {
-        todo!()
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        let processes = || self.hosts.iter().flat_map(LocalHost::all);
+        processes().for_each(|mut process| process.kill());
+        processes().for_each(|mut process| process.wait_until_dead());
     }
+}
+
+/// Makes or checks the cluster's files, and says which hosts run here.
+fn prepare(spec: &Spec, layout: &Layout) -> Result<Vec<HostId>> {
+    match &spec.hosts {
+        &Hosts::New { count, replicas } => {
+            setup::init(layout, &setup::loopback_sites(count)?, replicas, &spec.settings)?;
+            Ok((0..count).collect())
+        }
+        Hosts::Existing(share) => {
+            let hosts = Cluster::load(&layout.cluster_file())?.hosts.len();
+            for &host in share {
+                ensure!((host as usize) < hosts, "the cluster has no host {host}");
+                let config = layout.config(host);
+                ensure!(fs::exists(&config)?, "{} is missing", config.display());
+            }
+            Ok(share.clone())
+        }
+    }
+}
+
+/// Does `work` for every item, on a few threads.
+pub(crate) fn in_parallel<T: Sync>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<()> + Sync,
+) -> Result<()> {
+    if let [item] = items {
+        return work(item);
+    }
+    thread::scope(|scope| {
+        let shares = items.chunks(items.len().div_ceil(THREADS_MAX).max(1));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    })
 }

@@ -1,6 +1,29 @@
-//! What can be done to a [`crate::cluster::LocalCluster`].
+//! What can be done to a [`LocalCluster`].
+//!
+//! Signals and file operations do most of it, to the production daemon. The rest needs a *rigged*
+//! daemon: the same code, with a wrapper around its storage and a tap on its sockets.
 
-use std::time::Duration;
+mod disk;
+mod network;
+mod rig;
+mod snapshot;
+
+use std::{
+    fs,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+    time::{Duration, Instant},
+};
+
+use amalgam_wire::HostId;
+use anyhow::{Context, Result, ensure};
+use network::Cut;
+use rig::Condition;
+pub(crate) use rig::Controller;
+pub use rig::run_rigged_daemon;
+pub use snapshot::Snapshot;
+
+use crate::cluster::{LocalCluster, LocalHost, in_parallel};
 
 /// Something that goes wrong on some hosts, until it is healed.
 #[derive(Debug)]
@@ -42,8 +65,136 @@ impl Fault {
 
 /// A fault in force.
 #[derive(Debug)]
-pub struct Applied {}
+pub struct Applied {
+    /// When it had reached the last of its hosts.
+    pub landed_at: Instant,
+    hosts: Vec<HostId>,
+    effect: Effect,
+}
 
-/// Copies of some hosts' disks.
 #[derive(Debug)]
-pub struct Snapshot {}
+enum Effect {
+    /// These of each host's processes.
+    Killed(Range<usize>),
+    Paused,
+    Imposed(Condition),
+}
+
+impl LocalCluster {
+    /// Starts a fault. Hosts on other machines are left to the same call there, and all machines
+    /// must hear of a cut.
+    pub fn apply(&self, fault: Fault, hosts: &[HostId]) -> Result<Applied> {
+        ensure!(self.rigged || !fault.needs_rig(), "{fault:?} needs a rigged cluster");
+        let effect = self.effect(&fault, hosts)?;
+        match &effect {
+            Effect::Killed(which) => self.each(hosts, |host| {
+                which.clone().for_each(|index| host.process(index).kill());
+                Ok(())
+            }),
+            Effect::Paused => self.each(hosts, |host| {
+                host.all().for_each(|mut process| process.pause());
+                Ok(())
+            }),
+            Effect::Imposed(condition) => {
+                self.tell_rigs(hosts, condition, |rig| rig.impose(condition))
+            }
+        }?;
+        let landed_at = Instant::now();
+        if matches!(fault, Fault::PowerLoss | Fault::Wipe | Fault::Rollback(_)) {
+            self.each(hosts, |host| self.harm_disk(host, &fault))?;
+        }
+        Ok(Applied { landed_at, hosts: hosts.to_vec(), effect })
+    }
+
+    /// Ends a fault, and does not wait for recovery. What another fault holds down stays down.
+    pub fn heal(&self, applied: Applied) -> Result<()> {
+        let hosts = &applied.hosts;
+        match &applied.effect {
+            Effect::Killed(which) => self.each(hosts, |host| {
+                which.clone().try_for_each(|index| host.process(index).revive())
+            }),
+            Effect::Paused => self.each(hosts, |host| {
+                host.all().for_each(|mut process| process.resume());
+                Ok(())
+            }),
+            Effect::Imposed(condition) => {
+                self.tell_rigs(hosts, condition, |rig| rig.lift(condition))
+            }
+        }
+    }
+
+    fn effect(&self, fault: &Fault, hosts: &[HostId]) -> Result<Effect> {
+        let processes = self.hosts.first().map_or(0, |host| host.processes.len());
+        Ok(match *fault {
+            Fault::Kill | Fault::PowerLoss | Fault::Wipe | Fault::Rollback(_) => {
+                Effect::Killed(0..processes)
+            }
+            Fault::KillManager => Effect::Killed(0..1),
+            Fault::KillService(index) => {
+                ensure!(index + 1 < processes, "there is no service {index}");
+                Effect::Killed(index + 1..index + 2)
+            }
+            Fault::Pause => Effect::Paused,
+            Fault::Cut { one_way } => {
+                Effect::Imposed(Condition::Cut(Cut { hosts: hosts.to_vec(), one_way }))
+            }
+            Fault::SlowDisk(delay) => Effect::Imposed(Condition::SlowDisk(delay)),
+            Fault::FailingFsync => Effect::Imposed(Condition::FailingFsync),
+            Fault::FullDisk => Effect::Imposed(Condition::FullDisk),
+        })
+    }
+
+    fn each(&self, hosts: &[HostId], work: impl Fn(&LocalHost) -> Result<()> + Sync) -> Result<()> {
+        let local: Vec<_> = self.hosts.iter().filter(|host| hosts.contains(&host.id)).collect();
+        in_parallel(&local, |host| work(host))
+    }
+
+    /// Returns once every running daemon that `condition` concerns has acted on the change.
+    fn tell_rigs(
+        &self,
+        hosts: &[HostId],
+        condition: &Condition,
+        change: impl Fn(&mut Controller) + Sync,
+    ) -> Result<()> {
+        let concerned = match condition {
+            Condition::Cut(_) => &self.hosts(),
+            _ => hosts,
+        };
+        self.each(concerned, |host| {
+            host.daemon().rig.iter_mut().for_each(&change);
+            Ok(())
+        })?;
+        self.each(concerned, |host| {
+            let mut daemon = host.daemon();
+            if !daemon.is_held() {
+                daemon.rig.iter_mut().for_each(Controller::wait_until_obeyed);
+            }
+            Ok(())
+        })
+    }
+
+    fn harm_disk(&self, host: &LocalHost, fault: &Fault) -> Result<()> {
+        let mut daemon = host.daemon();
+        daemon.wait_until_dead();
+        let log = self.layout.log(host.id);
+        disk::lose_unsynced(&log).context("cannot undo unsynced writes")?;
+        if matches!(fault, Fault::PowerLoss) {
+            return Ok(());
+        }
+        let lost = log.with_extension(format!("lost-{}", unique_suffix()));
+        fs::rename(&log, &lost)?;
+        match fault {
+            Fault::Rollback(snapshot) => fs::rename(snapshot.copy_of(host.id)?, &log)?,
+            _ => fs::create_dir(&log)?,
+        }
+        // Deleting a large log takes longer than a fault may.
+        std::thread::spawn(|| fs::remove_dir_all(lost));
+        Ok(())
+    }
+}
+
+/// Keeps apart the directories that faults make, also those of an earlier run.
+fn unique_suffix() -> String {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    format!("{}-{}", std::process::id(), COUNT.fetch_add(1, Ordering::Relaxed))
+}

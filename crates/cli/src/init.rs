@@ -1,0 +1,88 @@
+//! `amalgam init`
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use amalgam_daemon::{
+    Settings,
+    setup::{self, Layout, Site},
+};
+use anyhow::{Context, Result, ensure};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to put the files
+    #[arg(long, default_value = crate::DEFAULT_DIRECTORY)]
+    dir: PathBuf,
+    /// How many hosts [default: one for each machine]
+    #[arg(long, required_unless_present = "machines")]
+    hosts: Option<u32>,
+    /// Names or IP addresses. Each machine gets a run of hosts, which share a failure domain
+    /// [default: this machine, with a failure domain for each host]
+    #[arg(long, value_delimiter = ',')]
+    machines: Vec<String>,
+    /// The port of each machine's first host; the others follow it
+    #[arg(long, default_value_t = 7400, requires = "machines")]
+    port: u16,
+    /// The numbers of hosts that are too flaky to guard the logs of others
+    #[arg(long, value_delimiter = ',')]
+    edge: Vec<usize>,
+    /// Copies of each host's log [default: 4, or as many as there are hosts]
+    #[arg(long)]
+    replicas: Option<u32>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let hosts = args.hosts.unwrap_or(args.machines.len() as u32);
+    let mut sites = match args.machines.is_empty() {
+        true => setup::loopback_sites(hosts)?,
+        false => machine_sites(&args.machines, hosts as usize, args.port)?,
+    };
+    for host in args.edge {
+        sites.get_mut(host).with_context(|| format!("there is no host {host}"))?.edge = true;
+    }
+    let layout = Layout(args.dir);
+    let cluster = setup::init(&layout, &sites, args.replicas, &Settings::default())?;
+
+    println!("Made a cluster of {} in {}.", count(hosts, "host"), layout.0.display());
+    println!("{}", explain_replicas(cluster.hosts[0].guardians.len() as u32 + 1));
+    if !args.machines.is_empty() {
+        println!("Copy each host's directory to its machine, and keep authority.key safe:");
+        for share in cluster.hosts.chunk_by(|a, b| a.failure_domain == b.failure_domain) {
+            let names: Vec<&str> = share.iter().map(|member| member.name.as_str()).collect();
+            println!("  {}: {}", share[0].failure_domain, names.join(" "));
+        }
+    }
+    println!("Start each host like this: amalgam daemon {}", layout.config(0).display());
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn explain_replicas(replicas: u32) -> String {
+    format!("Each log has {}: {}.", count(replicas, "replica"), setup::what_replicas_buy(replicas))
+}
+
+pub fn count(number: u32, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// Names are looked up now, so that no daemon depends on a name server.
+fn machine_sites(machines: &[String], hosts: usize, first_port: u16) -> Result<Vec<Site>> {
+    let mut sites = Vec::new();
+    for (index, machine) in machines.iter().enumerate() {
+        let address = (machine.as_str(), 0).to_socket_addrs().ok().and_then(|mut all| all.next());
+        let ip = address.with_context(|| format!("cannot find the machine {machine}"))?.ip();
+        let share = (hosts * (index + 1)).div_ceil(machines.len()) - sites.len();
+        for port in (usize::from(first_port)..).take(share) {
+            let address = SocketAddr::new(ip, port.try_into().context("too few ports")?);
+            ensure!(
+                sites.iter().all(|site: &Site| site.address != address),
+                "the machine {machine} is listed twice"
+            );
+            sites.push(Site { address, failure_domain: machine.clone(), edge: false });
+        }
+    }
+    Ok(sites)
+}

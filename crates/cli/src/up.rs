@@ -1,0 +1,124 @@
+//! `amalgam up` and `amalgam down`.
+//!
+//! `up` leaves one process in the background that owns the cluster. That process holds a lock on
+//! the file with its id, so `down` never signals a stranger who was given the same id later.
+
+use std::{
+    env,
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Write},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{self, Command, ExitCode, Stdio},
+};
+
+use amalgam_daemon::{Cluster, setup::Layout};
+use amalgam_lab::cluster::{Hosts, LocalCluster, Spec};
+use anyhow::{Context, Result, ensure};
+use nix::{
+    sys::signal::{self, SigSet, Signal},
+    unistd::Pid,
+};
+
+use crate::init::{count, explain_replicas};
+
+const HOSTS_DEFAULT: u32 = 5;
+const PID_FILE: &str = "up.pid";
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// How many hosts [default: as many as the directory holds, or 5]
+    #[arg(long)]
+    hosts: Option<u32>,
+    /// The cluster's directory. A cluster that is there already goes on with its data
+    #[arg(long, default_value = crate::DEFAULT_DIRECTORY)]
+    dir: PathBuf,
+    /// Stay, and stop the cluster on Ctrl-C
+    #[arg(long)]
+    foreground: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Down {
+    /// The cluster's directory
+    #[arg(long, default_value = crate::DEFAULT_DIRECTORY)]
+    dir: PathBuf,
+}
+
+pub fn up(args: Up) -> Result<ExitCode> {
+    if args.foreground { own_cluster(args) } else { detach() }
+}
+
+pub fn down(args: Down) -> Result<ExitCode> {
+    let held = File::open(args.dir.join(PID_FILE)).ok().filter(|file| file.try_lock().is_err());
+    let Some(file) = held else {
+        println!("No cluster is up in {}.", args.dir.display());
+        return Ok(ExitCode::SUCCESS);
+    };
+    let owner = io::read_to_string(&file)?.trim().parse().context("it is just starting")?;
+    signal::kill(Pid::from_raw(owner), Signal::SIGTERM)?;
+    file.lock()?;
+    println!("Stopped. Its data stays in {}.", args.dir.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Runs this command again in the background, and repeats what it says up to an empty line.
+fn detach() -> Result<ExitCode> {
+    let mut owner = Command::new(env::current_exe()?)
+        .args(env::args_os().skip(1))
+        .arg("--foreground")
+        .process_group(0)
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    for line in BufReader::new(owner.stdout.take().expect("it is piped")).lines() {
+        match line?.as_str() {
+            "" => return Ok(ExitCode::SUCCESS),
+            line => println!("{line}"),
+        }
+    }
+    io::stderr().write_all(&owner.wait_with_output()?.stderr)?;
+    Ok(ExitCode::FAILURE)
+}
+
+fn own_cluster(args: Up) -> Result<ExitCode> {
+    let _claim = claim(&args.dir)?;
+    let cluster = LocalCluster::start(spec(&args)?)?;
+    let stop = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    stop.thread_block()?;
+
+    let hosts = count(cluster.hosts().len() as u32, "host");
+    let mut out = io::stdout();
+    writeln!(out, "Up in {}: {hosts} with {}.", args.dir.display(), freight::SERVICES.join(", "))?;
+    writeln!(out, "{}", explain_replicas(cluster.status(0)?.replicas))?;
+    writeln!(out, "Next: `amalgam shell`, `amalgam status` or `amalgam down`.\n")?;
+    stop.wait()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn claim(directory: &Path) -> Result<File> {
+    let name = directory.display();
+    fs::create_dir_all(directory).with_context(|| format!("cannot make {name}"))?;
+    let mut file = File::options().create(true).append(true).open(directory.join(PID_FILE))?;
+    ensure!(file.try_lock().is_ok(), "a cluster is up in {name} already");
+    file.set_len(0)?;
+    file.write_all(format!("{}\n", process::id()).as_bytes())?;
+    Ok(file)
+}
+
+fn spec(args: &Up) -> Result<Spec> {
+    let mut spec = Spec::new(env::current_exe()?, &args.dir, args.hosts.unwrap_or(HOSTS_DEFAULT));
+    let cluster_file = Layout(args.dir.clone()).cluster_file();
+    if cluster_file.exists() {
+        let hosts = Cluster::load(&cluster_file)?.hosts.len() as u32;
+        ensure!(
+            args.hosts.is_none_or(|wanted| wanted == hosts),
+            "{} holds a cluster of {}; delete it, or choose another with --dir",
+            args.dir.display(),
+            count(hosts, "host")
+        );
+        spec.hosts = Hosts::Existing((0..hosts).collect());
+    }
+    Ok(freight::SERVICES.iter().fold(spec, |spec, name| spec.service(name, ["freight", name])))
+}

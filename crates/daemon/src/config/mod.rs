@@ -1,0 +1,107 @@
+//! The two files that a daemon starts from: its own config, and the cluster file that all share.
+//! Whatever is wrong in them is reported with its line, and unknown keys are refused.
+
+mod cluster;
+mod settings;
+
+use std::{
+    fmt::Display,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use amalgam_wire::HostId;
+use anyhow::{Context, Error, Result, anyhow};
+pub use cluster::{Cluster, Member};
+use serde::{Deserialize, de::DeserializeOwned};
+pub use settings::Settings;
+use toml::Spanned;
+
+/// All that one host's daemon is told.
+#[derive(Debug)]
+pub struct HostConfig {
+    /// Its place in the cluster file.
+    pub host: HostId,
+    /// The cluster file.
+    pub cluster: Cluster,
+    /// The directory of its shared log, which holds nothing else.
+    pub log: PathBuf,
+    /// Where local processes connect.
+    pub socket: PathBuf,
+    pub(crate) listen: SocketAddr,
+    pub(crate) tls: TlsFiles,
+    pub(crate) settings: Settings,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConfigFile {
+    host: Spanned<String>,
+    cluster: PathBuf,
+    log: PathBuf,
+    socket: PathBuf,
+    listen: Option<SocketAddr>,
+    tls: TlsFiles,
+    #[serde(default)]
+    settings: Settings,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TlsFiles {
+    pub authority: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+impl HostConfig {
+    /// Reads a config and the cluster file that it names. Paths count from the config's directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let document = Document::read(path)?;
+        let file: ConfigFile = document.parse()?;
+        let base = path.parent().unwrap_or(Path::new(""));
+        let cluster = Cluster::load(&base.join(file.cluster))?;
+        let name = file.host.get_ref();
+        let Some(host) = cluster.find(name) else {
+            let why = format!("the cluster file has no host named {name:?}");
+            return Err(document.error(file.host.span().start, why));
+        };
+        Ok(Self {
+            host,
+            log: base.join(file.log),
+            socket: base.join(file.socket),
+            listen: file.listen.unwrap_or(cluster.hosts[host as usize].address),
+            tls: TlsFiles {
+                authority: base.join(file.tls.authority),
+                certificate: base.join(file.tls.certificate),
+                key: base.join(file.tls.key),
+            },
+            settings: file.settings,
+            cluster,
+        })
+    }
+}
+
+/// The text of a TOML file, kept so that errors can name their line.
+struct Document<'a> {
+    path: &'a Path,
+    text: String,
+}
+
+impl<'a> Document<'a> {
+    fn read(path: &'a Path) -> Result<Self> {
+        let text = fs::read_to_string(path);
+        Ok(Self { path, text: text.with_context(|| format!("cannot read {}", path.display()))? })
+    }
+
+    fn parse<T: DeserializeOwned>(&self) -> Result<T> {
+        toml::from_str(&self.text)
+            .map_err(|error| self.error(error.span().map_or(0, |span| span.start), error.message()))
+    }
+
+    fn error(&self, offset: usize, why: impl Display) -> Error {
+        let line = 1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        anyhow!("{}, line {line}: {why}", self.path.display())
+    }
+}

@@ -1,0 +1,59 @@
+//! The `[settings]` table.
+
+use std::time::Duration;
+
+use amalgam_core::{Config, Placement};
+use amalgam_wire::HostId;
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
+
+/// Departures from the defaults of [`Config`], where each is explained.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// See [`Config::segment_bytes`]. A segment must hold the largest record.
+    #[serde(deserialize_with = "within::<_, _, { 2 << 20 }, { 1 << 30 }>")]
+    pub segment_bytes: Option<u32>,
+    /// See [`Config::force_pace`].
+    #[serde(deserialize_with = "within::<_, _, 0, 100_000>")]
+    pub force_pace_us: Option<u64>,
+    /// See [`Config::checkpoint_bytes`].
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 40 }>")]
+    pub checkpoint_bytes: Option<u64>,
+    /// See [`Config::patience`].
+    #[serde(deserialize_with = "within::<_, _, 10, 60_000>")]
+    pub patience_ms: Option<u64>,
+    /// See [`Config::transactions_max`].
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 24 }>")]
+    pub transactions_max: Option<usize>,
+    /// See [`Config::outcome_retention`].
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
+    pub outcome_retention_s: Option<u64>,
+}
+
+impl Settings {
+    pub(crate) fn core_config(&self, host: HostId, placement: Placement) -> Config {
+        let default = Config::new(host, placement);
+        Config {
+            segment_bytes: self.segment_bytes.unwrap_or(default.segment_bytes),
+            force_pace: self.force_pace_us.map_or(default.force_pace, Duration::from_micros),
+            checkpoint_bytes: self.checkpoint_bytes.unwrap_or(default.checkpoint_bytes),
+            patience: self.patience_ms.map_or(default.patience, Duration::from_millis),
+            transactions_max: self.transactions_max.unwrap_or(default.transactions_max),
+            outcome_retention: self
+                .outcome_retention_s
+                .map_or(default.outcome_retention, Duration::from_secs),
+            ..default
+        }
+    }
+}
+
+/// Checks a range while parsing, when the line is still known.
+fn within<'de, D: Deserializer<'de>, T: TryFrom<u64>, const MIN: u64, const MAX: u64>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    let value = u64::deserialize(deserializer)?;
+    match T::try_from(value) {
+        Ok(setting) if (MIN..=MAX).contains(&value) => Ok(Some(setting)),
+        _ => Err(D::Error::custom(format!("{value} is not between {MIN} and {MAX}"))),
+    }
+}

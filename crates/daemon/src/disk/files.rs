@@ -1,0 +1,114 @@
+//! The log's storage, as files in a directory.
+
+use std::{
+    collections::hash_map::Entry,
+    fs::{self, DirBuilder, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, FileExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use amalgam_core::log::Storage;
+use rustc_hash::FxHashMap;
+
+/// A file gets its real name only once it is written in full.
+const UNFINISHED: &str = "unfinished";
+
+/// The files `N.segment` of one directory. Clones share them, and may work at the same time.
+#[derive(Clone, Debug)]
+pub struct Files {
+    directory: PathBuf,
+    open: Arc<Mutex<FxHashMap<u64, Arc<File>>>>,
+}
+
+impl Files {
+    /// Makes the directory if there is none.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        if !directory.exists() {
+            DirBuilder::new().mode(0o700).create(directory)?;
+            File::open(directory.join(".."))?.sync_all()?;
+        }
+        Ok(Self { directory: directory.to_owned(), open: Arc::default() })
+    }
+
+    fn path(&self, file: u64) -> PathBuf {
+        self.directory.join(format!("{file:08}.segment"))
+    }
+
+    fn handles(&self) -> MutexGuard<'_, FxHashMap<u64, Arc<File>>> {
+        self.open.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn handle(&self, file: u64) -> io::Result<Arc<File>> {
+        Ok(match self.handles().entry(file) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => {
+                let opened = File::options().read(true).write(true).open(self.path(file))?;
+                entry.insert(Arc::new(opened)).clone()
+            }
+        })
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+}
+
+impl Storage for Files {
+    fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let number = name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse().ok());
+            if let Some(number) = number {
+                files.push((number, entry.metadata()?.len()));
+            }
+        }
+        files.sort_unstable();
+        // A run that was killed may have left a name that is not yet durable.
+        self.sync_directory()?;
+        Ok(files)
+    }
+
+    fn create(&mut self, file: u64, len: u64) -> io::Result<()> {
+        let unfinished = self.directory.join(UNFINISHED);
+        let made = fill(&unfinished, len).and_then(|()| fs::rename(&unfinished, self.path(file)));
+        if let Err(error) = made {
+            let _ = fs::remove_file(unfinished);
+            let over_quota = error.kind() == ErrorKind::QuotaExceeded;
+            return Err(if over_quota { ErrorKind::StorageFull.into() } else { error });
+        }
+        self.handles().remove(&file);
+        self.sync_directory()
+    }
+
+    fn remove(&mut self, file: u64) -> io::Result<()> {
+        self.handles().remove(&file);
+        fs::remove_file(self.path(file))?;
+        self.sync_directory()
+    }
+
+    fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.handle(file)?.read_exact_at(buffer, offset)
+    }
+
+    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.handle(file)?.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self, file: u64) -> io::Result<()> {
+        self.handle(file)?.sync_data()
+    }
+}
+
+/// Writes real zeros. Space that is only reserved costs a journal commit at each first write to it.
+fn fill(path: &Path, len: u64) -> io::Result<()> {
+    let zeros = [0; 32 << 10];
+    let mut file = File::create(path)?;
+    for offset in (0..len).step_by(zeros.len()) {
+        file.write_all(&zeros[..zeros.len().min((len - offset) as usize)])?;
+    }
+    file.sync_all()
+}

@@ -1,0 +1,90 @@
+//! Which connection becomes the link.
+//!
+//! Both hosts may dial at once, and a peer may dial while its old
+//! connection looks alive. So that the two ends cannot disagree, the lower host alone chooses:
+//!
+//! 1. After each handshake the higher host sends a [`Greeting`], and waits.
+//! 2. If the greeting tells of no restart and no loss since the one on the present link, the lower
+//!    host leaves the connection aside as a spare. Otherwise it greets back.
+//! 3. Its greeting makes the connection the link at both ends. An earlier link counts as lost.
+//!
+//! No message travels on a connection before it is the link, so a spare takes none with it.
+
+use std::io;
+
+use amalgam_core::Input;
+use amalgam_wire::HostId;
+
+use super::{
+    ConnectionId, Links,
+    connection::{Greeting, Stage, invalid},
+    tls,
+};
+use crate::poller::Turn;
+
+impl Links {
+    /// Acts on all that a connection has received.
+    pub(super) fn advance(&mut self, id: ConnectionId, turn: &mut Turn) -> io::Result<()> {
+        loop {
+            let connection = self.connection(id);
+            match connection.stage {
+                Stage::Handshaking(_) if connection.tls.is_handshaking() => return Ok(()),
+                Stage::Handshaking(_) => self.on_handshake(id)?,
+                Stage::AwaitingGreeting(host) => match connection.take_greeting() {
+                    Some(greeting) => self.on_greeting(id, host, greeting, turn)?,
+                    None => return Ok(()),
+                },
+                Stage::Spare(_) if connection.has_unread() => {
+                    return Err(invalid("it sends on a connection that is not the link"));
+                }
+                Stage::Spare(_) => return Ok(()),
+                Stage::Linked(host) => match connection.take_message()? {
+                    Some(message) => turn.inputs.push(Input::Message(host, message)),
+                    None => return Ok(()),
+                },
+            }
+        }
+    }
+
+    fn on_handshake(&mut self, id: ConnectionId) -> io::Result<()> {
+        let host = tls::identify(&self.connection(id).tls)?;
+        let expected = self.connection(id).stage.peer().is_none_or(|dialled| dialled == host);
+        if !expected || host == self.host || host as usize >= self.peers.len() {
+            return Err(invalid(format!("it is host {host}, which has no business here")));
+        }
+        self.tap.identified(host, &self.connections[&id].stream.socket);
+        self.connection(id).stage = Stage::AwaitingGreeting(host);
+        if self.host > host { self.greet(id, host) } else { Ok(()) }
+    }
+
+    fn on_greeting(
+        &mut self,
+        id: ConnectionId,
+        host: HostId,
+        greeting: Greeting,
+        turn: &mut Turn,
+    ) -> io::Result<()> {
+        let chooses = self.host < host;
+        if let Some((old, earlier)) = self.peers[host as usize].link {
+            if chooses && greeting.run == earlier.run && greeting.losses <= earlier.losses {
+                self.connection(id).stage = Stage::Spare(host);
+                return Ok(());
+            }
+            self.fail(old, &io::Error::other("it has made a new connection"), turn);
+        }
+        let peer = &mut self.peers[host as usize];
+        peer.link = Some((id, greeting));
+        if let Some(dial) = peer.dial.take().filter(|&dial| dial != id) {
+            self.connections.remove(&dial);
+        }
+        self.connection(id).stage = Stage::Linked(host);
+        self.addressed.push(host);
+        if chooses { self.greet(id, host) } else { Ok(()) }
+    }
+
+    fn greet(&mut self, id: ConnectionId, host: HostId) -> io::Result<()> {
+        let greeting = Greeting { run: self.run, losses: self.peers[host as usize].losses };
+        self.due.push(id);
+        self.connection(id).greet(greeting)
+    }
+}

@@ -1,0 +1,139 @@
+//! One TLS connection between two hosts.
+
+use std::{
+    io::{self, BufRead, ErrorKind, Write},
+    time::Duration,
+};
+
+use amalgam_wire::{HostId, frame::Framed, peer::Message};
+use bytes::{Buf, BufMut, BytesMut};
+use mio::event::Event;
+use socket2::Socket;
+
+use crate::{
+    poller::{Poller, Source},
+    stream::{Stream, release_if_empty},
+};
+
+/// How far a connection has come.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stage {
+    /// With the host that was dialled, or with anybody.
+    Handshaking(Option<HostId>),
+    AwaitingGreeting(HostId),
+    /// It lost against another that was made at the same time, and waits to be closed.
+    Spare(HostId),
+    Linked(HostId),
+}
+
+impl Stage {
+    pub fn peer(self) -> Option<HostId> {
+        match self {
+            Self::Handshaking(peer) => peer,
+            Self::AwaitingGreeting(peer) | Self::Spare(peer) | Self::Linked(peer) => Some(peer),
+        }
+    }
+}
+
+/// The first 16 bytes each way: both numbers, little-endian. Frames follow.
+#[derive(Clone, Copy, Debug)]
+pub struct Greeting {
+    /// Drawn at random when the sender's daemon started.
+    pub run: u64,
+    /// How often the sender has lost the receiver in this run.
+    pub losses: u64,
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    pub tls: rustls::Connection,
+    pub stage: Stage,
+    received: BytesMut,
+}
+
+impl Connection {
+    pub fn new(
+        socket: Socket,
+        mut tls: rustls::Connection,
+        dialled: Option<HostId>,
+        source: Source,
+        patience: Duration,
+        poller: &Poller,
+    ) -> io::Result<Self> {
+        socket.set_tcp_nodelay(true)?;
+        // Left alone, TCP doubles its pauses for minutes, and sleeps through the end of a cut.
+        socket.set_tcp_user_timeout(Some(patience))?;
+        // The stream bounds what is unsent.
+        tls.set_buffer_limit(None);
+        let stream = Stream::new(socket, source, poller)?;
+        Ok(Self { stream, tls, stage: Stage::Handshaking(dialled), received: BytesMut::new() })
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.stream.socket.peer_addr().is_ok()
+    }
+
+    pub fn is_link(&self) -> bool {
+        matches!(self.stage, Stage::Linked(_))
+    }
+
+    /// Reads and decrypts.
+    pub fn read(&mut self, event: &Event, scratch: &mut [u8], poller: &Poller) -> io::Result<()> {
+        let mut sealed = self.stream.read(event, scratch, poller)?;
+        while !sealed.is_empty() {
+            if self.tls.read_tls(&mut sealed)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let state = self.tls.process_new_packets().map_err(invalid)?;
+            let mut unread = state.plaintext_bytes_to_read();
+            while unread > 0 {
+                let mut reader = self.tls.reader();
+                let chunk = reader.fill_buf()?;
+                let len = chunk.len();
+                self.received.extend_from_slice(chunk);
+                reader.consume(len);
+                unread -= len;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn take_greeting(&mut self) -> Option<Greeting> {
+        let bytes = &mut self.received;
+        (bytes.len() >= 16)
+            .then(|| Greeting { run: bytes.get_u64_le(), losses: bytes.get_u64_le() })
+    }
+
+    pub fn take_message(&mut self) -> io::Result<Option<Message>> {
+        let message = Message::read(&mut self.received).map_err(invalid)?;
+        release_if_empty(&mut self.received);
+        Ok(message)
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.received.is_empty()
+    }
+
+    pub fn greet(&mut self, greeting: Greeting) -> io::Result<()> {
+        self.encrypt(&[greeting.run.to_le_bytes(), greeting.losses.to_le_bytes()].concat())
+    }
+
+    pub fn encrypt(&mut self, plain: &[u8]) -> io::Result<()> {
+        self.tls.writer().write_all(plain)
+    }
+
+    /// Writes all that is encrypted, and says whether there was anything.
+    pub fn flush(&mut self, poller: &Poller) -> io::Result<bool> {
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut (&mut self.stream.unsent).writer())?;
+        }
+        let any = !self.stream.unsent.is_empty();
+        self.stream.flush(poller)?;
+        Ok(any)
+    }
+}
+
+/// The other end broke a rule, as against merely going away.
+pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, why)
+}

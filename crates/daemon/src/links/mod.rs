@@ -1,0 +1,296 @@
+//! One link to each peer, made when there is something to say.
+//!
+//! Messages on a link keep their order. When a link breaks or cannot be made, whatever was queued
+//! is dropped and the core hears `LinkLost`. Nothing is ever sent twice.
+
+mod choice;
+mod connection;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::{
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    mem,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use amalgam_core::{Input, Time};
+use amalgam_wire::{HostId, frame::Framed, peer::Message};
+use anyhow::Context as _;
+use bytes::BytesMut;
+use connection::{Connection, Greeting, Stage};
+use mio::event::Event;
+use rustc_hash::FxHashMap;
+use socket2::{Domain, Socket, Type};
+use tls::Credentials;
+pub(crate) use tls::certified_name;
+
+use crate::{
+    HostConfig, clock,
+    poller::{Poller, Source, Turn},
+    stream::{Listener, UNSENT_BYTES_MAX},
+};
+
+/// The least time between two dials of one peer.
+const REDIAL_PAUSE: Duration = Duration::from_millis(20);
+
+/// A handshake needs the peer's process, and not only its kernel, so it is given longer.
+const HANDSHAKE_PATIENCES: u32 = 8;
+
+/// Connections beyond the two that each peer can account for.
+const STRANGERS_MAX: usize = 256;
+
+/// Is shown each socket to a peer. The lab cuts the network with it; a real daemon has `()`.
+pub trait Tap {
+    /// The socket is about to connect.
+    fn dialling(&self, _peer: HostId, _socket: &Arc<Socket>) {}
+    /// The other end has proved who it is.
+    fn identified(&self, _peer: HostId, _socket: &Arc<Socket>) {}
+}
+
+impl Tap for () {}
+
+type ConnectionId = u64;
+
+pub(crate) struct Links {
+    host: HostId,
+    run: u64,
+    patience: Duration,
+    credentials: Credentials,
+    tap: Box<dyn Tap>,
+    listener: Listener,
+    peers: Vec<Peer>,
+    connections: FxHashMap<ConnectionId, Connection>,
+    opened: ConnectionId,
+    timers: BTreeSet<(Time, Timer)>,
+    /// Those with new messages in this turn.
+    addressed: Vec<HostId>,
+    /// Those with something to write in this turn.
+    due: Vec<ConnectionId>,
+    /// A peer with a bad certificate keeps dialling, and must not flood the daemon's output.
+    quiet_until: Time,
+}
+
+struct Peer {
+    address: SocketAddr,
+    /// With the greeting that came on it.
+    link: Option<(ConnectionId, Greeting)>,
+    dial: Option<ConnectionId>,
+    dial_from: Time,
+    losses: u64,
+    queued: BytesMut,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Redial(HostId),
+    Connect(ConnectionId),
+    Handshake(ConnectionId),
+}
+
+impl Links {
+    pub fn listen(
+        config: &HostConfig,
+        patience: Duration,
+        tap: Box<dyn Tap>,
+        poller: &Poller,
+    ) -> anyhow::Result<Self> {
+        let peers = config.cluster.hosts.iter().map(|member| Peer {
+            address: member.address,
+            link: None,
+            dial: None,
+            dial_from: Time(0),
+            losses: 0,
+            queued: BytesMut::new(),
+        });
+        Ok(Self {
+            host: config.host,
+            run: clock::unique_seed(),
+            patience,
+            credentials: Credentials::load(config.host, &config.tls)?,
+            tap,
+            listener: Listener::bind(&config.listen.into(), Source::LinkListener, poller)
+                .with_context(|| format!("cannot listen at {}", config.listen))?,
+            peers: peers.collect(),
+            connections: FxHashMap::default(),
+            opened: 0,
+            timers: BTreeSet::new(),
+            addressed: Vec::new(),
+            due: Vec::new(),
+            quiet_until: Time(0),
+        })
+    }
+
+    pub fn send(&mut self, to: HostId, message: Message, turn: &mut Turn) {
+        match self.peers.get_mut(to as usize) {
+            Some(_) if to == self.host => turn.inputs.push(Input::Message(to, message)),
+            Some(peer) => {
+                message.write(&mut peer.queued);
+                self.addressed.push(to);
+            }
+            None => turn.inputs.push(Input::LinkLost(to)),
+        }
+    }
+
+    pub fn accept(&mut self, turn: &mut Turn) -> io::Result<()> {
+        for socket in self.listener.accept(&turn.poller)? {
+            if self.connections.len() < 2 * self.peers.len() + STRANGERS_MAX
+                && let Err(error) = self.open(socket, None, turn)
+            {
+                self.complain(None, &error, turn.now);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn on_ready(&mut self, id: ConnectionId, event: &Event, turn: &mut Turn) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let read = connection.read(event, &mut turn.scratch, &turn.poller);
+        if event.is_writable() || connection.tls.wants_write() {
+            self.due.push(id);
+        }
+        if let Err(error) = read.and_then(|()| self.advance(id, turn)) {
+            self.fail(id, &error, turn);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.timers.first().map(|(due, _)| *due)
+    }
+
+    /// Fires timers, dials, and writes what this turn has gathered. Returns the number of writes.
+    pub fn flush(&mut self, turn: &mut Turn) -> u64 {
+        while self.wake_at().is_some_and(|due| due <= turn.now)
+            && let Some((_, timer)) = self.timers.pop_first()
+        {
+            self.fire(timer, turn);
+        }
+        self.addressed.sort_unstable();
+        self.addressed.dedup();
+        while let Some(host) = self.addressed.pop() {
+            self.dispatch(host, turn);
+        }
+        self.due.sort_unstable();
+        self.due.dedup();
+        let mut writes = 0;
+        while let Some(id) = self.due.pop() {
+            match self.connections.get_mut(&id).map(|connection| connection.flush(&turn.poller)) {
+                Some(Ok(true)) => writes += 1,
+                Some(Err(error)) => self.fail(id, &error, turn),
+                Some(Ok(false)) | None => {}
+            }
+        }
+        writes
+    }
+
+    fn fire(&mut self, timer: Timer, turn: &mut Turn) {
+        let connection = |id| self.connections.get(&id);
+        match timer {
+            Timer::Redial(host) => self.addressed.push(host),
+            Timer::Connect(id) if connection(id).is_none_or(Connection::is_connected) => {}
+            Timer::Handshake(id) if connection(id).is_none_or(Connection::is_link) => {}
+            Timer::Connect(id) | Timer::Handshake(id) => {
+                self.fail(id, &ErrorKind::TimedOut.into(), turn);
+            }
+        }
+    }
+
+    /// Puts a peer's messages on its link, or sees to it that there will be one.
+    fn dispatch(&mut self, host: HostId, turn: &mut Turn) {
+        let peer = &mut self.peers[host as usize];
+        if let Some((id, _)) = peer.link {
+            let queued = mem::take(&mut peer.queued);
+            self.due.push(id);
+            if let Err(error) = self.connection(id).encrypt(&queued) {
+                self.fail(id, &error, turn);
+            }
+        } else if peer.queued.len() > UNSENT_BYTES_MAX {
+            self.lose(host, turn);
+        } else if peer.dial.is_none() && !peer.queued.is_empty() {
+            if turn.now < peer.dial_from {
+                self.timers.insert((peer.dial_from, Timer::Redial(host)));
+            } else if let Err(error) = self.dial(host, turn) {
+                self.complain(Some(host), &error, turn.now);
+                self.lose(host, turn);
+            }
+        }
+    }
+
+    fn dial(&mut self, host: HostId, turn: &mut Turn) -> io::Result<()> {
+        let peer = &mut self.peers[host as usize];
+        peer.dial_from = turn.now + REDIAL_PAUSE;
+        let address = peer.address;
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        let id = self.open(socket, Some(host), turn)?;
+        self.peers[host as usize].dial = Some(id);
+        self.timers.insert((turn.now + self.patience, Timer::Connect(id)));
+        let socket = &self.connections[&id].stream.socket;
+        self.tap.dialling(host, socket);
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(nix::libc::EINPROGRESS) => {
+                self.fail(id, &error, turn);
+            }
+            _ => self.due.push(id),
+        }
+        Ok(())
+    }
+
+    fn open(
+        &mut self,
+        socket: Socket,
+        dialled: Option<HostId>,
+        turn: &Turn,
+    ) -> io::Result<ConnectionId> {
+        self.opened += 1;
+        let (id, source) = (self.opened, Source::Connection(self.opened));
+        let tls = match dialled {
+            Some(peer) => self.credentials.dial(peer)?,
+            None => self.credentials.accept()?,
+        };
+        let connection = Connection::new(socket, tls, dialled, source, self.patience, &turn.poller);
+        self.connections.insert(id, connection?);
+        self.timers.insert((turn.now + self.patience * HANDSHAKE_PATIENCES, Timer::Handshake(id)));
+        Ok(id)
+    }
+
+    /// Closes a connection. That loses the peer if it was the link, or our only hope of one.
+    fn fail(&mut self, id: ConnectionId, error: &io::Error, turn: &mut Turn) {
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        if error.kind() == ErrorKind::InvalidData {
+            self.complain(connection.stage.peer(), error, turn.now);
+            // An alert tells the other end why, if it gets through.
+            let _ = connection.flush(&turn.poller);
+        }
+        let Some(host) = connection.stage.peer() else { return };
+        let peer = &mut self.peers[host as usize];
+        if peer.link.take_if(|(link, _)| *link == id).is_some() {
+            tracing::info!(peer = host, %error, "lost the link");
+            self.connections.retain(|_, other| other.stage != Stage::Spare(host));
+            self.lose(host, turn);
+        } else if peer.dial.take_if(|dial| *dial == id).is_some() {
+            self.lose(host, turn);
+        }
+    }
+
+    fn lose(&mut self, host: HostId, turn: &mut Turn) {
+        let peer = &mut self.peers[host as usize];
+        peer.losses += 1;
+        peer.queued = BytesMut::new();
+        turn.inputs.push(Input::LinkLost(host));
+    }
+
+    fn complain(&mut self, peer: Option<HostId>, error: &io::Error, now: Time) {
+        if now >= self.quiet_until {
+            self.quiet_until = now + Duration::from_secs(1);
+            tracing::warn!(peer, %error, "cannot use a connection");
+        }
+    }
+
+    fn connection(&mut self, id: ConnectionId) -> &mut Connection {
+        self.connections.get_mut(&id).expect("a connection is forgotten as it is closed")
+    }
+}

@@ -1,0 +1,106 @@
+//! The simplest client: it blocks, and never for longer than it is told to.
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    path::Path,
+    time::Duration,
+};
+
+use amalgam_wire::{
+    Outcome, TxnId, VERSION,
+    frame::Framed,
+    local::{AskOutcome, AskStatus, Hello, Notice, Request, Status},
+};
+use anyhow::{Context, Result, bail};
+use bytes::BytesMut;
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use crate::SocketPath;
+
+/// A connection to a daemon, for commands and tests. Services use the SDK.
+pub struct Probe {
+    socket: Socket,
+    received: BytesMut,
+}
+
+impl Probe {
+    /// Connects and says hello. This and each later step may take up to `patience`.
+    pub fn connect(path: &Path, patience: Duration) -> Result<Self> {
+        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+        let mut probe = Self { socket, received: BytesMut::new() };
+        probe.set_patience(patience)?;
+        SocketPath::new(path)
+            .and_then(|short| probe.socket.connect(&SockAddr::unix(short.as_path())?))
+            .with_context(|| format!("no daemon listens at {}", path.display()))?;
+        match probe.ask(Hello { version: VERSION })? {
+            Notice::Welcome(_) => Ok(probe),
+            other => unexpected(other),
+        }
+    }
+
+    /// Changes how long a step may take.
+    pub fn set_patience(&mut self, patience: Duration) -> Result<()> {
+        self.socket.set_read_timeout(Some(patience))?;
+        Ok(self.socket.set_write_timeout(Some(patience))?)
+    }
+
+    /// How the host is.
+    pub fn status(&mut self) -> Result<Status> {
+        match self.ask(AskStatus { tag: 1 })? {
+            Notice::Status(status) => Ok(status),
+            other => unexpected(other),
+        }
+    }
+
+    /// What became of a transaction.
+    pub fn outcome(&mut self, txn: TxnId) -> Result<Outcome> {
+        match self.ask(AskOutcome { tag: 1, txn })? {
+            Notice::Known(known) => Ok(known.outcome()),
+            other => unexpected(other),
+        }
+    }
+
+    /// Sends a request and waits for the next notice.
+    pub fn ask(&mut self, request: impl Into<Request>) -> Result<Notice> {
+        self.send(request)?;
+        self.receive()
+    }
+
+    /// Sends a request.
+    pub fn send(&mut self, request: impl Into<Request>) -> Result<()> {
+        let mut frame = BytesMut::new();
+        request.into().write(&mut frame);
+        self.send_bytes(&frame)
+    }
+
+    /// Sends anything.
+    pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.socket.write_all(bytes).context("cannot write to the daemon")
+    }
+
+    /// Waits for the next notice.
+    pub fn receive(&mut self) -> Result<Notice> {
+        let mut chunk = [0; 16 << 10];
+        loop {
+            if let Some(notice) = Notice::read(&mut self.received)? {
+                return Ok(notice);
+            }
+            match self.socket.read(&mut chunk) {
+                Ok(0) => bail!("the daemon closed the connection"),
+                Ok(len) => self.received.extend_from_slice(&chunk[..len]),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    bail!("the daemon does not answer")
+                }
+                Err(error) => return Err(error).context("the daemon closed the connection"),
+            }
+        }
+    }
+}
+
+fn unexpected<T>(notice: Notice) -> Result<T> {
+    match notice {
+        Notice::Refused(refused) => bail!("the daemon refuses: {}", refused.why),
+        other => bail!("the daemon answers with {other:?}"),
+    }
+}

@@ -1,0 +1,211 @@
+//! Makes a new cluster's files:
+//!
+//! ```text
+//! cluster.toml
+//! authority.pem, authority.key    signs the hosts' certificates; no daemon needs the key
+//! host-0/                         all that this host needs: copy it to its machine
+//!   amalgam.toml, cluster.toml, authority.pem, host.pem, host.key
+//!   log/                          its disk; empty, it is rebuilt from the guardians
+//! ```
+
+mod authority;
+mod placement;
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    thread,
+};
+
+use amalgam_core::{Host, Placement};
+use amalgam_wire::HostId;
+use anyhow::{Context, Result, ensure};
+pub(crate) use authority::Authority;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::{Cluster, Files, Member, Settings, clock};
+
+/// How many replicas a log has, if there are that many hosts.
+pub const REPLICAS_DEFAULT: u32 = 4;
+
+/// Hosts that are prepared at once. The work is mostly waiting for the disk.
+const THREADS: usize = 8;
+
+/// Where a host is to run.
+#[derive(Clone, Debug)]
+pub struct Site {
+    /// Where its peers reach it.
+    pub address: SocketAddr,
+    /// Hosts that may fail together share one.
+    pub failure_domain: String,
+    /// It guards nobody.
+    pub edge: bool,
+}
+
+/// Where the files of a cluster are.
+#[derive(Clone, Debug)]
+pub struct Layout(pub PathBuf);
+
+impl Layout {
+    /// The cluster file.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    /// A host's directory.
+    pub fn host(&self, host: HostId) -> PathBuf {
+        self.0.join(host_name(host))
+    }
+
+    /// A host's config.
+    pub fn config(&self, host: HostId) -> PathBuf {
+        self.host(host).join("amalgam.toml")
+    }
+
+    /// A host's log directory.
+    pub fn log(&self, host: HostId) -> PathBuf {
+        self.host(host).join("log")
+    }
+
+    /// A host's socket.
+    pub fn socket(&self, host: HostId) -> PathBuf {
+        self.host(host).join("socket")
+    }
+}
+
+/// Sites on this machine, each a failure domain of its own. They share one of the 16 million
+/// loopback addresses, drawn at random, and their ports are below those that the kernel hands out.
+/// So neither another cluster nor a passing connection takes a port while its host is down.
+pub fn loopback_sites(hosts: u32) -> Result<Vec<Site>> {
+    let mut random = SmallRng::seed_from_u64(clock::unique_seed());
+    let ip = Ipv4Addr::from(random.random_range(0x7f01_0000..0x7fff_0000_u32));
+    let sites: Vec<Site> = (20_000..32_768)
+        .map(|port| SocketAddr::from((ip, port)))
+        .filter(|address| TcpListener::bind(address).is_ok())
+        .zip(0..hosts)
+        .map(|(address, host)| Site { address, failure_domain: host_name(host), edge: false })
+        .collect();
+    ensure!(sites.len() == hosts as usize, "there are not {hosts} free ports on {ip}");
+    Ok(sites)
+}
+
+/// Makes a cluster with a host at each site.
+pub fn init(
+    layout: &Layout,
+    sites: &[Site],
+    replicas: Option<u32>,
+    settings: &Settings,
+) -> Result<Cluster> {
+    let directory = &layout.0;
+    ensure!(!sites.is_empty(), "a cluster needs a host");
+    ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
+    let cluster = plan(sites, replicas.unwrap_or(REPLICAS_DEFAULT.min(sites.len() as u32)))?;
+    let authority = Authority::new()?;
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot make {}", directory.display()))?;
+    write(&layout.cluster_file(), &cluster.to_toml()?, PUBLIC)?;
+    write(&directory.join("authority.pem"), &authority.certificate(), PUBLIC)?;
+    write(&directory.join("authority.key"), &authority.key(), SECRET)?;
+
+    let placement = cluster.placement();
+    let prepare = |host| {
+        init_host(layout, host, &authority, &placement, settings)
+            .with_context(|| format!("cannot prepare {}", layout.host(host).display()))
+    };
+    let hosts: Vec<HostId> = (0..placement.hosts()).collect();
+    thread::scope(|scope| {
+        let shares = hosts.chunks(hosts.len().div_ceil(THREADS));
+        let threads: Vec<_> = shares
+            .map(|share| scope.spawn(|| share.iter().copied().try_for_each(prepare)))
+            .collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    })?;
+    File::open(directory)?.sync_all()?;
+    Ok(cluster)
+}
+
+/// What a log with this many replicas survives, in words.
+pub fn what_replicas_buy(replicas: u32) -> &'static str {
+    match replicas {
+        0 | 1 => {
+            "commits survive a crash but not a lost disk, and what a dead host began waits for it"
+        }
+        2 => "commits survive a lost disk, but a host commits only while its guardian is up",
+        3 => {
+            "commits survive a lost disk and go on past a dead host, but a host that restarts \
+             waits for both of its guardians"
+        }
+        _ => "commits survive a lost disk, and go on past a dead host and a restart",
+    }
+}
+
+fn host_name(host: HostId) -> String {
+    format!("host-{host}")
+}
+
+fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
+    let guardians = placement::place(sites, replicas)?;
+    let members = (0..).zip(sites).zip(guardians).map(|((host, site), guardians)| Member {
+        name: host_name(host),
+        address: site.address,
+        failure_domain: site.failure_domain.clone(),
+        edge: site.edge,
+        guardians: guardians.into_iter().map(host_name).collect(),
+    });
+    Ok(Cluster { hosts: members.collect() })
+}
+
+fn init_host(
+    layout: &Layout,
+    host: HostId,
+    authority: &Authority,
+    placement: &Placement,
+    settings: &Settings,
+) -> Result<()> {
+    let directory = layout.host(host);
+    fs::create_dir(&directory)?;
+    for shared in ["cluster.toml", "authority.pem"] {
+        fs::hard_link(layout.0.join(shared), directory.join(shared))?;
+    }
+    let (certificate, key) = authority.issue(host)?;
+    write(&directory.join("host.pem"), &certificate, PUBLIC)?;
+    write(&directory.join("host.key"), &key, SECRET)?;
+    write(&layout.config(host), &config_text(host, settings)?, PUBLIC)?;
+    let config = settings.core_config(host, placement.clone());
+    Host::init(&config, &mut Files::open(&layout.log(host))?)?;
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+fn config_text(host: HostId, settings: &Settings) -> Result<String> {
+    let (name, settings) = (host_name(host), toml::to_string(settings)?);
+    Ok(format!(
+        r#"# Paths count from the directory of this file.
+host = "{name}"
+cluster = "cluster.toml"
+log = "log"
+socket = "socket"
+
+[tls]
+authority = "authority.pem"
+certificate = "host.pem"
+key = "host.key"
+
+[settings]
+{settings}"#
+    ))
+}
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

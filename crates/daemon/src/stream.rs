@@ -1,0 +1,120 @@
+//! Sockets that never block: at most one read and one write in a turn.
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    os::fd::AsFd,
+    sync::Arc,
+};
+
+use bytes::{Buf, BytesMut};
+use mio::{Interest, event::Event};
+use socket2::{SockAddr, Socket, Type};
+
+use crate::poller::{Poller, Source};
+
+/// Whoever leaves this much unread is given up.
+pub const UNSENT_BYTES_MAX: usize = 64 << 20;
+
+/// Keeps a crowd of newcomers from holding up a turn.
+const ACCEPTS_PER_TURN: usize = 16;
+
+pub struct Listener {
+    socket: Socket,
+    source: Source,
+}
+
+impl Listener {
+    pub fn bind(address: &SockAddr, source: Source, poller: &Poller) -> io::Result<Self> {
+        let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)?;
+        poller.watch(socket.as_fd(), source)?;
+        Ok(Self { socket, source })
+    }
+
+    pub fn accept(&self, poller: &Poller) -> io::Result<Vec<Socket>> {
+        let mut accepted = Vec::new();
+        while accepted.len() < ACCEPTS_PER_TURN {
+            match self.socket.accept4(nix::libc::SOCK_NONBLOCK | nix::libc::SOCK_CLOEXEC) {
+                Ok((socket, _)) => accepted.push(socket),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(accepted),
+                Err(error) => {
+                    // Such as too many open files. The next newcomer brings another try.
+                    tracing::warn!(%error, "cannot accept a connection");
+                    return Ok(accepted);
+                }
+            }
+        }
+        poller.rewatch(self.socket.as_fd(), self.source, Interest::READABLE)?;
+        Ok(accepted)
+    }
+}
+
+pub struct Stream {
+    pub socket: Arc<Socket>,
+    /// What the next [`Self::flush`] writes.
+    pub unsent: BytesMut,
+    source: Source,
+    /// Room to write is of interest only while there is none, or every read at the other end would
+    /// wake this one.
+    interest: Interest,
+}
+
+impl Stream {
+    pub fn new(socket: Socket, source: Source, poller: &Poller) -> io::Result<Self> {
+        poller.watch(socket.as_fd(), source)?;
+        let interest = Interest::READABLE;
+        Ok(Self { socket: Arc::new(socket), unsent: BytesMut::new(), source, interest })
+    }
+
+    /// What has arrived, as far as it fits in `scratch`. The end of the stream is an error.
+    pub fn read<'a>(
+        &self,
+        event: &Event,
+        scratch: &'a mut [u8],
+        poller: &Poller,
+    ) -> io::Result<&'a [u8]> {
+        let len = match (&*self.socket).read(scratch) {
+            Ok(0) => {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end"));
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(&[]),
+            result => result?,
+        };
+        if len == scratch.len() || event.is_read_closed() {
+            poller.rewatch(self.socket.as_fd(), self.source, self.interest)?;
+        }
+        Ok(&scratch[..len])
+    }
+
+    pub fn flush(&mut self, poller: &Poller) -> io::Result<()> {
+        if self.unsent.is_empty() {
+            return Ok(());
+        }
+        match (&*self.socket).write(&self.unsent) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            result => self.unsent.advance(result?),
+        }
+        if self.unsent.len() > UNSENT_BYTES_MAX {
+            return Err(io::Error::other("the other end is too far behind with reading"));
+        }
+        release_if_empty(&mut self.unsent);
+        let interest = match self.unsent.is_empty() {
+            true => Interest::READABLE,
+            false => Interest::READABLE | Interest::WRITABLE,
+        };
+        if interest != self.interest {
+            self.interest = interest;
+            poller.rewatch(self.socket.as_fd(), self.source, interest)?;
+        }
+        Ok(())
+    }
+}
+
+/// An idle socket holds no buffer, however large its last message was.
+pub fn release_if_empty(buffer: &mut BytesMut) {
+    if buffer.is_empty() {
+        *buffer = BytesMut::new();
+    }
+}

@@ -1,0 +1,146 @@
+//! Cuts that the kernel carries out, without privileges.
+//!
+//! A socket can be told to drop every packet that arrives with less than a given time to live.
+//! Demanding the highest makes it deaf: data, acknowledgements and resets all vanish, and both ends
+//! see what TCP really does in a partition.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+};
+
+use amalgam_daemon::Tap;
+use amalgam_wire::HostId;
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket};
+
+/// Parts `hosts` from all others.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct Cut {
+    pub hosts: Vec<HostId>,
+    pub one_way: bool,
+}
+
+impl Cut {
+    fn drops(&self, from: HostId, to: HostId) -> bool {
+        let (from_inside, to_inside) = (self.hosts.contains(&from), self.hosts.contains(&to));
+        from_inside != to_inside && (from_inside || !self.one_way)
+    }
+}
+
+/// One daemon's sockets, and the cuts in force.
+#[derive(Clone)]
+pub struct CutNetwork(Arc<Mutex<State>>);
+
+struct State {
+    host: HostId,
+    cuts: Vec<Cut>,
+    sockets: Vec<Tapped>,
+}
+
+struct Tapped {
+    socket: Weak<Socket>,
+    peer: HostId,
+    /// The peer cannot yet tell whose socket this is, so this end stands in for it.
+    dialling: bool,
+    deaf: bool,
+}
+
+impl CutNetwork {
+    pub fn new(host: HostId) -> Self {
+        Self(Arc::new(Mutex::new(State { host, cuts: Vec::new(), sockets: Vec::new() })))
+    }
+
+    pub fn set_cuts(&self, cuts: Vec<Cut>) {
+        let mut state = self.state();
+        state.cuts = cuts;
+        state.enforce();
+    }
+
+    fn tap(&self, peer: HostId, socket: &Arc<Socket>, dialling: bool) {
+        let mut state = self.state();
+        let socket = Arc::downgrade(socket);
+        match state.sockets.iter_mut().find(|known| known.socket.ptr_eq(&socket)) {
+            Some(known) => known.dialling = dialling,
+            None => state.sockets.push(Tapped { socket, peer, dialling, deaf: false }),
+        }
+        state.enforce();
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Tap for CutNetwork {
+    fn dialling(&self, peer: HostId, socket: &Arc<Socket>) {
+        self.tap(peer, socket, true);
+    }
+
+    fn identified(&self, peer: HostId, socket: &Arc<Socket>) {
+        self.tap(peer, socket, false);
+    }
+}
+
+impl State {
+    fn enforce(&mut self) {
+        let drops = |from, to| self.cuts.iter().any(|cut| cut.drops(from, to));
+        self.sockets.retain_mut(|tapped| {
+            let Some(socket) = tapped.socket.upgrade() else { return false };
+            let deaf =
+                drops(tapped.peer, self.host) || tapped.dialling && drops(self.host, tapped.peer);
+            if deaf != tapped.deaf {
+                tapped.deaf = deaf;
+                set_deaf(&socket, deaf).expect("a cut that does not happen would fake a result");
+            }
+            true
+        });
+    }
+}
+
+fn set_deaf(socket: &Socket, deaf: bool) -> io::Result<()> {
+    let least = if deaf { 255 } else { 0 };
+    match socket.domain()? {
+        Domain::IPV6 => socket.set_min_hopcount_v6(least),
+        _ => socket.set_min_ttl_v4(least),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{ErrorKind, Read, Write},
+        net::{TcpListener, TcpStream},
+        time::Duration,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_cut_parts_its_hosts_from_the_others_only() {
+        let both_ways = Cut { hosts: vec![1, 2], one_way: false };
+        assert!(both_ways.drops(1, 0) && both_ways.drops(0, 1));
+        assert!(!both_ways.drops(1, 2) && !both_ways.drops(0, 3));
+        let one_way = Cut { one_way: true, ..both_ways };
+        assert!(one_way.drops(1, 0) && !one_way.drops(0, 1));
+    }
+
+    #[test]
+    fn neither_data_nor_a_close_crosses_a_cut_until_it_heals() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let near = Arc::new(Socket::from(listener.accept().unwrap().0));
+        let network = CutNetwork::new(0);
+        network.identified(1, &near);
+        network.set_cuts(vec![Cut { hosts: vec![1], one_way: true }]);
+
+        far.write_all(b"late").unwrap();
+        drop(far);
+        near.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        assert_eq!((&*near).read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+
+        network.set_cuts(Vec::new());
+        near.set_read_timeout(None).unwrap();
+        assert_eq!(io::read_to_string(&*near).unwrap(), "late");
+    }
+}
