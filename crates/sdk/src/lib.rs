@@ -37,3 +37,8 @@ pub use self::{
     error::{Error, Result},
     owner::{Host, Transaction},
 };
+
+/// Has the tests compile the guide's code.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide.md")]
+struct Guide;

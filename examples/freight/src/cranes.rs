@@ -4,7 +4,7 @@
 use std::{convert::Infallible, path::Path};
 
 use amalgam::{
-    Bytes, Caller, Error, Result, Style, TxnId,
+    Abort, Bytes, Caller, Error, Reason, Result, Style, TxnId,
     server::{self, Server},
 };
 use futures::lock::Mutex;
@@ -28,7 +28,7 @@ impl Server for Cranes {
         let reply = match words(&request)?[..] {
             ["borrow"] => {
                 let crane = users.iter().position(Option::is_none);
-                let crane = crane.ok_or_else(|| Error::rejected("every crane is busy"))?;
+                let crane = crane.ok_or_else(|| Abort::new(Reason::Overload, "no crane is free"))?;
                 users[crane] = Some(txn.id());
                 crane
             }
