@@ -1,11 +1,32 @@
 //! Finds cycles of waits across hosts, confirms them, and names their victims.
-#![allow(unused_variables)]
+//!
+//! 1. Servers report the waits that last, and [`queues`] keeps a copy.
+//! 2. A [`search`] pulls the blocked part of the graph to one host. [`searches`] starts a quick one
+//!    for each new wait, and now and then a sweep, which has no limits and is the guarantee.
+//! 3. [`graph`] finds the knots in what was pulled, and [`knot`] chooses their victims.
+//! 4. Each victim's root [`confirm`]s the cycle with all its servers and roots.
+//!
+//! The first three steps work on stale copies and may be wrong. Only the last must be right.
+
+mod confirm;
+mod graph;
+mod knot;
+mod patience;
+mod post;
+mod queues;
+mod search;
+mod searches;
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
-    deadlock::{DetectorMessage, ToDetector},
+    deadlock::{
+        DetectorMessage, FromDetector, Inspect, Inspection, Letter, Report, Sighting, ToDetector,
+        letter::Kind, to_detector,
+    },
 };
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+use self::{confirm::Confirmations, post::Post, queues::Queues, searches::Searches};
 use crate::{Config, Outbox, SessionId, Time};
 
 /// What the detector needs to know of this host's transactions.
@@ -22,12 +43,28 @@ pub trait Transactions {
 }
 
 /// One host's detector.
-pub struct Detector {}
+pub struct Detector {
+    host: HostId,
+    /// Added to a session's id when other hosts see it, so that no later run uses the same number.
+    run: u64,
+    queues: Queues,
+    searches: Searches,
+    confirmations: Confirmations,
+    post: Post,
+}
 
 impl Detector {
     /// A detector that knows nothing. `seed` differs from run to run.
     pub fn new(config: &Config, seed: u64) -> Self {
-        Self {}
+        let mut random = SmallRng::seed_from_u64(seed);
+        Self {
+            host: config.host,
+            run: random.random(),
+            queues: Queues::new(config.host),
+            searches: Searches::new(random.random()),
+            confirmations: Confirmations::new(random.random()),
+            post: Post::new(config.host, config.placement.hosts()),
+        }
     }
 
     /// Takes a local process's report, answer or question.
@@ -39,6 +76,19 @@ impl Detector {
         txns: &impl Transactions,
         out: &mut Outbox,
     ) {
+        match request.kind {
+            Some(to_detector::Kind::Report(report)) => {
+                let server = txns.server_name(session).unwrap_or_default();
+                self.handle_report(now, session, server, report, out);
+            }
+            Some(to_detector::Kind::Checked(checked)) => {
+                self.confirmations.handle_checked(session, checked, &mut self.post);
+            }
+            Some(to_detector::Kind::Inspect(inspect)) => {
+                self.post.send(inspect.host, self.reporter(session), inspect);
+            }
+            None => {}
+        }
     }
 
     /// Takes a message from another detector.
@@ -50,21 +100,117 @@ impl Detector {
         txns: &impl Transactions,
         out: &mut Outbox,
     ) {
+        for letter in message.letters {
+            self.handle_letter(now, from, letter, txns, out);
+        }
     }
 
     /// Forgets the waits of a session that has closed.
-    pub fn handle_disconnected(&mut self, session: SessionId) {}
+    pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.queues.forget(self.reporter(session));
+    }
 
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
-    pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {}
+    pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
+        self.searches.handle_time(now, &self.queues, &mut self.post, out);
+        self.confirmations.handle_time(now, &mut self.post, out);
+        while let Some(letter) = self.post.poll_local() {
+            self.handle_letter(now, self.host, letter, txns, out);
+        }
+        self.post.flush(out);
+    }
 
     /// Takes a confirmed cycle. Its first waiter was born here, and must be aborted at once.
     pub fn poll_victim(&mut self) -> Option<Vec<Wait>> {
-        None
+        self.confirmations.poll_victim()
     }
 
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
-        None
+        self.searches.wake_at().into_iter().chain(self.confirmations.wake_at()).min()
+    }
+
+    fn reporter(&self, session: SessionId) -> u64 {
+        session.0.wrapping_add(self.run)
+    }
+
+    fn session(&self, reporter: u64) -> SessionId {
+        SessionId(reporter.wrapping_sub(self.run))
+    }
+
+    fn handle_report(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        server: &str,
+        report: Report,
+        out: &mut Outbox,
+    ) {
+        for wait in self.queues.apply(now, self.reporter(session), server, report, out) {
+            out.count("waits_reported");
+            self.searches.handle_wait(now, wait);
+        }
+    }
+
+    fn handle_letter(
+        &mut self,
+        now: Time,
+        from: HostId,
+        Letter { topic, kind }: Letter,
+        txns: &impl Transactions,
+        out: &mut Outbox,
+    ) {
+        let Some(kind) = kind else { return };
+        let Self { queues, searches, confirmations, post, .. } = self;
+        match kind {
+            Kind::Seek(seek) => {
+                let mut sighting = Sighting { txn: seek.txn, ..Sighting::default() };
+                sighting.active = txns.is_active(seek.txn);
+                if sighting.active || seek.txn.birth != self.host {
+                    sighting.callees = txns.callees(seek.txn);
+                    queues.add_waits(&mut sighting, seek.sweep);
+                }
+                post.send(from, topic, sighting);
+            }
+            Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, read.id, from, topic)),
+            Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
+            Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
+                search.handle_sighting(now, from, sighting, post);
+            }),
+            Kind::QueueRead(read) => searches.advance(now, topic, post, out, |search, post| {
+                search.handle_queue(now, read, post);
+            }),
+            Kind::Leads(leads) => searches.advance(now, topic, post, out, |search, post| {
+                search.handle_leads(leads, post);
+            }),
+            Kind::Accusation(accusation) => confirmations.begin(now, accusation, txns, post, out),
+            Kind::AskActive(ask) => post.send(from, topic, confirmations.testify(ask, txns)),
+            Kind::AskStands(ask) => {
+                let session = queues.contains(ask.queue).then_some(ask.queue.reporter);
+                let session = session.map(|reporter| self.session(reporter));
+                self.confirmations.pass_on(from, topic, ask, session, &mut self.post, out);
+            }
+            Kind::Testimony(testimony) => {
+                confirmations.handle_testimony(now, topic, testimony, txns, out);
+            }
+            Kind::Inspect(inspect) => {
+                let inspection = self.inspect(now, inspect);
+                self.post.send(from, topic, inspection);
+            }
+            Kind::Inspection(inspection) => {
+                out.notify(self.session(topic), FromDetector { kind: Some(inspection.into()) });
+            }
+        }
+    }
+
+    fn inspect(&self, now: Time, inspect: Inspect) -> Inspection {
+        let mut inspection = Inspection { host: self.host, ..Inspection::default() };
+        if inspect.waits {
+            self.queues.list(&mut inspection);
+        }
+        if inspect.deadlocks {
+            inspection.deadlocks = self.confirmations.recent(now);
+        }
+        inspection
     }
 }

@@ -1,0 +1,241 @@
+//! Makes sure that a cycle is real before its victim is aborted.
+//!
+//! The victim's root asks each server whether that very edge still stands, and each member's root
+//! whether it is still active. Every one of these facts was seen before the confirmation began and
+//! is vouched for after, and none of them returns once it has ended. So all were true together when
+//! it began. No clocks are compared, and loss, delay or a restart can only make it fail.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use amalgam_wire::{
+    HostId, TxnId, Wait,
+    deadlock::{
+        Accusation, AskActive, AskStands, Check, Checked, Deadlock, FromDetector, Testimony,
+    },
+};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+
+use super::{Transactions, patience::Patience, post::Post};
+use crate::{Outbox, SessionId, Time};
+
+/// More than one, so that a stale accusation does not keep out a true one.
+const CONFIRMATIONS_PER_VICTIM_MAX: usize = 3;
+const CHECKS_MAX: usize = 1 << 16;
+
+/// The recent deadlocks are kept up to this many steps in all.
+const RECENT_STEPS_MAX: usize = 2048;
+
+pub(super) struct Confirmations {
+    random: SmallRng,
+    running: FxHashMap<u64, Confirmation>,
+    by_victim: FxHashMap<TxnId, Vec<u64>>,
+    timers: BTreeSet<(Time, u64)>,
+    /// Other confirmations' questions that a server here has yet to answer.
+    checks: BTreeMap<u64, PassedOn>,
+    last_check: u64,
+    victims: VecDeque<Vec<Wait>>,
+    recent: VecDeque<(Time, Vec<Wait>)>,
+    recent_steps: usize,
+}
+
+struct Confirmation {
+    accusation: Accusation,
+    /// Question 2n is about the edges of step n, and question 2n + 1 about its waiter.
+    unanswered: BTreeSet<u32>,
+    patience: Patience,
+}
+
+struct PassedOn {
+    session: SessionId,
+    host: HostId,
+    topic: u64,
+    question: u32,
+}
+
+impl Confirmations {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(seed),
+            running: FxHashMap::default(),
+            by_victim: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            checks: BTreeMap::new(),
+            last_check: 0,
+            victims: VecDeque::new(),
+            recent: VecDeque::new(),
+            recent_steps: 0,
+        }
+    }
+
+    pub fn begin(
+        &mut self,
+        now: Time,
+        accusation: Accusation,
+        txns: &impl Transactions,
+        post: &mut Post,
+        out: &mut Outbox,
+    ) {
+        let victim = accusation.precedence.victim;
+        if accusation.steps.first().is_none_or(|step| step.waiter != victim)
+            || accusation.cycle_length == 0
+            || !self.is_alive(victim, txns)
+            || self.against(victim).count() >= CONFIRMATIONS_PER_VICTIM_MAX
+            || self.against(victim).any(|other| *other == accusation)
+        {
+            return;
+        }
+        out.count("confirmations");
+        let id = self.random.random();
+        let unanswered = (0..2 * accusation.steps.len() as u32).collect();
+        let confirmation = Confirmation { accusation, unanswered, patience: Patience::new(now) };
+        confirmation.ask(id, post);
+        self.timers.insert((confirmation.patience.due(), id));
+        self.by_victim.entry(victim).or_default().push(id);
+        self.running.insert(id, confirmation);
+    }
+
+    /// A member that is likely to be aborted itself would break the cycle anyway. Precedence is a
+    /// total order, so of accusations that wait for each other in this way one always goes ahead.
+    pub fn testify(&self, ask: AskActive, txns: &impl Transactions) -> Testimony {
+        let doomed = ask.txn != ask.precedence.victim
+            && self.against(ask.txn).any(|accusation| accusation.precedence < ask.precedence);
+        Testimony { question: ask.question, yes: self.is_alive(ask.txn, txns) && !doomed }
+    }
+
+    /// Only the server knows: the detector's copy of its queues may be behind.
+    pub fn pass_on(
+        &mut self,
+        host: HostId,
+        topic: u64,
+        AskStands { question, queue, edges }: AskStands,
+        session: Option<SessionId>,
+        post: &mut Post,
+        out: &mut Outbox,
+    ) {
+        let Some(session) = session else {
+            return post.send(host, topic, Testimony { question, yes: false });
+        };
+        if self.checks.len() == CHECKS_MAX {
+            self.checks.pop_first();
+        }
+        self.last_check += 1;
+        self.checks.insert(self.last_check, PassedOn { session, host, topic, question });
+        let check = Check { id: self.last_check, table: queue.table, edges };
+        out.notify(session, FromDetector { kind: Some(check.into()) });
+    }
+
+    pub fn handle_checked(&mut self, session: SessionId, checked: Checked, post: &mut Post) {
+        if self.checks.get(&checked.id).is_some_and(|check| check.session == session)
+            && let Some(PassedOn { host, topic, question, .. }) = self.checks.remove(&checked.id)
+        {
+            post.send(host, topic, Testimony { question, yes: checked.stands });
+        }
+    }
+
+    pub fn handle_testimony(
+        &mut self,
+        now: Time,
+        id: u64,
+        testimony: Testimony,
+        txns: &impl Transactions,
+        out: &mut Outbox,
+    ) {
+        let Some(confirmation) = self.running.get_mut(&id) else { return };
+        confirmation.unanswered.remove(&testimony.question);
+        if !testimony.yes {
+            out.count("confirmations_refuted");
+            self.end(id);
+        } else if confirmation.unanswered.is_empty()
+            && let Some(accusation) = self.end(id)
+            && self.is_alive(accusation.precedence.victim, txns)
+        {
+            out.count("deadlocks");
+            self.condemn(now, accusation);
+        }
+    }
+
+    pub fn handle_time(&mut self, now: Time, post: &mut Post, out: &mut Outbox) {
+        while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.remove(&(due, id));
+            let Some(confirmation) = self.running.get_mut(&id) else { continue };
+            if confirmation.patience.persist(now) {
+                confirmation.ask(id, post);
+                self.timers.insert((confirmation.patience.due(), id));
+            } else {
+                out.count("confirmations_abandoned");
+                self.end(id);
+            }
+        }
+    }
+
+    pub fn poll_victim(&mut self) -> Option<Vec<Wait>> {
+        self.victims.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.timers.first().map(|&(due, _)| due)
+    }
+
+    pub fn recent(&self, now: Time) -> Vec<Deadlock> {
+        let deadlock = |(at, cycle): &(Time, Vec<Wait>)| Deadlock {
+            ago_ms: now.since(*at).as_millis() as u64,
+            cycle: cycle.clone(),
+        };
+        self.recent.iter().map(deadlock).collect()
+    }
+
+    fn is_alive(&self, txn: TxnId, txns: &impl Transactions) -> bool {
+        txns.is_active(txn) && self.victims.iter().all(|cycle| cycle[0].waiter != txn)
+    }
+
+    fn against(&self, victim: TxnId) -> impl Iterator<Item = &Accusation> {
+        self.by_victim.get(&victim).into_iter().flatten().map(|id| &self.running[id].accusation)
+    }
+
+    fn end(&mut self, id: u64) -> Option<Accusation> {
+        let Confirmation { accusation, patience, .. } = self.running.remove(&id)?;
+        self.timers.remove(&(patience.due(), id));
+        let others = self.by_victim.get_mut(&accusation.precedence.victim)?;
+        others.retain(|&other| other != id);
+        if others.is_empty() {
+            self.by_victim.remove(&accusation.precedence.victim);
+        }
+        Some(accusation)
+    }
+
+    fn condemn(&mut self, now: Time, accusation: Accusation) {
+        let steps = accusation.steps.into_iter().take(accusation.cycle_length as usize);
+        let cycle: Vec<_> = steps
+            .map(|step| {
+                let key = Bytes::copy_from_slice(&step.key);
+                Wait { waiter: step.waiter, host: step.queue.host, server: step.server, key }
+            })
+            .collect();
+        self.recent_steps += cycle.len();
+        while self.recent_steps > RECENT_STEPS_MAX
+            && let Some((_, oldest)) = self.recent.pop_front()
+        {
+            self.recent_steps -= oldest.len();
+        }
+        self.recent.push_back((now, cycle.clone()));
+        self.victims.push_back(cycle);
+    }
+}
+
+impl Confirmation {
+    fn ask(&self, id: u64, post: &mut Post) {
+        let Accusation { steps, precedence, .. } = &self.accusation;
+        for &question in &self.unanswered {
+            let step = &steps[question as usize / 2];
+            if question % 2 == 0 {
+                let ask = AskStands { question, queue: step.queue, edges: step.edges.clone() };
+                post.send(step.queue.host, id, ask);
+            } else {
+                let ask = AskActive { question, txn: step.waiter, precedence: *precedence };
+                post.send(step.waiter.birth, id, ask);
+            }
+        }
+    }
+}

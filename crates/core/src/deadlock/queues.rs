@@ -1,0 +1,216 @@
+//! This host's copy of the queues that its servers have reported.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::{
+    HostId, TxnId,
+    deadlock::{
+        Claim, Inspection, Open, Queue, QueueId, QueueRead, Report, Sighting, Standing,
+        change::Kind,
+    },
+};
+use bytes::Bytes;
+use prost::Message as _;
+use rustc_hash::FxHashMap;
+
+use crate::{Outbox, Time};
+
+/// Queues and claims together. A queue of this length still fits in a frame.
+const ENTRIES_MAX: usize = 1 << 17;
+const KEY_BYTES_MAX: usize = 256;
+const INSPECTION_BYTES_MAX: usize = 4 << 20;
+
+/// How much of a queue a quick search is shown.
+const EXCERPT_HOLDERS_MAX: usize = 32;
+const EXCERPT_AHEAD_MAX: usize = 6;
+
+/// For how long a sweep that has read a queue turns away those of lower rank.
+const MARK_LIFE: Duration = Duration::from_millis(200);
+
+type Place = (Standing, u64);
+
+const FRONT: Place = (Standing::Upgrading, 0);
+
+/// Names a reported wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct WaitId {
+    queue: QueueId,
+    place: Place,
+}
+
+pub(super) struct Queues {
+    host: HostId,
+    copies: BTreeMap<QueueId, QueueCopy>,
+    waits: FxHashMap<TxnId, Vec<WaitId>>,
+    claims: usize,
+}
+
+struct QueueCopy {
+    server: String,
+    key: Bytes,
+    pool: bool,
+    claims: BTreeMap<Place, Claim>,
+    opened: Time,
+    mark: Option<Mark>,
+}
+
+/// Left by the last sweep that read a queue.
+#[derive(Clone, Copy)]
+struct Mark {
+    host: HostId,
+    rank: u64,
+    at: Time,
+}
+
+impl Queues {
+    pub fn new(host: HostId) -> Self {
+        Self { host, copies: BTreeMap::new(), waits: FxHashMap::default(), claims: 0 }
+    }
+
+    /// Returns the waits that are new.
+    pub fn apply(
+        &mut self,
+        now: Time,
+        reporter: u64,
+        server: &str,
+        Report { table, changes }: Report,
+        out: &mut Outbox,
+    ) -> Vec<WaitId> {
+        let mut new_waits = Vec::new();
+        for change in changes {
+            let id = QueueId { host: self.host, reporter, table, queue: change.queue };
+            let full = self.copies.len() + self.claims >= ENTRIES_MAX;
+            match change.kind {
+                // The whole queue goes: a pool that lacks a holder would look more stuck than it is.
+                Some(Kind::Open(_) | Kind::Put(_)) if full => {
+                    out.count("waits_dropped");
+                    self.close(id);
+                }
+                Some(Kind::Open(open)) => self.open(now, id, server, open),
+                Some(Kind::Put(claim)) => new_waits.extend(self.put(id, claim)),
+                Some(Kind::Remove(claim)) => self.remove(id, claim),
+                Some(Kind::Close(_)) => self.close(id),
+                None => {}
+            }
+        }
+        new_waits
+    }
+
+    pub fn forget(&mut self, reporter: u64) {
+        let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
+        let ids = self.copies.range(first..).map(|(&id, _)| id);
+        for id in ids.take_while(|id| id.reporter == reporter).collect::<Vec<_>>() {
+            self.close(id);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.copies.is_empty()
+    }
+
+    pub fn contains(&self, id: QueueId) -> bool {
+        self.copies.contains_key(&id)
+    }
+
+    pub fn older_than(&self, now: Time, age: Duration) -> impl Iterator<Item = QueueId> {
+        self.copies.iter().filter(move |(_, copy)| now.since(copy.opened) >= age).map(|(&id, _)| id)
+    }
+
+    /// Says where the sighted transaction waits here.
+    pub fn add_waits(&self, sighting: &mut Sighting, sweep: bool) {
+        let waits = self.waits.get(&sighting.txn).into_iter().flatten();
+        if sweep {
+            sighting.queues = waits.map(|wait| wait.queue).collect();
+        } else {
+            sighting.excerpts = waits.filter_map(|&wait| Some(self.excerpt(wait)?.1)).collect();
+        }
+    }
+
+    /// The waiter, and a bounded part of what it waits for. The head of the queue is always among
+    /// that, because it is the link from a reader to other readers who hold the lock.
+    pub fn excerpt(&self, WaitId { queue, place }: WaitId) -> Option<(TxnId, Queue)> {
+        let copy = self.copies.get(&queue)?;
+        let wait = copy.claims.get(&place)?;
+        let holders_max = if copy.pool { usize::MAX } else { EXCERPT_HOLDERS_MAX };
+        let holders = copy.claims.range(..FRONT).take(holders_max);
+        let mut ahead = copy.claims.range(FRONT..place);
+        let head = ahead.next();
+        let nearest = ahead.rev().take(EXCERPT_AHEAD_MAX - 1);
+        let nearest = nearest.filter(|(_, claim)| claim.exclusive || wait.exclusive);
+        let claims = holders.chain(head).chain(nearest).map(|(_, claim)| claim).chain([wait]);
+        Some((wait.txn, copy.with_claims(queue, claims)))
+    }
+
+    /// Shows a sweep a whole queue, unless one of higher rank has just been here: that one goes on
+    /// to everything beyond, or else leaves it to one that is higher still.
+    pub fn read(&mut self, now: Time, id: QueueId, host: HostId, rank: u64) -> QueueRead {
+        let outranks = |mark: Mark| mark.rank > rank && now.since(mark.at) < MARK_LIFE;
+        let Some(copy) = self.copies.get_mut(&id).filter(|copy| !copy.mark.is_some_and(outranks))
+        else {
+            return QueueRead { id, queue: None, forerunner: None };
+        };
+        let forerunner = copy.mark.replace(Mark { host, rank, at: now }).map(|mark| mark.host);
+        QueueRead { id, queue: Some(copy.with_claims(id, copy.claims.values())), forerunner }
+    }
+
+    pub fn list(&self, inspection: &mut Inspection) {
+        let mut bytes = 0;
+        for (&id, copy) in &self.copies {
+            let queue = copy.with_claims(id, copy.claims.values());
+            bytes += queue.encoded_len();
+            if bytes > INSPECTION_BYTES_MAX {
+                inspection.truncated = true;
+                return;
+            }
+            inspection.queues.push(queue);
+        }
+    }
+
+    fn open(&mut self, now: Time, id: QueueId, server: &str, Open { key, pool }: Open) {
+        self.close(id);
+        let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
+        let (server, claims) = (server.to_owned(), BTreeMap::new());
+        self.copies.insert(id, QueueCopy { server, key, pool, claims, opened: now, mark: None });
+    }
+
+    fn close(&mut self, id: QueueId) {
+        for claim in self.copies.remove(&id).into_iter().flat_map(|copy| copy.claims.into_values())
+        {
+            self.unlist(id, claim);
+        }
+    }
+
+    fn put(&mut self, queue: QueueId, claim: Claim) -> Option<WaitId> {
+        self.remove(queue, claim.id);
+        let place = (claim.standing(), claim.id);
+        self.copies.get_mut(&queue)?.claims.insert(place, claim);
+        self.claims += 1;
+        let wait = (place >= FRONT).then_some(WaitId { queue, place })?;
+        self.waits.entry(claim.txn).or_default().push(wait);
+        Some(wait)
+    }
+
+    fn remove(&mut self, queue: QueueId, id: u64) {
+        let Some(copy) = self.copies.get_mut(&queue) else { return };
+        let standings = [Standing::Holding, Standing::Upgrading, Standing::Queued];
+        if let Some(claim) = standings.iter().find_map(|&at| copy.claims.remove(&(at, id))) {
+            self.unlist(queue, claim);
+        }
+    }
+
+    fn unlist(&mut self, queue: QueueId, claim: Claim) {
+        self.claims -= 1;
+        let Some(waits) = self.waits.get_mut(&claim.txn) else { return };
+        waits.retain(|&wait| wait != WaitId { queue, place: (claim.standing(), claim.id) });
+        if waits.is_empty() {
+            self.waits.remove(&claim.txn);
+        }
+    }
+}
+
+impl QueueCopy {
+    fn with_claims<'a>(&self, id: QueueId, claims: impl Iterator<Item = &'a Claim>) -> Queue {
+        let (server, key) = (self.server.clone(), self.key.clone());
+        Queue { id, server, key, pool: self.pool, claims: claims.copied().collect() }
+    }
+}

@@ -1,0 +1,207 @@
+//! One search: pulls to this host the part of the graph that some waits lead to.
+//!
+//! A queue names transactions. A transaction's id names its root, which says where its calls are,
+//! and those hosts say in which queues it waits. There are no rounds: each answer is followed as it
+//! comes, so a silent host holds up only what lies beyond it.
+
+use std::collections::hash_map::Entry;
+
+use amalgam_wire::{
+    HostId, TxnId,
+    deadlock::{
+        Accusation, AskLeads, Leads, Queue, QueueId, QueueRead, ReadQueue, Seek, Sighting, Standing,
+    },
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{graph, patience::Patience, post::Post};
+use crate::Time;
+
+/// A quick search stops at this many waits from its start, or at this many questions.
+const QUICK_DEPTH_MAX: u32 = 12;
+const QUICK_QUESTIONS_MAX: usize = 160;
+const SWEEP_QUESTIONS_MAX: usize = 1 << 20;
+
+/// A sweep that has walked this many waits in a row asks for leads, so as not to walk on.
+const WALK_MAX: u32 = 2;
+const LEADS_AWAITED_MAX: u32 = 4;
+const LEADS_MAX: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Question {
+    Seek(HostId, TxnId),
+    Read(QueueId),
+}
+
+pub(super) struct Search {
+    id: u64,
+    /// The waiter that a quick search began at. A sweep has none.
+    origin: Option<TxnId>,
+    asked: FxHashSet<Question>,
+    /// With how many waits led to each.
+    unanswered: FxHashMap<Question, u32>,
+    leads_awaited: u32,
+    queues: FxHashMap<QueueId, Queue>,
+    /// Those whose roots have vouched for them, and the queues in which a sweep saw them wait.
+    active: FxHashMap<TxnId, Vec<QueueId>>,
+    /// It has learned something since it last looked for cycles.
+    news: bool,
+    pub patience: Patience,
+}
+
+impl Search {
+    /// Looks for short cycles through one wait.
+    pub fn quick(now: Time, id: u64, waiter: TxnId, excerpt: Queue, post: &mut Post) -> Self {
+        let mut search = Self::new(now, id, Some(waiter));
+        search.add_excerpt(waiter, excerpt, 0, post);
+        search
+    }
+
+    /// Looks for every cycle that these queues lead to.
+    pub fn sweep(now: Time, id: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
+        let mut search = Self::new(now, id, None);
+        queues.into_iter().for_each(|queue| search.ask(Question::Read(queue), 0, post));
+        search
+    }
+
+    fn new(now: Time, id: u64, origin: Option<TxnId>) -> Self {
+        Self {
+            id,
+            origin,
+            asked: FxHashSet::default(),
+            unanswered: FxHashMap::default(),
+            leads_awaited: 0,
+            queues: FxHashMap::default(),
+            active: FxHashMap::default(),
+            news: false,
+            patience: Patience::new(now),
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    pub fn handle_sighting(&mut self, now: Time, from: HostId, seen: Sighting, post: &mut Post) {
+        let Sighting { txn, active, callees, queues, excerpts } = seen;
+        let Some(depth) = self.answered(now, Question::Seek(from, txn)) else { return };
+        if active {
+            self.active.entry(txn).or_default();
+        }
+        let Some(waits) = self.active.get_mut(&txn) else { return };
+        waits.extend(&queues);
+        let seeks = callees.into_iter().map(|host| Question::Seek(host, txn));
+        for question in seeks.chain(queues.into_iter().map(Question::Read)) {
+            self.ask(question, depth, post);
+        }
+        for excerpt in excerpts {
+            self.add_excerpt(txn, excerpt, depth, post);
+        }
+    }
+
+    pub fn handle_queue(&mut self, now: Time, read: QueueRead, post: &mut Post) {
+        let Some(depth) = self.answered(now, Question::Read(read.id)) else { return };
+        let Some(queue) = read.queue else { return };
+        if let Some(forerunner) = read.forerunner
+            && depth >= WALK_MAX
+            && self.leads_awaited < LEADS_AWAITED_MAX
+        {
+            self.leads_awaited += 1;
+            post.send(forerunner, self.id, AskLeads { id: read.id });
+        }
+        queue.claims.iter().for_each(|claim| self.follow(claim.txn, depth + 1, post));
+        self.queues.insert(read.id, queue);
+    }
+
+    /// Leads only say where to look. Nothing enters the graph that this search has not read itself.
+    pub fn handle_leads(&mut self, leads: Leads, post: &mut Post) {
+        self.leads_awaited = self.leads_awaited.saturating_sub(1);
+        leads.txns.into_iter().for_each(|txn| self.follow(txn, 0, post));
+    }
+
+    /// The waiting transactions that this sweep found beyond a queue, nearest first.
+    pub fn leads(&self, start: QueueId) -> Vec<TxnId> {
+        let (mut leads, mut queues) = (Vec::new(), vec![start]);
+        let mut seen = FxHashSet::from_iter([start]);
+        let mut next = 0;
+        while next < queues.len() && leads.len() < LEADS_MAX {
+            for claim in self.queues.get(&queues[next]).into_iter().flat_map(|queue| &queue.claims)
+            {
+                let known = queues.len();
+                let waits = self.active.get(&claim.txn).into_iter().flatten();
+                queues.extend(waits.filter(|&&queue| seen.insert(queue)));
+                if queues.len() > known {
+                    leads.push(claim.txn);
+                }
+            }
+            next += 1;
+        }
+        leads
+    }
+
+    pub fn ask_again(&mut self, post: &mut Post) {
+        self.leads_awaited = 0;
+        self.unanswered.keys().for_each(|&question| self.send(question, post));
+    }
+
+    /// The victims in what it has found, if that has changed.
+    pub fn accusations(&mut self, now: Time) -> Vec<Accusation> {
+        // The origin is sought only when somebody turns out to wait for it.
+        let may_have_cycle = self.origin.is_none_or(|origin| self.active.contains_key(&origin));
+        if !std::mem::take(&mut self.news) || !may_have_cycle {
+            return Vec::new();
+        }
+        let queues: Vec<_> = self.queues.values().collect();
+        graph::knots(&queues, |txn| self.active.contains_key(&txn))
+            .filter(|knot| self.origin.is_none_or(|origin| knot.contains(origin)))
+            .flat_map(|knot| knot.accusations(now))
+            .collect()
+    }
+
+    /// Those ahead are followed only the first time, or the search would walk up a whole convoy.
+    fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
+        let first = !self.queues.contains_key(&excerpt.id);
+        for claim in &excerpt.claims {
+            let holds = claim.standing() == Standing::Holding;
+            let relevant = if claim.txn == waiter { holds && excerpt.pool } else { holds || first };
+            if relevant && (depth < QUICK_DEPTH_MAX || Some(claim.txn) == self.origin) {
+                self.follow(claim.txn, depth + 1, post);
+            }
+        }
+        match self.queues.entry(excerpt.id) {
+            Entry::Occupied(mut known) => known.get_mut().claims.extend(excerpt.claims),
+            Entry::Vacant(new) => _ = new.insert(excerpt),
+        }
+    }
+
+    fn follow(&mut self, txn: TxnId, depth: u32, post: &mut Post) {
+        self.ask(Question::Seek(txn.birth, txn), depth, post);
+    }
+
+    fn ask(&mut self, question: Question, depth: u32, post: &mut Post) {
+        let within_budget = match (self.origin, question) {
+            (None, _) => self.asked.len() < SWEEP_QUESTIONS_MAX,
+            (Some(origin), Question::Seek(_, txn)) if txn == origin => true,
+            (Some(_), _) => self.asked.len() < QUICK_QUESTIONS_MAX,
+        };
+        if within_budget && self.asked.insert(question) {
+            self.unanswered.insert(question, depth);
+            self.send(question, post);
+        }
+    }
+
+    fn send(&self, question: Question, post: &mut Post) {
+        let sweep = self.origin.is_none();
+        match question {
+            Question::Seek(host, txn) => post.send(host, self.id, Seek { txn, sweep }),
+            Question::Read(id) => post.send(id.host, self.id, ReadQueue { id }),
+        }
+    }
+
+    fn answered(&mut self, now: Time, question: Question) -> Option<u32> {
+        let depth = self.unanswered.remove(&question)?;
+        self.news = true;
+        self.patience = Patience::new(now);
+        Some(depth)
+    }
+}

@@ -1,0 +1,202 @@
+//! Starts and ends this host's searches.
+//!
+//! Only a new wait can close a cycle, so each gets a quick search, which finds the usual short
+//! cycle within a few round trips. Whatever that misses, for its budget or for lost messages, is
+//! found by a sweep. Sweeps have random ranks, and one stops where a higher one has just been, so
+//! the highest that touches a cycle goes all the way round and the others cost little.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use amalgam_wire::deadlock::{Leads, QueueId};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+
+use super::{
+    post::Post,
+    queues::{Queues, WaitId},
+    search::Search,
+};
+use crate::{Outbox, Time};
+
+const SEARCHES_MAX: usize = 4096;
+
+/// A wait that was seen in a cycle and still stands is searched again: the accusation may have been
+/// lost or overtaken.
+const REPEAT_AFTER: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(30), Duration::from_millis(90)];
+
+/// Sweeps start only from queues this old, so an ordinary load has none.
+const SWEEP_AGE: Duration = Duration::from_millis(100);
+const SWEEP_PERIOD: Duration = Duration::from_millis(400);
+
+/// A sweep may run, and give leads to others, until this many later ones have begun.
+const SWEEPS_KEPT: usize = 3;
+
+pub(super) struct Searches {
+    random: SmallRng,
+    running: FxHashMap<u64, Running>,
+    timers: BTreeSet<(Time, u64)>,
+    /// Quick searches to begin, with how many each wait has had.
+    planned: BTreeSet<(Time, WaitId, usize)>,
+    sweeps: VecDeque<u64>,
+    next_sweep: Option<Time>,
+}
+
+struct Running {
+    search: Search,
+    timer: Option<Time>,
+    /// Of a quick search: its wait, and how many went before it.
+    start: Option<(WaitId, usize)>,
+}
+
+impl Searches {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(seed),
+            running: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            planned: BTreeSet::new(),
+            sweeps: VecDeque::new(),
+            next_sweep: None,
+        }
+    }
+
+    pub fn handle_wait(&mut self, now: Time, wait: WaitId) {
+        self.planned.insert((now, wait, 0));
+        self.next_sweep
+            .get_or_insert_with(|| now + self.random.random_range(SWEEP_AGE..SWEEP_PERIOD));
+    }
+
+    pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
+        while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.remove(&(due, id));
+            self.handle_timer(now, id, post, out);
+        }
+        while let Some(&(due, wait, tries)) = self.planned.first().filter(|(due, ..)| *due <= now) {
+            self.planned.remove(&(due, wait, tries));
+            let Some((waiter, excerpt)) = queues.excerpt(wait) else { continue };
+            if self.running.len() >= SEARCHES_MAX {
+                out.count("searches_skipped");
+                continue;
+            }
+            out.count("searches");
+            let search = |id, post: &mut Post| Search::quick(now, id, waiter, excerpt, post);
+            self.begin(now, Some((wait, tries)), search, post, out);
+        }
+        if self.next_sweep.is_some_and(|due| due <= now) {
+            self.sweep(now, queues, post, out);
+        }
+    }
+
+    /// Lets a search take an answer, and acts on where that leaves it.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        id: u64,
+        post: &mut Post,
+        out: &mut Outbox,
+        step: impl FnOnce(&mut Search, &mut Post),
+    ) {
+        let Some(running) = self.running.get_mut(&id) else { return };
+        step(&mut running.search, post);
+        if running.search.is_complete() {
+            self.conclude(now, id, post, out);
+            self.stop(id);
+        } else if running.timer.is_none() {
+            let due = running.search.patience.due().max(now);
+            running.timer = Some(due);
+            self.timers.insert((due, id));
+        }
+    }
+
+    pub fn leads(&self, start: QueueId) -> Leads {
+        let sweeps = self.sweeps.iter().filter_map(|id| self.running.get(id));
+        let longest = sweeps.map(|sweep| sweep.search.leads(start)).max_by_key(Vec::len);
+        Leads { txns: longest.unwrap_or_default() }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let timer = self.timers.first().map(|&(due, _)| due);
+        let planned = self.planned.first().map(|&(due, ..)| due);
+        [timer, planned, self.next_sweep].into_iter().flatten().min()
+    }
+
+    fn begin(
+        &mut self,
+        now: Time,
+        start: Option<(WaitId, usize)>,
+        search: impl FnOnce(u64, &mut Post) -> Search,
+        post: &mut Post,
+        out: &mut Outbox,
+    ) -> u64 {
+        let id = self.random.random();
+        self.running.insert(id, Running { search: search(id, post), timer: None, start });
+        self.advance(now, id, post, out, |_, _| {});
+        id
+    }
+
+    fn sweep(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
+        let old: Vec<_> = queues.older_than(now, SWEEP_AGE).collect();
+        if (old.is_empty() || self.sweeps.len() == SWEEPS_KEPT)
+            && let Some(oldest) = self.sweeps.pop_front()
+        {
+            self.conclude(now, oldest, post, out);
+            self.stop(oldest);
+            self.running.remove(&oldest);
+        }
+        if !old.is_empty() {
+            out.count("sweeps");
+            let sweep = |id, post: &mut Post| Search::sweep(now, id, old, post);
+            let id = self.begin(now, None, sweep, post, out);
+            self.sweeps.push_back(id);
+        }
+        let idle = queues.is_empty() && self.sweeps.is_empty();
+        self.next_sweep = (!idle).then_some(now + SWEEP_PERIOD);
+    }
+
+    /// After a silence a search makes do with what it has, and asks again for the rest.
+    fn handle_timer(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {
+        let Some(running) = self.running.get_mut(&id) else { return };
+        running.timer = None;
+        if running.search.patience.due() > now {
+            self.advance(now, id, post, out, |_, _| {});
+        } else if running.search.patience.persist(now) {
+            out.count("search_silences");
+            self.conclude(now, id, post, out);
+            self.advance(now, id, post, out, Search::ask_again);
+        } else {
+            out.count("searches_abandoned");
+            self.stop(id);
+        }
+    }
+
+    fn conclude(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {
+        let Some(running) = self.running.get_mut(&id) else { return };
+        let accusations = running.search.accusations(now);
+        if let Some((wait, tries)) = running.start
+            && let Some(&pause) = REPEAT_AFTER.get(tries)
+            && !accusations.is_empty()
+        {
+            self.planned.insert((now + pause, wait, tries + 1));
+            running.start = Some((wait, REPEAT_AFTER.len()));
+        }
+        for accusation in accusations {
+            out.count(if running.start.is_some() { "accusations" } else { "sweep_accusations" });
+            post.send(accusation.precedence.victim.birth, id, accusation);
+        }
+    }
+
+    /// A sweep stays, for its leads.
+    fn stop(&mut self, id: u64) {
+        let Some(running) = self.running.get_mut(&id) else { return };
+        if let Some(due) = running.timer.take() {
+            self.timers.remove(&(due, id));
+        }
+        if running.start.is_some() {
+            self.running.remove(&id);
+        }
+    }
+}
