@@ -1,8 +1,10 @@
 //! The one binary. Each command lives in a module of its own.
 
+mod cells;
 mod daemon;
 mod init;
 mod outcome;
+mod replay;
 mod status;
 mod up;
 
@@ -29,6 +31,10 @@ enum Command {
     Init(init::Args),
     /// Run one host's recovery manager
     Daemon(daemon::Args),
+    /// Run a trace on a new local cluster, with its faults, and record the history
+    Replay(replay::Args),
+    #[command(hide = true)]
+    Cells(cells::Args),
     #[command(hide = true)]
     RiggedDaemon(daemon::Args),
 }
@@ -41,6 +47,8 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Outcome(args) => outcome::run(args),
         Command::Init(args) => init::run(args),
         Command::Daemon(args) => daemon::run(args),
+        Command::Replay(args) => replay::run(args),
+        Command::Cells(args) => cells::run(args),
         Command::RiggedDaemon(args) => daemon::run_rigged(args),
     }
 }

@@ -1,7 +1,12 @@
 //! Local clusters, faults, traces, the benchmark and the history checker.
 
+mod alarm;
+pub mod cells;
+pub mod chaos;
 pub mod cluster;
+pub mod cpu;
 pub mod faults;
 pub mod history;
+pub mod replay;
 pub mod trace;
 pub mod workload;

@@ -28,7 +28,8 @@ impl Server for Cranes {
         let reply = match words(&request)?[..] {
             ["borrow"] => {
                 let crane = users.iter().position(Option::is_none);
-                let crane = crane.ok_or_else(|| Abort::new(Reason::Overload, "no crane is free"))?;
+                let crane =
+                    crane.ok_or_else(|| Abort::new(Reason::Overload, "no crane is free"))?;
                 users[crane] = Some(txn.id());
                 crane
             }

@@ -46,6 +46,22 @@ impl<'de> Deserialize<'de> for AttemptId {
     }
 }
 
+/// A transaction id of Amalgam's, written `3.1.207`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Txn(pub amalgam_wire::TxnId);
+
+impl Serialize for Txn {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Txn {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Key::deserialize(deserializer)?.parse().map(Self).map_err(de::Error::custom)
+    }
+}
+
 /// One try of one transaction. All its times come from one clock.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Attempt {
@@ -82,9 +98,27 @@ pub struct Attempt {
     /// Every read and add that was sent, nested ones too.
     #[serde(default)]
     pub ops: Vec<Op>,
+    /// Our addition to the format: the id that the system gave it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub txn: Option<Txn>,
+    /// Our addition: the cycle by those ids, until the histories that name its members are merged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cycle_txns: Vec<Txn>,
+    /// Our addition: why it was aborted, for people.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub detail: Option<Box<str>>,
 }
 
 impl Attempt {
+    /// Turns `cycle_txns` into `cycle`, if every member's name is known.
+    pub fn name_cycle(&mut self, name: impl Fn(&Txn) -> Option<AttemptId>) {
+        if let Some(cycle @ [_, ..]) =
+            self.cycle_txns.iter().map(name).collect::<Option<Vec<_>>>().as_deref()
+        {
+            (self.cycle, self.cycle_txns) = (cycle.to_vec(), Vec::new());
+        }
+    }
+
     /// Its name.
     pub fn name(&self) -> AttemptId {
         AttemptId { id: self.id, try_index: self.try_index }

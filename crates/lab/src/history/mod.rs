@@ -9,9 +9,10 @@ mod cell;
 mod file;
 mod run;
 
-pub use attempt::{Attempt, AttemptId, Op, OpKind, Outcome, Reason};
+pub use attempt::{Attempt, AttemptId, Op, OpKind, Outcome, Reason, Txn};
 pub use cell::{Cell, CellId, Final, Key};
 pub use run::{Fault, FaultKind, Header, Service, State};
+use rustc_hash::FxHashMap;
 
 /// Everything that was recorded in one run.
 #[derive(Clone, Debug, PartialEq)]
@@ -48,7 +49,21 @@ impl History {
                 self.faults.push(fault);
             }
         }
+        self.name_cycles();
         Ok(())
+    }
+
+    /// Names the members of cycles that span the machines.
+    fn name_cycles(&mut self) {
+        let members = self.attempts.iter().flat_map(|attempt| &attempt.cycle_txns);
+        let mut names: FxHashMap<Txn, Option<AttemptId>> =
+            members.map(|&txn| (txn, None)).collect();
+        for attempt in &self.attempts {
+            if let Some(name) = attempt.txn.and_then(|txn| names.get_mut(&txn)) {
+                *name = Some(attempt.name());
+            }
+        }
+        self.attempts.iter_mut().for_each(|attempt| attempt.name_cycle(|txn| names[txn]));
     }
 }
 

@@ -5,6 +5,7 @@
 mod fault;
 mod file;
 mod step;
+mod stream;
 
 use std::io::{self, BufRead, Write};
 
@@ -12,6 +13,7 @@ pub use fault::{FaultLine, parse_hosts};
 pub use file::{Event, Reader, TraceError};
 use serde::{Deserialize, Serialize};
 pub use step::{Op, Step, ops};
+pub use stream::TraceFile;
 
 use crate::history::Header;
 

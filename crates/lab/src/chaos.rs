@@ -1,0 +1,80 @@
+//! A random schedule of faults, of every kind and several at once.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::index};
+
+use crate::{
+    history::{Fault, FaultKind},
+    workload::Workload,
+};
+
+/// With lengths of about a second, two faults are in force on average, and at times none or five.
+const GAP_US_MEAN: f64 = 450_000.0;
+const LENGTH_US: (f64, f64) = (20_000.0, 4_000_000.0);
+
+/// The faults for `workload`'s seed, size and length. Some of its wipes and rollbacks may be too much for
+/// a replica group: run it with [`crate::replay::Options::spare_last_copies`].
+pub fn schedule(workload: &Workload) -> Vec<Fault> {
+    let rng = &mut SmallRng::seed_from_u64(!workload.seed);
+    let (mut faults, mut at_us) = (Vec::new(), 0.0);
+    loop {
+        at_us -= GAP_US_MEAN * (1.0 - rng.random::<f64>()).ln();
+        if at_us >= workload.seconds * 1e6 {
+            return faults;
+        }
+        let kind = draw_kind(workload, at_us as u64, rng);
+        let hosts = draw_hosts(workload.hosts, kind, rng);
+        let for_us = Some(log_uniform(LENGTH_US, rng));
+        faults.push(Fault { kind, at_us: at_us as u64, hosts, for_us });
+    }
+}
+
+fn draw_kind(workload: &Workload, at_us: u64, rng: &mut SmallRng) -> FaultKind {
+    match rng.random_range(0..10) {
+        0 => FaultKind::Kill,
+        1 => FaultKind::KillManager,
+        2 => FaultKind::KillService { service: rng.random_range(0..workload.services) },
+        3 => FaultKind::Pause,
+        4 => FaultKind::Cut { one_way: false },
+        5 => FaultKind::Cut { one_way: true },
+        6 => FaultKind::PowerLoss,
+        7 => FaultKind::Wipe,
+        8 => FaultKind::Rollback { to_us: at_us.saturating_sub(log_uniform((1e4, 1e7), rng)) },
+        _ => FaultKind::SlowDisk { fsync_us: log_uniform((1e3, 2e5), rng) },
+    }
+}
+
+/// Mostly one host, sometimes up to half of them, and now and then the power fails everywhere.
+fn draw_hosts(hosts: u16, kind: FaultKind, rng: &mut SmallRng) -> Vec<u16> {
+    let count = match (kind, rng.random_range(0..10)) {
+        (FaultKind::Wipe | FaultKind::Rollback { .. }, _) | (_, 0..7) => 1,
+        (FaultKind::PowerLoss, 9) => hosts,
+        _ => rng.random_range(1..=hosts.div_ceil(2)),
+    };
+    index::sample(rng, hosts.into(), count.into()).into_iter().map(|host| host as u16).collect()
+}
+
+/// Short and long ones come up alike, since each finds bugs of its own.
+fn log_uniform((least, most): (f64, f64), rng: &mut SmallRng) -> u64 {
+    (least * (most / least).powf(rng.random())) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::trace::FaultLine;
+
+    #[test]
+    fn a_minute_has_valid_faults_of_every_kind_that_overlap() {
+        let workload = Workload::new(8, 3, 100.0, 60.0, 1);
+        let faults = schedule(&workload);
+        assert_eq!(faults, schedule(&workload));
+        let kinds: HashSet<_> = faults.iter().map(|fault| fault.kind.to_string()).collect();
+        assert_eq!(kinds.len(), 9);
+        assert!(faults.windows(3).any(|it| it[0].until_us().min(it[1].until_us()) > it[2].at_us));
+        for fault in faults {
+            FaultLine::from(fault).check(&workload.header()).unwrap();
+        }
+    }
+}

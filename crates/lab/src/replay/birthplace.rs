@@ -1,0 +1,102 @@
+//! The owners' connection to one host.
+//!
+//! A real owner is paused together with its host, but the recorder runs on. So that its attempts still
+//! end, a watchdog drops a connection on which the daemon has fallen silent. The SDK then says what it
+//! says when a daemon dies: aborted, or unknown if the commit had been asked for.
+
+use std::{
+    path::PathBuf,
+    pin::pin,
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use amalgam::{Error, Host, Result};
+use amalgam_wire::{Abort, Reason};
+use tokio::time::{sleep, timeout};
+
+/// The daemon is asked for a sign of life only if no transaction has given one for this long.
+const QUIET: Duration = Duration::from_millis(200);
+
+/// It then has this many ticks to answer. Counting ticks forgives a stall of the recorder itself.
+const TICKS: u32 = 5;
+const TICK: Duration = Duration::from_millis(100);
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
+
+pub struct Birthplace {
+    socket: PathBuf,
+    /// `None` while the daemon is silent.
+    host: Mutex<Option<Host>>,
+    heard: AtomicBool,
+}
+
+impl Birthplace {
+    pub async fn connect(socket: PathBuf) -> Result<Self> {
+        let host = Mutex::new(Some(Host::connect(&socket).await?));
+        Ok(Self { socket, host, heard: AtomicBool::new(true) })
+    }
+
+    /// The connection that all owners on this host share.
+    pub fn shared(&self) -> Result<Host> {
+        self.slot()
+            .clone()
+            .ok_or_else(|| Abort::new(Reason::Failure, "the daemon is silent").into())
+    }
+
+    /// A connection for one owner alone.
+    pub async fn private(&self) -> Result<Host> {
+        self.shared()?;
+        Host::connect(&self.socket).await
+    }
+
+    /// The daemon has just answered.
+    pub fn heard(&self) {
+        self.heard.store(true, Relaxed);
+    }
+
+    /// Runs for ever. `busy` says whether anybody is waiting for this host.
+    pub async fn watch(&self, busy: impl Fn() -> bool) {
+        loop {
+            sleep(QUIET).await;
+            if self.heard.swap(false, Relaxed) || !busy() {
+                continue;
+            }
+            // A dead daemon needs no watchdog: requests fail at once, until the SDK connects anew.
+            if let Ok(host) = self.shared()
+                && patiently(host.status()).await.is_none()
+            {
+                *self.slot() = None;
+                let _ = timeout(TICK, host.disconnect()).await;
+                let host = self.reconnect().await;
+                *self.slot() = Some(host);
+            }
+        }
+    }
+
+    async fn reconnect(&self) -> Host {
+        loop {
+            match patiently(Host::connect(&self.socket)).await {
+                Some(Ok(host)) => return host,
+                _ => sleep(RECONNECT_PAUSE).await,
+            }
+        }
+    }
+
+    fn slot(&self) -> MutexGuard<'_, Option<Host>> {
+        self.host.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn patiently<T>(answer: impl Future<Output = Result<T, Error>>) -> Option<Result<T>> {
+    let mut answer = pin!(answer);
+    for _ in 0..TICKS {
+        if let Ok(answer) = timeout(TICK, &mut answer).await {
+            return Some(answer);
+        }
+    }
+    None
+}

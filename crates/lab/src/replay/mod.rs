@@ -1,0 +1,263 @@
+//! The driver: runs a trace against real processes, and records its history.
+//!
+//! ```text
+//!  trace ─► feeder ─► workers: an owner for each transaction ─► recorder ─► history
+//!    │                    │ Unix sockets                            ▲
+//!    └─► saboteur ─► stage: daemons and cell services ─► finals ────┘
+//! ```
+//!
+//! Owners run in this process, which no fault touches, and the load is open: each starts when it is due,
+//! whatever became of the others. On several machines, each runs a share of the hosts and the owners
+//! that are born there.
+
+mod birthplace;
+mod finals;
+mod machines;
+mod meter;
+mod options;
+mod owner;
+mod recorder;
+mod relay;
+mod run;
+mod saboteur;
+mod stage;
+mod worker;
+
+use std::{
+    convert::Infallible,
+    io::IsTerminal,
+    sync::{
+        Arc, OnceLock,
+        mpsc::{self, Receiver, TryRecvError},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use machines::{Machines, Milestone, Reading};
+pub use meter::{ByRole, Usage};
+pub use options::{Options, Share};
+pub use recorder::{HistoryFile, LATE, Sink, Tally};
+use recorder::{Recorder, Written};
+use run::{Clock, Run};
+use stage::Stage;
+pub use stage::new_directory_in;
+use tokio::runtime::{self, Runtime};
+
+use crate::{
+    history::{Attempt, FaultKind, Header},
+    trace::{FaultLine, Trace, Transaction},
+};
+
+/// How long the cluster gets to recover once all faults are healed: enough to rebuild a large disk.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(90);
+
+/// Between the start of the threads and time 0, in which the feeder gets ahead.
+const HEAD_START: Duration = Duration::from_millis(100);
+
+/// What one thread of owners gets, which keeps it busy for about a quarter of the time.
+const RATE_PER_THREAD: f64 = 4000.0;
+
+/// The recorder collects attempts this often, and is never woken for one.
+const RECORD_EVERY: Duration = Duration::from_millis(20);
+const UNRECORDED_MAX: usize = 1 << 16;
+
+/// The header says this of the clocks until they have been compared for the last time.
+const CLOCK_ERROR_US_UNKNOWN: u64 = 1_000_000_000_000;
+
+/// What a run tells beyond its history.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    /// Of this machine's transactions.
+    pub tally: Tally,
+    /// From the end of the warm-up to the end of the load.
+    pub usage: Usage,
+    /// Of each log.
+    pub replicas: u32,
+}
+
+/// Runs `trace`, on this binary's daemon and cell service. After an error `sink` has all that happened.
+pub fn replay(
+    trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
+    options: &Options,
+    sink: &mut impl Sink,
+) -> Result<Summary> {
+    let shared = options.share.as_ref().is_some_and(|it| it.0.len() < trace.header.hosts.into());
+    ensure!(!shared || options.start_at.is_some(), "a share of the hosts needs --start-at");
+    let mut stage = Stage::start(&trace.header, &trace.faults, options)?;
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let driver = Driver { stage: &stage, options, runtime };
+    let summary =
+        if shared { driver.run_share(trace, sink) } else { driver.run_alone(trace, sink) };
+    // A death explains whatever else went wrong.
+    stage.check().and(summary).inspect_err(|_| stage.keep_files())
+}
+
+/// Runs hosts for a trace with this header, whose owners run on another machine.
+pub fn serve_hosts(header: &Header, options: &Options) -> Result<Infallible> {
+    let directory = options.cluster.as_ref().context("hosts alone need a cluster")?;
+    Stage::start(header, &[], options)?.serve(directory)
+}
+
+struct Driver<'a> {
+    stage: &'a Stage,
+    options: &'a Options,
+    /// For all but the load itself.
+    runtime: Runtime,
+}
+
+impl Driver<'_> {
+    fn run_alone(
+        &self,
+        mut trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
+        sink: &mut impl Sink,
+    ) -> Result<Summary> {
+        trace.header.replica_groups = Some(self.stage.replica_groups.clone());
+        sink.header(&trace.header)?;
+        let (summary, written) = self.load(trace, Reading::local(), sink)?;
+        self.read_finals(written, sink)?;
+        Ok(summary)
+    }
+
+    fn run_share(
+        &self,
+        mut trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
+        sink: &mut impl Sink,
+    ) -> Result<Summary> {
+        let (ours, socket) = (self.stage.hosts(), &self.stage.sockets[0].1);
+        let machines = self.runtime.block_on(Machines::connect(socket, ours))?;
+        let meet = |milestone, patience| self.runtime.block_on(machines.meet(milestone, patience));
+        meet(Milestone::Ready, RECOVERY_PATIENCE)?;
+        let first_reading = self.runtime.block_on(machines.read_clock())?;
+
+        trace.header.replica_groups = Some(self.stage.replica_groups.clone());
+        trace.header.clock_error_us = Some(CLOCK_ERROR_US_UNKNOWN);
+        let mut header = trace.header.clone();
+        sink.header(&header)?;
+        let (summary, written) = self.load(trace, first_reading, sink)?;
+
+        self.stage.wait_until_quiet(RECOVERY_PATIENCE)?;
+        meet(Milestone::Loaded, 10 * RECOVERY_PATIENCE)?;
+        let error = first_reading.clock_error(self.runtime.block_on(machines.read_clock())?);
+        header.clock_error_us = Some(CLOCK_ERROR_US_UNKNOWN.min(error.as_micros() as u64 + 1));
+        sink.header(&header)?;
+        self.read_finals(written, sink)?;
+        self.runtime.block_on(machines.part(10 * RECOVERY_PATIENCE));
+        Ok(summary)
+    }
+
+    /// Runs the transactions and the faults, until all have ended.
+    fn load(
+        &self,
+        trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
+        reading: Reading,
+        sink: &mut impl Sink,
+    ) -> Result<(Summary, Written)> {
+        let Self { stage, options, .. } = *self;
+        let (feeder, workers) = worker::connect(&stage.sockets, self.threads(&trace.header))?;
+        let run = &Arc::new(Run::new(match options.start_at {
+            Some(seconds) => reading.clock_from(Duration::from_secs(seconds))?,
+            None => Clock { zero: Instant::now() + HEAD_START },
+        }));
+        let (report, attempts) = mpsc::sync_channel(UNRECORDED_MAX);
+        let loads_ended = vec![OnceLock::new(); workers.len()];
+        let mut recorder = Recorder::default();
+        let (faults, usage) = thread::scope(|scope| {
+            scope.spawn(|| run.or_stop(feeder.feed(run, trace.transactions)));
+            for (worker, ended) in workers.into_iter().zip(&loads_ended) {
+                let report = report.clone();
+                scope.spawn(move || {
+                    run.or_stop(worker.work(run.clone(), &stage.sockets, report, ended))
+                });
+            }
+            drop(report);
+            let saboteur = scope.spawn(|| saboteur::sabotage(run, stage, options, &trace.faults));
+            let meter = scope.spawn(|| measure(run, stage, options, &trace.faults));
+            scope.spawn(|| watch(run, stage, &loads_ended));
+            run.or_stop(self.record(run, attempts, &mut recorder, sink));
+            (saboteur.join().unwrap_or_default(), meter.join().unwrap_or_default())
+        });
+        faults.into_iter().try_for_each(|line| sink.fault(line))?;
+        let replicas = stage.replica_groups[0].len() as u32;
+        let summary = Summary { tally: recorder.tally, usage, replicas };
+        let written = recorder.finish(sink)?;
+        run.result().map(|()| (summary, written))
+    }
+
+    fn threads(&self, header: &Header) -> usize {
+        let rate =
+            self.options.peak_rate * self.stage.sockets.len() as f64 / f64::from(header.hosts);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let by_rate = ((rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
+        self.options.threads.map_or(by_rate, usize::from)
+    }
+
+    /// Returns when the last worker has.
+    fn record(
+        &self,
+        run: &Run,
+        attempts: Receiver<Attempt>,
+        recorder: &mut Recorder,
+        sink: &mut impl Sink,
+    ) -> Result<()> {
+        let mut shown_seconds = 0;
+        loop {
+            match attempts.try_recv() {
+                Ok(attempt) => recorder.record(attempt, sink)?,
+                Err(TryRecvError::Disconnected) => return Ok(()),
+                Err(TryRecvError::Empty) => {
+                    let seconds = run.clock.now_us() / 1_000_000;
+                    if self.options.progress && seconds > shown_seconds {
+                        shown_seconds = seconds;
+                        show_progress(seconds, recorder.tally);
+                    }
+                    thread::sleep(RECORD_EVERY);
+                }
+            }
+        }
+    }
+
+    fn read_finals(&self, written: Written, sink: &mut impl Sink) -> Result<()> {
+        let quiet = self.stage.wait_until_quiet(RECOVERY_PATIENCE);
+        // A cluster that has stalled is still asked, briefly, since it must never answer wrongly.
+        let patience = if quiet.is_ok() { RECOVERY_PATIENCE / 3 } else { Duration::from_secs(1) };
+        quiet.and(self.runtime.block_on(finals::read(written, &self.stage.sockets, patience, sink)))
+    }
+}
+
+/// Until the load ends, looks out for processes that die.
+fn watch(run: &Run, stage: &Stage, loads_ended: &[OnceLock<()>]) {
+    let mut checked = Instant::now();
+    while loads_ended.iter().any(|ended| ended.get().is_none()) && !run.is_stopped() {
+        thread::sleep(RECORD_EVERY);
+        if checked.elapsed() > Duration::from_secs(1) {
+            run.or_stop(stage.check());
+            checked = Instant::now();
+        }
+    }
+    let _ = run.load_ended.set(());
+}
+
+fn measure(run: &Run, stage: &Stage, options: &Options, faults: &[FaultLine]) -> Usage {
+    let restarts =
+        |kind: FaultKind| kind.kills_manager() || matches!(kind, FaultKind::KillService { .. });
+    let restarts = faults.iter().any(|line| restarts(line.fault.kind));
+    // Reading takes a little of every daemon's time, so it is best done before the first transaction.
+    if !options.warm_up.is_zero() || options.start_at.is_some() {
+        run.sleep_until(options.warm_up.as_micros() as u64);
+    }
+    let before = Usage::read(stage.cluster.as_ref(), restarts);
+    run.wait_for_end_of_load();
+    Usage::read(stage.cluster.as_ref(), restarts).since(before)
+}
+
+/// A terminal gets one line that changes, and a log a line every ten seconds.
+fn show_progress(seconds: u64, Tally { committed, aborted, .. }: Tally) {
+    let line = format!("{seconds:>4} s: {committed} attempts committed, {aborted} aborted");
+    if std::io::stderr().is_terminal() {
+        eprint!("{line}\r");
+    } else if seconds.is_multiple_of(10) {
+        eprintln!("{line}");
+    }
+}

@@ -1,0 +1,71 @@
+//! Where and how a trace is run.
+
+use std::{path::PathBuf, str::FromStr, time::Duration};
+
+use crate::trace::parse_hosts;
+
+/// The default is a new cluster on this machine alone, with default settings.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// Keep the cluster's disks and logs in a new directory inside this one [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Replicas of each host's log [default: 4, or as many as there are hosts]
+    #[arg(long)]
+    pub replicas: Option<u32>,
+    /// The least time between the starts of two fsyncs on a host [default: the daemon's]
+    #[arg(long)]
+    pub force_pace_us: Option<u64>,
+    /// Threads for the owners [default: by the rate]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+
+    /// Use the fresh cluster that `amalgam init` made in this directory
+    #[arg(long, value_name = "DIR", help_heading = SEVERAL)]
+    #[arg(conflicts_with_all = ["data", "replicas", "force_pace_us"])]
+    pub cluster: Option<PathBuf>,
+    /// This machine's hosts, such as 0-7; it runs the transactions that are born there
+    #[arg(long, value_name = "HOSTS", requires = "cluster", help_heading = SEVERAL)]
+    pub share: Option<Share>,
+    /// When the run begins, in seconds since 1970; the same on every machine
+    #[arg(long, value_name = "SECONDS", help_heading = SEVERAL)]
+    pub start_at: Option<u64>,
+    /// Run only the share's daemons and services, for ever, and let anybody use them over TCP at each
+    /// host's port plus 1000. Run it again to restart them from their disks
+    #[arg(long, requires = "cluster", help_heading = SEVERAL)]
+    pub hosts_only: bool,
+    /// Run only the owners, against machines that run --hosts-only and may be broken from outside
+    #[arg(long, requires = "cluster", conflicts_with = "hosts_only", help_heading = SEVERAL)]
+    pub owners_only: bool,
+
+    /// The most transactions a second that the whole trace has, for choosing the number of threads.
+    #[arg(skip)]
+    pub peak_rate: f64,
+    /// What the load costs is counted from here.
+    #[arg(skip)]
+    pub warm_up: Duration,
+    /// Make a wipe or rollback a mere power loss, if it would be the second in some replica group that
+    /// has not caught up.
+    #[arg(skip)]
+    pub spare_last_copies: bool,
+    /// Say how the run is going, on standard error.
+    #[arg(skip)]
+    pub progress: bool,
+}
+
+const SEVERAL: &str = "Several machines";
+
+/// Some of a cluster's hosts, in order.
+#[derive(Clone, Debug)]
+pub struct Share(pub Vec<u16>);
+
+impl FromStr for Share {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut hosts = parse_hosts(text)?;
+        hosts.sort_unstable();
+        hosts.dedup();
+        Ok(Self(hosts))
+    }
+}

@@ -1,0 +1,84 @@
+//! What all threads of a run share: the time, and how far the run has come.
+
+use std::{
+    sync::{Mutex, OnceLock, PoisonError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Error, Result};
+
+use super::RECOVERY_PATIENCE;
+
+/// A thread that waits looks this often whether it still should.
+const GLANCE: Duration = Duration::from_millis(20);
+
+/// Microseconds since the run began.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    pub zero: Instant,
+}
+
+impl Clock {
+    pub fn now_us(self) -> u64 {
+        self.zero.elapsed().as_micros() as u64
+    }
+
+    pub fn instant(self, at_us: u64) -> Instant {
+        self.zero + Duration::from_micros(at_us)
+    }
+}
+
+pub struct Run {
+    pub clock: Clock,
+    /// Set once every transaction has ended or outlasted its deadline.
+    pub load_ended: OnceLock<()>,
+    pub healed_at: OnceLock<Instant>,
+    stopped: OnceLock<Mutex<Option<Error>>>,
+}
+
+impl Run {
+    pub fn new(clock: Clock) -> Self {
+        let (load_ended, healed_at, stopped) = Default::default();
+        Self { clock, load_ended, healed_at, stopped }
+    }
+
+    /// On an error, stops the run: nothing new is begun, and what has begun is still recorded.
+    pub fn or_stop<T>(&self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.stopped.set(Mutex::new(Some(error)))).ok()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.get().is_some()
+    }
+
+    /// Takes the first error.
+    pub fn result(&self) -> Result<()> {
+        let error = self.stopped.get().map(|it| it.lock().unwrap_or_else(PoisonError::into_inner));
+        error.and_then(|mut error| error.take()).map_or(Ok(()), Err)
+    }
+
+    /// Whether to stop waiting for outcomes.
+    pub fn is_past_hope(&self) -> bool {
+        self.is_stopped() || self.healed_at.get().is_some_and(|at| at.elapsed() > RECOVERY_PATIENCE)
+    }
+
+    /// False if the run was stopped first.
+    pub fn sleep_until(&self, at_us: u64) -> bool {
+        while let Some(left) = self.clock.instant(at_us).checked_duration_since(Instant::now()) {
+            if self.is_stopped() {
+                return false;
+            }
+            thread::sleep(left.min(10 * GLANCE));
+        }
+        !self.is_stopped()
+    }
+
+    /// False if the run was stopped first.
+    pub fn wait_for_end_of_load(&self) -> bool {
+        while self.load_ended.get().is_none() && !self.is_stopped() {
+            thread::sleep(GLANCE);
+        }
+        !self.is_stopped()
+    }
+}

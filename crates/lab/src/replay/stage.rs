@@ -1,0 +1,190 @@
+//! The hosts that a run uses, and how this machine comes by them.
+
+use std::{
+    convert::Infallible,
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use amalgam_daemon::{Cluster, Probe, setup::Layout};
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+
+use super::{Options, relay, saboteur::needs_rig};
+use crate::{
+    cells,
+    cluster::{Hosts, LocalCluster, Spec},
+    history::{Header, State},
+    trace::FaultLine,
+};
+
+const POLL_PAUSE: Duration = Duration::from_millis(20);
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Stage {
+    /// `None` if the hosts run on other machines.
+    pub cluster: Option<LocalCluster>,
+    /// The hosts whose owners run here.
+    pub sockets: Vec<(u16, PathBuf)>,
+    /// For each host, the hosts that hold its log.
+    pub replica_groups: Vec<Vec<u16>>,
+    services: usize,
+    /// Declared after the cluster, so that it is removed once the processes are gone.
+    scratch: Option<TempDir>,
+}
+
+impl Stage {
+    /// Starts this machine's hosts, or the relays to them, and waits until they are ready.
+    pub fn start(header: &Header, faults: &[FaultLine], options: &Options) -> Result<Self> {
+        let all = || (0..header.hosts).collect();
+        let share: Vec<u16> = options.share.clone().map_or_else(all, |share| share.0);
+        ensure!(!share.is_empty(), "the share has no hosts");
+        let (directory, scratch) = match (&options.cluster, &options.data) {
+            (Some(directory), _) => (directory.clone(), None),
+            (None, Some(data)) => (new_directory_in(data)?, None),
+            (None, None) => scratch_directory().map(|it| (it.path().to_owned(), Some(it)))?,
+        };
+        let services = header.services.len();
+        let mut stage = Self {
+            cluster: None,
+            sockets: Vec::new(),
+            replica_groups: Vec::new(),
+            services,
+            scratch,
+        };
+        if options.cluster.is_some() {
+            let hosts = load_cluster(&directory)?.hosts.len();
+            ensure!(
+                hosts == usize::from(header.hosts),
+                "the cluster has {hosts} hosts, not {}",
+                header.hosts
+            );
+        }
+        if options.owners_only {
+            ensure!(faults.is_empty(), "faults cannot be applied to hosts on other machines");
+            let scratch = stage.scratch.insert(scratch_directory()?).path();
+            stage.sockets =
+                share.iter().map(|&host| (host, scratch.join(host.to_string()))).collect();
+            relay::start(relay::End::Owners, stage.routes(&directory)?)?;
+        } else {
+            let spec = spec(header, faults, options, &directory, &share)?;
+            let cluster = LocalCluster::start(spec).inspect_err(|_| stage.keep_files())?;
+            stage.sockets = share.iter().map(|&host| (host, cluster.socket(host.into()))).collect();
+            stage.cluster = Some(cluster);
+        }
+        stage.replica_groups = replica_groups(&load_cluster(&directory)?);
+        stage.wait_until_quiet(super::RECOVERY_PATIENCE)?;
+        Ok(stage)
+    }
+
+    /// Lets owners on other machines reach these hosts, until a process dies.
+    pub fn serve(&self, directory: &Path) -> Result<Infallible> {
+        relay::start(relay::End::Hosts, self.routes(directory)?)?;
+        loop {
+            self.check()?;
+            thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// The hosts whose owners run here.
+    pub fn hosts(&self) -> Vec<u16> {
+        self.sockets.iter().map(|&(host, _)| host).collect()
+    }
+
+    /// Fails if a process has ended by itself.
+    pub fn check(&self) -> Result<()> {
+        self.cluster.as_ref().map_or(Ok(()), LocalCluster::check)
+    }
+
+    /// Waits until every host is open, has all its services, and has no transaction in doubt.
+    pub fn wait_until_quiet(&self, limit: Duration) -> Result<()> {
+        let deadline = Instant::now() + limit;
+        for (host, socket) in &self.sockets {
+            while let Err(error) = self.is_quiet(socket) {
+                self.check()?;
+                if Instant::now() > deadline {
+                    return Err(error.context(format!("host {host} is not quiet after {limit:?}")));
+                }
+                thread::sleep(POLL_PAUSE);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_quiet(&self, socket: &Path) -> Result<()> {
+        let status = Probe::connect(socket, STATUS_PATIENCE)?.status()?;
+        ensure!(status.open, "{}", status.standing);
+        ensure!(status.servers.len() >= self.services, "it has only {:?}", status.servers);
+        ensure!(status.in_doubt.is_empty(), "it is in doubt: {:?}", status.in_doubt[0]);
+        Ok(())
+    }
+
+    /// Leaves the hosts' disks and output behind, for finding out what went wrong.
+    pub fn keep_files(&mut self) {
+        if let Some(scratch) = self.scratch.take() {
+            eprintln!("the cluster's files and logs are in {}", scratch.keep().display());
+        }
+    }
+
+    fn routes(&self, directory: &Path) -> Result<Vec<(PathBuf, std::net::SocketAddr)>> {
+        let members = load_cluster(directory)?.hosts;
+        let route = |(host, socket): &(u16, PathBuf)| {
+            let member = members.get(usize::from(*host));
+            Ok((
+                socket.clone(),
+                member.with_context(|| format!("there is no host {host}"))?.address,
+            ))
+        };
+        self.sockets.iter().map(route).collect()
+    }
+}
+
+fn spec(
+    header: &Header,
+    faults: &[FaultLine],
+    options: &Options,
+    directory: &Path,
+    share: &[u16],
+) -> Result<Spec> {
+    let mut spec = Spec::new(std::env::current_exe()?, directory, header.hosts.into());
+    spec.rigged = faults.iter().any(|line| needs_rig(line.fault.kind));
+    spec.settings.force_pace_us = options.force_pace_us;
+    spec.hosts = match options.cluster {
+        Some(_) => Hosts::Existing(share.iter().map(|&host| host.into()).collect()),
+        None => Hosts::New { count: header.hosts.into(), replicas: options.replicas },
+    };
+    for (index, service) in (0..).zip(&header.services) {
+        let volatile = (service.state == State::Volatile).then_some("--volatile");
+        let number = index.to_string();
+        spec = spec
+            .service(&cells::service_name(index), ["cells", &number].into_iter().chain(volatile));
+    }
+    Ok(spec)
+}
+
+fn load_cluster(directory: &Path) -> Result<Cluster> {
+    Cluster::load(&Layout(directory.to_owned()).cluster_file())
+}
+
+fn replica_groups(cluster: &Cluster) -> Vec<Vec<u16>> {
+    let group = |ward: &amalgam_daemon::Member| {
+        let names = [&ward.name].into_iter().chain(&ward.guardians);
+        names.filter_map(|name| Some(cluster.find(name)? as u16)).collect()
+    };
+    cluster.hosts.iter().map(group).collect()
+}
+
+fn scratch_directory() -> Result<TempDir> {
+    TempDir::with_prefix("amalgam-").context("cannot make a temporary directory")
+}
+
+/// Cells must start from nothing, and what is already in `parent` is not ours to delete.
+pub fn new_directory_in(parent: &Path) -> Result<PathBuf> {
+    let mut candidates = (1..).map(|run| parent.join(format!("run-{run}")));
+    let directory = candidates.find(|it| !it.exists()).expect("there is no end of numbers");
+    fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot make {}", directory.display()))?;
+    Ok(directory)
+}
