@@ -1,1 +1,181 @@
+//! Real sockets and real TLS, on one thread, so that a test chooses whose turn it is.
 
+use std::{fs, path::Path, time::Instant};
+
+use amalgam_wire::{Stamp, peer::MayForget};
+use mio::Events;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::*;
+use crate::{
+    Settings,
+    setup::{self, Authority, Layout},
+};
+
+/// The links of one daemon, and what its core would have heard.
+struct End {
+    links: Links,
+    turn: Turn,
+    heard: Vec<(HostId, u64)>,
+    losses: usize,
+}
+
+impl End {
+    fn start(config: &HostConfig) -> Self {
+        let turn = Turn::new().unwrap();
+        let patience = Duration::from_secs(30);
+        let links = Links::listen(config, patience, Box::new(()), &turn.poller).unwrap();
+        Self { links, turn, heard: Vec::new(), losses: 0 }
+    }
+
+    fn say(&mut self, to: HostId, sequence: u64) {
+        let message = MayForget { below: Stamp { term: 0, sequence } };
+        self.links.send(to, message.into(), &mut self.turn);
+    }
+
+    fn take_turn(&mut self) {
+        let mut events = Events::with_capacity(16);
+        self.turn.poller.wait(&mut events, Some(Duration::ZERO)).unwrap();
+        self.turn.now = self.turn.now + Duration::from_micros(1);
+        for event in &events {
+            match event.token().into() {
+                Source::Connection(id) => self.links.on_ready(id, event, &mut self.turn),
+                _ => self.links.accept(&mut self.turn).unwrap(),
+            }
+        }
+        self.links.flush(&mut self.turn);
+        for input in self.turn.inputs.drain(..) {
+            match input {
+                Input::Message(from, Message::MayForget(it)) => {
+                    self.heard.push((from, it.below.sequence));
+                }
+                Input::LinkLost(_) => self.losses += 1,
+                other => panic!("nobody said {other:?}"),
+            }
+        }
+    }
+}
+
+fn cluster(directory: &Path, hosts: u32) -> Vec<HostConfig> {
+    let (layout, sites) = (Layout(directory.to_owned()), setup::loopback_sites(hosts).unwrap());
+    setup::init(&layout, &sites, Some(1), &Settings::default()).unwrap();
+    (0..hosts).map(|host| HostConfig::load(&layout.config(host)).unwrap()).collect()
+}
+
+fn run_until(ends: &mut [End], done: impl Fn(&[End]) -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !done(ends) {
+        assert!(Instant::now() < deadline, "it never happened");
+        ends.iter_mut().for_each(End::take_turn);
+    }
+}
+
+#[test]
+fn two_hosts_that_dial_at_once_end_with_one_link_and_lose_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    let mut crossed = 0;
+    for seed in 0..200 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut ends = [End::start(&configs[0]), End::start(&configs[1])];
+        let mut said = [0, 0];
+        for _ in 0..40 {
+            let host = random.random_range(0..2);
+            if random.random_bool(0.5) {
+                ends[host].say(1 - host as HostId, said[host]);
+                said[host] += 1;
+            }
+            ends[host].take_turn();
+        }
+        run_until(&mut ends, |ends| {
+            let all_heard = (0..2).all(|host| ends[1 - host].heard.len() as u64 >= said[host]);
+            all_heard && ends.iter().all(|end| end.links.connections.len() == 1)
+        });
+        for host in 0..2 {
+            let in_order: Vec<_> = (0..said[host]).map(|n| (host as HostId, n)).collect();
+            assert_eq!(ends[1 - host].heard, in_order, "seed {seed}");
+            assert_eq!(ends[host].losses, 0, "seed {seed}");
+        }
+        crossed += usize::from(ends[0].links.opened == 2);
+    }
+    assert!(crossed > 50, "only {crossed} runs had crossing dials");
+}
+
+#[test]
+fn a_new_copy_of_a_peer_takes_over_a_link_that_looks_alive() {
+    for (stays, moves) in [(0, 1), (1, 0)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut configs = cluster(directory.path(), 2);
+        let mut ends = vec![End::start(&configs[stays]), End::start(&configs[moves])];
+        ends[1].say(stays as HostId, 1);
+        run_until(&mut ends, |ends| !ends[0].heard.is_empty());
+
+        let _frozen = ends.pop();
+        configs[moves].listen.set_port(0);
+        ends.push(End::start(&configs[moves]));
+        ends[1].say(stays as HostId, 2);
+        run_until(&mut ends, |ends| ends[0].heard.len() == 2);
+        assert_eq!(ends[0].losses, 1);
+        ends[0].say(moves as HostId, 3);
+        run_until(&mut ends, |ends| ends[1].heard == [(stays as HostId, 3)]);
+    }
+}
+
+#[test]
+fn what_was_queued_for_a_failed_dial_is_never_sent_and_the_next_dial_waits() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    let mut ends = vec![End::start(&configs[0])];
+    ends[0].say(1, 1);
+    run_until(&mut ends, |ends| ends[0].losses == 1);
+
+    ends.push(End::start(&configs[1]));
+    ends[0].say(1, 2);
+    ends[0].take_turn();
+    assert_eq!(ends[0].links.opened, 1);
+    ends[0].turn.now = ends[0].turn.now + REDIAL_PAUSE;
+    run_until(&mut ends, |ends| !ends[1].heard.is_empty());
+    assert_eq!(ends[1].heard, [(0, 2)]);
+}
+
+#[test]
+fn a_peer_that_stops_reading_is_lost_instead_of_filling_the_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
+    ends[0].say(1, 1);
+    run_until(&mut ends, |ends| !ends[1].heard.is_empty());
+
+    let call = amalgam_wire::peer::Call { payload: vec![0; 1 << 20].into(), ..Default::default() };
+    let End { links, turn, .. } = &mut ends[0];
+    for _ in 0..2 * (UNSENT_BYTES_MAX >> 20) {
+        links.send(1, call.clone().into(), turn);
+        links.flush(turn);
+    }
+    assert!(matches!(turn.inputs[..], [Input::LinkLost(1), ..]));
+}
+
+#[test]
+fn a_host_at_the_address_of_another_cannot_speak_for_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut configs = cluster(directory.path(), 3);
+    configs[2].listen = configs[1].listen;
+    let mut ends = [End::start(&configs[0]), End::start(&configs[2])];
+    ends[0].say(1, 1);
+    run_until(&mut ends, |ends| ends[0].losses == 1);
+    assert_eq!(ends[1].heard, []);
+}
+
+#[test]
+fn a_certificate_from_another_authority_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    let (certificate, key) = Authority::new().unwrap().issue(1).unwrap();
+    fs::write(&configs[1].tls.certificate, certificate).unwrap();
+    fs::write(&configs[1].tls.key, key).unwrap();
+    for (from, to) in [(0, 1), (1, 0)] {
+        let mut ends: Vec<End> = configs.iter().map(End::start).collect();
+        ends[from].say(to as HostId, 1);
+        run_until(&mut ends, |ends| ends[from].losses == 1);
+        assert_eq!(ends[to].heard, []);
+    }
+}

@@ -1,0 +1,138 @@
+//! `init`, `up`, `down`, `status` and `outcome`, as a user meets them.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use amalgam_daemon::Cluster;
+use amalgam_lab::{
+    cluster::{Hosts, LocalCluster, Spec},
+    faults::Fault,
+};
+use anyhow::ensure;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+
+use crate::fixture::*;
+
+/// The live processes that were started in `directory`.
+fn processes_in(directory: &Path) -> Vec<Pid> {
+    let entries = fs::read_dir("/proc").unwrap().flatten();
+    entries
+        .filter(|entry| fs::read_link(entry.path().join("cwd")).is_ok_and(|cwd| cwd == directory))
+        .filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(Pid::from_raw))
+        .collect()
+}
+
+/// Stops the cluster also when the test fails.
+struct Down<'a>(&'a Path);
+
+impl Drop for Down<'_> {
+    fn drop(&mut self) {
+        amalgam(self.0, &["down"]);
+    }
+}
+
+#[test]
+fn one_host_goes_up_and_down_and_up_again_in_a_deep_directory() {
+    let top = tempfile::tempdir().unwrap();
+    let directory = top.path().join("deep".repeat(40));
+    fs::create_dir(&directory).unwrap();
+    let _down = Down(&directory);
+    let run = |args: &[&str], expected: bool, part: &str| {
+        let (succeeded, said) = amalgam(&directory, args);
+        assert_says(&said, part);
+        assert_eq!(succeeded, expected, "{said}");
+    };
+    run(&["status"], false, "amalgam up");
+    run(&["up", "--hosts", "1"], true, "Each log has 1 replica");
+    run(&["up"], false, "already");
+    run(&["status", "--json"], true, "\"billing\"");
+    run(&["down"], true, "Stopped");
+    run(&["status"], false, "down");
+    run(&["up", "--hosts", "2"], false, "holds a cluster of 1 host");
+    run(&["up"], true, "1 host with");
+    run(&["status"], true, "open");
+    run(&["down"], true, "Stopped");
+    assert_eq!(processes_in(&directory), []);
+}
+
+#[test]
+fn no_process_outlives_a_killed_owner_not_even_a_stopped_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut owner = Command::new(BINARY);
+    owner.current_dir(&directory).args(["up", "--hosts", "2", "--foreground"]);
+    let mut owner = owner.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(owner.stdout.take().unwrap()).lines();
+    lines.find(|line| line.as_ref().unwrap().is_empty()).unwrap().unwrap();
+    let processes = processes_in(directory.path());
+    assert!(processes.len() > 10);
+    let is_daemon = |pid: &&Pid| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains("\0daemon\0")
+    };
+    kill(*processes.iter().find(is_daemon).unwrap(), Signal::SIGSTOP).unwrap();
+
+    owner.kill().unwrap();
+    owner.wait().unwrap();
+    eventually(|| {
+        ensure!(processes_in(directory.path()).is_empty(), "processes are left");
+        Ok(())
+    });
+}
+
+#[test]
+fn outcome_answers_from_any_host_while_the_birth_host_is_dead() {
+    let cluster = Fixture::plain(4);
+    let mut dropped = cluster.begin(0).unwrap();
+    dropped.call(1, "billing", "deposit other 1").unwrap();
+    let committed = cluster.deposit(0, &[1, 2]);
+    let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    for (txn, words) in [(committed, "committed\n"), (dropped.id, "aborted, or changed nothing\n")]
+    {
+        let said = eventually(|| {
+            let (definite, said) =
+                amalgam(cluster.directory(), &["outcome", &txn.to_string(), "--dir", "."]);
+            ensure!(definite, said);
+            Ok(said)
+        });
+        assert_eq!(said, words);
+    }
+}
+
+#[test]
+fn init_keeps_replicas_off_each_others_machines_or_says_why_it_cannot() {
+    let directory = tempfile::tempdir().unwrap();
+    let init = |args: &str| amalgam(directory.path(), &args.split(' ').collect::<Vec<_>>());
+    let three_machines = "init --hosts 6 --machines 10.0.0.1,10.0.0.2,10.0.0.3 --dir fleet";
+    let (succeeded, said) = init(three_machines);
+    assert!(!succeeded);
+    assert_says(said, "cannot place 4 replicas");
+
+    assert_says(init(&format!("{three_machines} --replicas 3 --edge 5")).1, "host-2 host-3");
+    let cluster = Cluster::load(&directory.path().join("fleet/cluster.toml")).unwrap();
+    assert_eq!(cluster.hosts[3].address.to_string(), "10.0.0.2:7401");
+    assert!(cluster.hosts.iter().all(|host| !host.guardians.contains(&"host-5".into())));
+    assert_says(init(&format!("{three_machines} --replicas 3")).1, "already holds a cluster");
+}
+
+#[test]
+fn two_owners_can_each_run_a_share_of_one_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(amalgam(directory.path(), &["init", "--hosts", "4", "--dir", "."]).0);
+    let start = |share| {
+        let spec = Spec::new(BINARY, directory.path(), 0);
+        LocalCluster::start(Spec { hosts: Hosts::Existing(share), ..spec }).unwrap()
+    };
+    let (first, second) = std::thread::scope(|scope| {
+        let first = scope.spawn(|| start(vec![0, 1]));
+        let second = start(vec![2, 3]);
+        (first.join().unwrap(), second)
+    });
+    assert_eq!((first.pids(0).len(), first.pids(2).len(), second.pids(2).len()), (1, 0, 1));
+    assert!(amalgam(directory.path(), &["status", "--dir", "."]).0);
+}

@@ -1,0 +1,7 @@
+//! Real daemons against bad input, bad disks and bad networks, and the commands that run them.
+
+mod bad_disks;
+mod bad_input;
+mod commands;
+mod faults;
+mod fixture;
