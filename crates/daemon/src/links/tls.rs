@@ -59,6 +59,8 @@ impl Credentials {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs no cmake")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            // The first of the defaults is P-384, which alone takes over a millisecond.
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
 

@@ -4,7 +4,7 @@ use amalgam_wire::HostId;
 use anyhow::Result;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair,
+    KeyPair, PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::links::certified_name;
@@ -17,7 +17,7 @@ impl Authority {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Amalgam cluster");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        Ok(Self(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?))
+        Ok(Self(CertifiedIssuer::self_signed(params, new_key()?)?))
     }
 
     pub fn certificate(&self) -> String {
@@ -34,7 +34,12 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, certified_name(host));
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok((params.signed_by(&key, &self.0)?.pem(), key.serialize_pem()))
     }
+}
+
+/// The library's default, P-384, makes a handshake many times dearer.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
