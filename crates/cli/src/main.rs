@@ -2,9 +2,12 @@
 
 mod cells;
 mod daemon;
+mod demo;
+mod freight;
 mod init;
 mod outcome;
 mod replay;
+mod shell;
 mod status;
 mod up;
 
@@ -19,10 +22,14 @@ const DEFAULT_DIRECTORY: &str = ".amalgam";
 #[derive(Parser)]
 #[command(name = "amalgam", version)]
 enum Command {
+    /// Watch a freight company on five hosts survive a crash and a deadlock
+    Demo,
     /// Start a local cluster in the background, with the Tidewater Freight services
     Up(up::Up),
     /// Stop the local cluster; its data stays
     Down(up::Down),
+    /// Run transactions by hand or from a script
+    Shell(shell::Args),
     /// Show how the hosts on this machine are; exits 1 unless all are open
     Status(status::Args),
     /// Ask what became of a transaction
@@ -36,11 +43,16 @@ enum Command {
     #[command(hide = true)]
     Cells(cells::Args),
     #[command(hide = true)]
+    Freight(freight::Args),
+    #[command(hide = true)]
     RiggedDaemon(daemon::Args),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
+        Command::Demo => demo::run(),
+        Command::Shell(args) => shell::run(args),
+        Command::Freight(args) => freight::run(args),
         Command::Up(args) => up::up(args),
         Command::Down(args) => up::down(args),
         Command::Status(args) => status::run(args),
