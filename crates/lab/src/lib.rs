@@ -3,6 +3,7 @@
 mod alarm;
 pub mod cells;
 pub mod chaos;
+pub mod check;
 pub mod cluster;
 pub mod cpu;
 pub mod faults;

@@ -231,6 +231,11 @@ impl Op {
     pub fn cell(&self) -> CellId {
         CellId { host: self.host, service: self.service, key: self.key.clone() }
     }
+
+    /// The same, borrowed.
+    pub fn address(&self) -> (u16, u16, &str) {
+        (self.host, self.service, &self.key)
+    }
 }
 
 /// What an [`Op`] does.

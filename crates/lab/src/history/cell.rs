@@ -20,6 +20,13 @@ pub struct CellId {
     pub key: Key,
 }
 
+impl CellId {
+    /// The host, service and key, borrowed.
+    pub fn address(&self) -> (u16, u16, &str) {
+        (self.host, self.service, &self.key)
+    }
+}
+
 impl fmt::Display for CellId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?} (host {}, service {})", self.key, self.host, self.service)

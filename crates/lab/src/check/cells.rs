@@ -1,0 +1,81 @@
+//! Sorts all operations by cell, and has each cell judged by itself, on all cores.
+
+use std::hash::BuildHasher;
+
+use rayon::prelude::*;
+use rustc_hash::FxBuildHasher;
+
+use super::Verdict;
+use super::index::{Index, Place};
+use super::order::Dependency;
+use super::versions;
+use super::visit::Visit;
+
+/// One mention of a cell. The order of the fields is the order of the sort.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Mention {
+    cell_hash: u64,
+    /// An attempt, or [`FINAL`].
+    place: Place,
+    /// Which of the attempt's operations, or which final line.
+    item: u32,
+}
+
+const FINAL: Place = Place::MAX;
+
+/// Returns the order that the cells impose on the commits.
+pub fn check(index: &Index, verdict: &mut Verdict) -> Vec<Dependency> {
+    let parts: Vec<_> = mentions(index)
+        .par_chunk_by_mut(|one, other| one.cell_hash == other.cell_hash)
+        .fold(<(Verdict, Vec<_>)>::default, |(mut verdict, mut dependencies), alike| {
+            // Cells whose hashes collide are told apart here.
+            alike.sort_by_key(|&mention| address(index, mention));
+            for cell in alike.chunk_by(|&a, &b| address(index, a) == address(index, b)) {
+                check_cell(index, cell, &mut verdict, &mut dependencies);
+            }
+            (verdict, dependencies)
+        })
+        .collect();
+    let mut all = Vec::new();
+    for (findings, dependencies) in parts {
+        verdict.absorb(findings);
+        all.extend(dependencies);
+    }
+    all
+}
+
+fn mentions(index: &Index) -> Vec<Mention> {
+    let history = index.history;
+    let ops = (0..).zip(&history.attempts).map(|(place, attempt)| (place, attempt.ops.len()));
+    let mut mentions: Vec<_> = ops
+        .chain([(FINAL, history.finals.len())])
+        .flat_map(|(place, count)| (0..count as u32).map(move |item| (place, item)))
+        .map(|(place, item)| Mention { cell_hash: 0, place, item })
+        .collect();
+    mentions
+        .par_iter_mut()
+        .for_each(|mention| mention.cell_hash = FxBuildHasher.hash_one(address(index, *mention)));
+    mentions.par_sort_unstable();
+    mentions
+}
+
+fn address<'a>(index: &Index<'a>, mention: Mention) -> (u16, u16, &'a str) {
+    match mention.place {
+        FINAL => index.history.finals[mention.item as usize].cell.address(),
+        place => index.at(place).ops[mention.item as usize].address(),
+    }
+}
+
+fn check_cell(index: &Index, cell: &[Mention], verdict: &mut Verdict, out: &mut Vec<Dependency>) {
+    let (ops, finals) = cell.split_at(cell.partition_point(|mention| mention.place != FINAL));
+    let visit = |mentions: &[Mention]| {
+        let (place, attempt) = (mentions[0].place, index.at(mentions[0].place));
+        let ops = mentions.iter().map(|mention| &attempt.ops[mention.item as usize]).collect();
+        Visit { place, attempt, ops }
+    };
+    let visits: Vec<_> = ops.chunk_by(|one, other| one.place == other.place).map(visit).collect();
+    let finals: Vec<_> = finals.iter().map(|it| &index.history.finals[it.item as usize]).collect();
+    let (host, service, _) = address(index, cell[0]);
+    verdict.cells += 1;
+    versions::check(index, &visits, &finals, &index.outages.resets(host, service), verdict, out);
+}

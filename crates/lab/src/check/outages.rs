@@ -1,0 +1,149 @@
+//! What the recorded faults excuse.
+//!
+//! A history says when a fault was applied and healed, but not when a host had recovered, and
+//! perhaps not who guards whom. Wherever it is silent we assume what excuses the most.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use crate::history::{Attempt, Fault, FaultKind, History};
+
+/// How far from its recorded time a fault may have landed.
+const LANDING_US: u64 = 30_000;
+/// How long a host that was started again may take to count as a replica.
+const RECOVERY_US: u64 = 5_000_000;
+/// A disk this slow counts as stalled, since one decision may wait for many fsyncs in a row.
+const STALLED_FSYNC_US: u64 = 100_000;
+
+/// A stretch of the run, in microseconds.
+pub type Span = RangeInclusive<u64>;
+
+pub struct Outages<'a> {
+    history: &'a History,
+}
+
+impl<'a> Outages<'a> {
+    pub fn new(history: &'a History) -> Self {
+        Self { history }
+    }
+
+    /// When a service may have lost its cells with good reason.
+    pub fn resets(&self, host: u16, service: u16) -> Vec<Span> {
+        if !self.history.header.is_volatile(service) {
+            return Vec::new();
+        }
+        let resets = |fault: &&Fault| fault.kind.resets(service) && fault.hosts.contains(&host);
+        self.history.faults.iter().filter(resets).map(|fault| self.applied(fault)).collect()
+    }
+
+    /// When some living host of the attempt may not have reached a majority of its coordinator's
+    /// replicas. A dead host is no excuse: the others must go on without it.
+    pub fn excuses_for_deciding(&self, attempt: &Attempt) -> Vec<Span> {
+        let silent = self.touching(attempt).filter(|fault| silences(fault.kind));
+        silent.map(|fault| self.applied(fault)).chain(self.no_majority(attempt.from)).collect()
+    }
+
+    /// When any fault may have taken a lock from the attempt or hidden one of its waits.
+    pub fn disturbances(&self, attempt: &Attempt) -> Vec<Span> {
+        let faults = self.touching(attempt).map(|fault| self.felt(fault));
+        faults.chain(hosts(attempt).into_iter().flat_map(|host| self.no_majority(host))).collect()
+    }
+
+    fn touching(&self, attempt: &Attempt) -> impl Iterator<Item = &'a Fault> {
+        let hosts = hosts(attempt);
+        self.history
+            .faults
+            .iter()
+            .filter(move |it| it.hosts.iter().any(|host| hosts.contains(host)))
+    }
+
+    /// When a majority of a host's replicas may have been out of action.
+    fn no_majority(&self, ward: u16) -> Vec<Span> {
+        let header = &self.history.header;
+        let group = header.replica_groups.as_ref().and_then(|all| all.get(usize::from(ward)));
+        // An unknown group may hold any host, and has the fewest replicas that survive a loss.
+        let replicas = group.map_or(usize::from(header.hosts).min(3), Vec::len);
+        let mut outages = Vec::new();
+        for fault in self.history.faults.iter().filter(|it| takes_out(it.kind)) {
+            let members =
+                fault.hosts.iter().filter(|host| group.is_none_or(|it| it.contains(host)));
+            outages.extend(members.map(|&host| (host, self.felt(fault), forgets(fault.kind))));
+        }
+
+        let mut edges: Vec<_> =
+            outages.iter().flat_map(|it| [*it.1.start(), *it.1.end()]).collect();
+        edges.sort_unstable();
+        let mut spans = Vec::new();
+        for (&from_us, &to_us) in edges.iter().zip(edges.iter().skip(1)) {
+            let now = outages.iter().filter(|it| it.1.contains(&from_us) && it.1.contains(&to_us));
+            let down: BTreeSet<_> = now.clone().map(|it| it.0).collect();
+            let forgetful: BTreeSet<_> = now.filter(|it| it.2).map(|it| it.0).collect();
+            if forgetful.len() > 1 || forgetful.len() == replicas {
+                // Too many copies were lost at once, so the group may stall for good.
+                spans.push(from_us..=u64::MAX);
+            } else if 2 * down.len() >= replicas {
+                spans.push(from_us..=to_us);
+            }
+        }
+        spans
+    }
+
+    /// From the earliest that a fault may have landed to the latest that it may have been healed.
+    fn applied(&self, fault: &Fault) -> Span {
+        let slack_us = LANDING_US.saturating_add(self.history.header.clock_error_us.unwrap_or(0));
+        fault.at_us.saturating_sub(slack_us)..=fault.until_us().saturating_add(slack_us)
+    }
+
+    /// The same, and the recovery that follows a kill.
+    fn felt(&self, fault: &Fault) -> Span {
+        let (from_us, to_us) = self.applied(fault).into_inner();
+        let kills =
+            fault.kind.kills_manager() || matches!(fault.kind, FaultKind::KillService { .. });
+        from_us..=to_us.saturating_add(if kills { RECOVERY_US } else { 0 })
+    }
+}
+
+/// The longest part of `span` that none of `excuses` touches.
+pub fn longest_unexcused(span: Span, mut excuses: Vec<Span>) -> Option<Span> {
+    excuses.sort_unstable_by_key(|excuse| *excuse.start());
+    let (mut from_us, end_us) = span.into_inner();
+    let mut gaps = Vec::new();
+    for excuse in excuses {
+        gaps.push(from_us..=end_us.min(*excuse.start()));
+        from_us = from_us.max(*excuse.end());
+    }
+    gaps.push(from_us..=end_us);
+    gaps.into_iter().filter(|gap| !gap.is_empty()).max_by_key(length_us)
+}
+
+pub fn length_us(span: &Span) -> u64 {
+    span.end().saturating_sub(*span.start())
+}
+
+/// What two spans have in common, which may be empty.
+pub fn overlap(one: &Span, other: &Span) -> Span {
+    *one.start().max(other.start())..=*one.end().min(other.end())
+}
+
+fn hosts(attempt: &Attempt) -> BTreeSet<u16> {
+    attempt.ops.iter().map(|op| op.host).chain([attempt.from]).collect()
+}
+
+/// The host lives on, but may not be heard from.
+fn silences(kind: FaultKind) -> bool {
+    match kind {
+        FaultKind::Pause | FaultKind::Cut { .. } => true,
+        FaultKind::SlowDisk { fsync_us } => fsync_us >= STALLED_FSYNC_US,
+        _ => false,
+    }
+}
+
+/// The host's replicas do not count.
+fn takes_out(kind: FaultKind) -> bool {
+    kind.kills_manager() || silences(kind)
+}
+
+/// The host's replicas lose what they had saved.
+fn forgets(kind: FaultKind) -> bool {
+    matches!(kind, FaultKind::Wipe | FaultKind::Rollback { .. })
+}

@@ -1,0 +1,89 @@
+//! Every deadlock victim's cycle could have existed.
+//!
+//! A history does not show the lock tables, but it bounds them. One attempt can wait for another
+//! only while an operation of its own is unanswered, on a cell where the other has sent one that
+//! conflicts and has not ended. That covers waiting for a holder and for a place in the queue alike.
+//! The cycle is possible if there is one instant at which all its waits are.
+
+use rustc_hash::FxHashSet;
+
+use super::index::{Index, conflict, over_us};
+use super::outages::{Span, overlap};
+use super::story::tell;
+use super::{Rule, Verdict};
+use crate::history::{Attempt, Outcome, Reason};
+
+pub fn check(index: &Index, verdict: &mut Verdict) {
+    for attempt in &index.history.attempts {
+        let name = attempt.name();
+        if (attempt.outcome, attempt.reason) == (Outcome::Aborted, Some(Reason::Deadlock)) {
+            verdict.victims += 1;
+            if let Err(flaw) = judge(index, attempt) {
+                let others = attempt.cycle.iter().filter(|&&member| member != name);
+                let others = others.filter_map(|&member| Some(index.at(index.find(member)?)));
+                let names: Vec<_> = attempt.cycle.iter().map(ToString::to_string).collect();
+                let cycle = names.join(", ");
+                let sentence = format!("{name} was aborted for the cycle [{cycle}], but {flaw}.");
+                let cast = [attempt].into_iter().chain(others);
+                verdict.violate(Rule::FalseVictim, || tell(sentence, cast));
+            }
+        } else if !attempt.cycle.is_empty() {
+            let sentence = format!("{name} was told of a cycle, but not that it was a deadlock.");
+            verdict.violate(Rule::Mislabelled, || tell(sentence, [attempt]));
+        }
+    }
+}
+
+fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
+    let names = match victim.cycle.as_slice() {
+        [first, .., last] if first == last => &victim.cycle[1..],
+        names => names,
+    };
+    if !names.contains(&victim.name()) {
+        return Err("it is not a member".to_owned());
+    }
+    if names.len() < 2 || names.iter().collect::<FxHashSet<_>>().len() < names.len() {
+        return Err("that is not a cycle of different attempts".to_owned());
+    }
+    let find = |&name| index.find(name).ok_or_else(|| format!("the history has no attempt {name}"));
+    let members = names.iter().map(|name| Ok(index.at(find(name)?)));
+    let members = members.collect::<Result<Vec<_>, String>>()?;
+
+    let mut common = vec![0..=u64::MAX];
+    for (waiter, blocker) in members.iter().zip(members.iter().cycle().skip(1)) {
+        let waits = possible_waits(waiter, blocker, index.clock_error_us);
+        let (waiter, blocker) = (waiter.name(), blocker.name());
+        if waits.is_empty() {
+            return Err(format!("{waiter} never waited for a lock that {blocker} held or wanted"));
+        }
+        common = join(common.iter().flat_map(|it| waits.iter().map(|wait| overlap(it, wait))));
+        if common.is_empty() {
+            return Err(format!(
+                "{waiter} did not wait for {blocker} while the waits before it stood"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn possible_waits(waiter: &Attempt, blocker: &Attempt, clock_error_us: u64) -> Vec<Span> {
+    let pairs = waiter.ops.iter().flat_map(|op| blocker.ops.iter().map(move |other| (op, other)));
+    join(pairs.filter(|(op, other)| conflict(op, other)).map(|(op, other)| {
+        let until_us = over_us(waiter, op).min(blocker.end_us);
+        op.sent_us.max(other.sent_us)..=until_us.saturating_add(clock_error_us)
+    }))
+}
+
+/// The same instants as spans that neither touch nor are empty, which keeps their number small.
+fn join(spans: impl Iterator<Item = Span>) -> Vec<Span> {
+    let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
+    spans.sort_unstable_by_key(|span| *span.start());
+    spans.dedup_by(|next, kept| {
+        let touches = next.start() <= kept.end();
+        if touches {
+            *kept = *kept.start()..=*kept.end().max(next.end());
+        }
+        touches
+    });
+    spans
+}
