@@ -1,6 +1,7 @@
 //! The one binary. Each command lives in a module of its own.
 
 mod cells;
+mod check;
 mod daemon;
 mod demo;
 mod freight;
@@ -42,6 +43,8 @@ enum Command {
     Replay(replay::Args),
     #[command(hide = true)]
     Cells(cells::Args),
+    /// Judge a history against the promises; exits 1 if one was broken, 2 if it cannot be read
+    Check(check::Args),
     #[command(hide = true)]
     Freight(freight::Args),
     #[command(hide = true)]
@@ -61,6 +64,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Daemon(args) => daemon::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Cells(args) => cells::run(args),
+        Command::Check(args) => check::run(args),
         Command::RiggedDaemon(args) => daemon::run_rigged(args),
     }
 }

@@ -11,7 +11,7 @@ use super::index::{Index, conflict, over_us};
 use super::outages::{Span, overlap};
 use super::story::tell;
 use super::{Rule, Verdict};
-use crate::history::{Attempt, Outcome, Reason};
+use crate::history::{Attempt, Op, Outcome, Reason};
 
 pub fn check(index: &Index, verdict: &mut Verdict) {
     for attempt in &index.history.attempts {
@@ -68,7 +68,11 @@ fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
 
 fn possible_waits(waiter: &Attempt, blocker: &Attempt, clock_error_us: u64) -> Vec<Span> {
     let pairs = waiter.ops.iter().flat_map(|op| blocker.ops.iter().map(move |other| (op, other)));
-    join(pairs.filter(|(op, other)| conflict(op, other)).map(|(op, other)| {
+    // An attempt that goes on to commit lets nobody past before it asks to.
+    let held_us = blocker.committed_us().and(blocker.commit_us).unwrap_or(0);
+    let got_past =
+        |op: &Op| op.saw.is_some() && over_us(waiter, op).saturating_add(clock_error_us) < held_us;
+    join(pairs.filter(|(op, other)| conflict(op, other) && !got_past(op)).map(|(op, other)| {
         let until_us = over_us(waiter, op).min(blocker.end_us);
         op.sent_us.max(other.sent_us)..=until_us.saturating_add(clock_error_us)
     }))

@@ -156,7 +156,7 @@ fn a_missing_final_is_pointed_out() {
 fn a_record_that_contradicts_itself_is_refused() {
     let sound = txn(1, 10).read("a", EMPTY).commit();
     run([sound.clone(), sound.clone()]).breaks(Rule::Malformed);
-    run([Attempt { end_us: 0, ..sound.clone() }]).breaks(Rule::Malformed);
+    run([txn(1, 10).at(0).abort(Reason::Timeout)]).breaks(Rule::Malformed);
     run([Attempt { outcome: Outcome::Aborted, ..sound.clone() }]).breaks(Rule::Malformed);
     run([Attempt { resolved: Some(Outcome::Aborted), ..sound }]).breaks(Rule::Malformed);
 }

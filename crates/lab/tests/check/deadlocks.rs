@@ -66,7 +66,15 @@ fn waits_that_never_stood_together_are_a_phantom() {
 #[test]
 fn readers_do_not_block_readers() {
     let victim = txn(1, 0).add("a", 1, EMPTY).wait_to_read("b").at(50).victim(&[1, 2]);
-    run([victim, gives_up(txn(2, 0).read("b", EMPTY).wait_to_add("a"), 60)])
+    run([victim, gives_up(txn(2, 5).read("b", EMPTY).wait_to_add("a"), 60)])
+        .breaks(Rule::FalseVictim);
+}
+
+#[test]
+fn an_attempt_that_got_the_lock_first_did_not_wait_for_the_one_that_got_it_next() {
+    let first = txn(1, 0).add("a", 1, EMPTY).but(|op| op.done_us = Some(9000));
+    let next = txn(2, 5).add("a", 1, EMPTY).but(|op| op.done_us = Some(55_000));
+    run([first.at(10).wait_to_add("b").at(50).victim(&[1, 2]), next.at(60).commit()])
         .breaks(Rule::FalseVictim);
 }
 
