@@ -9,5 +9,6 @@ pub mod cpu;
 pub mod faults;
 pub mod history;
 pub mod replay;
+pub mod report;
 pub mod trace;
 pub mod workload;

@@ -65,16 +65,6 @@ impl<'a> Index<'a> {
     }
 }
 
-/// When an operation was over at the latest, answered or not.
-pub fn over_us(attempt: &Attempt, op: &Op) -> u64 {
-    op.done_us.unwrap_or(attempt.end_us)
-}
-
-/// Whether two attempts' operations cannot hold their locks at once.
-pub fn conflict(one: &Op, other: &Op) -> bool {
-    (one.kind == OpKind::Add || other.kind == OpKind::Add) && one.address() == other.address()
-}
-
 /// Whether each attempt committed. One whose outcome stayed unknown did if anybody saw a write of
 /// its own; then it is held to all that a commit promises.
 fn fates(history: &History, verdict: &mut Verdict) -> Vec<bool> {

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::index::{Index, Place, conflict};
+use super::index::{Index, Place};
 use super::story::{At, tell};
 use super::{Rule, Verdict};
 use crate::history::{Attempt, Op, OpKind};
@@ -50,8 +50,8 @@ fn why(index: &Index, first: &Attempt, then: &Attempt) -> String {
         return format!("{one} was acknowledged at {}, and {other} began at {began}", At(ended_us));
     }
     let adds = || then.ops.iter().filter(|op| op.kind == OpKind::Add);
-    let replaced = |op: &&Op| adds().any(|add| conflict(op, add) && add.saw == op.saw);
-    let rewritten = |op: &&Op| adds().any(|add| conflict(op, add));
+    let replaced = |op: &&Op| adds().any(|add| op.conflicts_with(add) && add.saw == op.saw);
+    let rewritten = |op: &&Op| adds().any(|add| op.conflicts_with(add));
     match first.ops.iter().find(replaced).or_else(|| first.ops.iter().find(rewritten)) {
         Some(op) => format!("{one} saw {} as it was before {other} wrote it", op.cell()),
         None => "by way of others".to_owned(),

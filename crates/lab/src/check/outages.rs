@@ -49,6 +49,15 @@ impl<'a> Outages<'a> {
         faults.chain(hosts(attempt).into_iter().flat_map(|host| self.no_majority(host))).collect()
     }
 
+    /// When the attempt was over for its birth host. One that is paused has yet to hear that the
+    /// owner gave up.
+    pub fn gone_us(&self, attempt: &Attempt) -> u64 {
+        let pauses = self.history.faults.iter().filter(|fault| fault.kind == FaultKind::Pause);
+        let spans = pauses.filter(|it| it.hosts.contains(&attempt.from)).map(|it| self.applied(it));
+        let ends = spans.filter(|span| span.contains(&attempt.end_us)).map(|span| *span.end());
+        ends.fold(attempt.end_us, u64::max)
+    }
+
     fn touching(&self, attempt: &Attempt) -> impl Iterator<Item = &'a Fault> {
         let hosts = hosts(attempt);
         self.history

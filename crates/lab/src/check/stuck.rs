@@ -7,7 +7,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::index::{Index, Place, conflict, over_us};
+use super::index::{Index, Place};
 use super::outages::{Span, length_us, overlap};
 use super::story::{At, tell};
 use super::{Doubt, Rule, Verdict};
@@ -39,7 +39,7 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
     let limit_us = LIMIT_US.saturating_add(index.clock_error_us);
     let waited_long = |&place: &Place| {
         let attempt = index.at(place);
-        attempt.ops.iter().any(|op| length_us(&(op.sent_us..=over_us(attempt, op))) > limit_us)
+        attempt.ops.iter().any(|op| length_us(&(op.sent_us..=attempt.over_us(op))) > limit_us)
     };
     let suspects: Vec<_> = (0..index.history.attempts.len() as Place).filter(waited_long).collect();
     let mut waits = proven_waits(index, &suspects);
@@ -75,7 +75,7 @@ fn proven_waits<'a>(index: &Index<'a>, suspects: &[Place]) -> Vec<Wait<'a>> {
             if let (Some(done_us), Some(_)) = (op.done_us, op.saw) {
                 lock.holders.push(Claim { place, op, span: done_us..=calm_us });
             }
-            let span = op.sent_us..=over_us(attempt, op).min(calm_us);
+            let span = op.sent_us..=attempt.over_us(op).min(calm_us);
             if !op.nested && length_us(&span) > LIMIT_US {
                 lock.waiters.push(Claim { place, op, span });
             }
@@ -86,7 +86,7 @@ fn proven_waits<'a>(index: &Index<'a>, suspects: &[Place]) -> Vec<Wait<'a>> {
         for waiter in waiters {
             let queued = queued_behind_writer(index.at(waiter.place), waiter, waiters);
             for holder in holders.iter().filter(|holder| holder.place != waiter.place) {
-                let blocked = if conflict(waiter.op, holder.op) {
+                let blocked = if waiter.op.conflicts_with(holder.op) {
                     Some(&waiter.span)
                 } else {
                     queued.as_ref()

@@ -4,7 +4,7 @@
 //! empty cell to the final one. A volatile cell starts a new chain when its service is killed; we
 //! call each chain a *life*. A recoverable cell is then the case with no resets, and so one life.
 
-use super::index::{Index, Place, over_us};
+use super::index::{Index, Place};
 use super::order::Dependency;
 use super::outages::Span;
 use super::story::{At, tell};
@@ -129,7 +129,7 @@ impl Versions<'_> {
             let own = (self.index.acknowledged_us(version.place), version.place);
             version.first_acknowledged = earliest.insert(own.min(earliest.unwrap_or(own))).1;
             version.life = Some(self.lives.len());
-            life.begun_us = life.begun_us.min(over_us(version.attempt, version.add));
+            life.begun_us = life.begun_us.min(version.attempt.over_us(version.add));
             life.alive_us = life.alive_us.max(version.add.sent_us);
         }
         life
@@ -196,7 +196,7 @@ impl Versions<'_> {
         let ordered = self.index.is_committed(visit.place);
         for (op, saw) in visit.sightings() {
             let seen = self.source(saw, Some(reader), || op.cell().to_string())?;
-            let done_us = over_us(reader, op);
+            let done_us = reader.over_us(op);
             if let Some(&Version { place, attempt: writer, .. }) = seen.map(|it| &self.versions[it])
             {
                 let asked_us = writer.commit_us.unwrap_or(writer.begin_us);

@@ -7,7 +7,7 @@
 
 use rustc_hash::FxHashSet;
 
-use super::index::{Index, conflict, over_us};
+use super::index::Index;
 use super::outages::{Span, overlap};
 use super::story::tell;
 use super::{Rule, Verdict};
@@ -51,7 +51,7 @@ fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
 
     let mut common = vec![0..=u64::MAX];
     for (waiter, blocker) in members.iter().zip(members.iter().cycle().skip(1)) {
-        let waits = possible_waits(waiter, blocker, index.clock_error_us);
+        let waits = possible_waits(index, waiter, blocker);
         let (waiter, blocker) = (waiter.name(), blocker.name());
         if waits.is_empty() {
             return Err(format!("{waiter} never waited for a lock that {blocker} held or wanted"));
@@ -66,21 +66,25 @@ fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
     Ok(())
 }
 
-fn possible_waits(waiter: &Attempt, blocker: &Attempt, clock_error_us: u64) -> Vec<Span> {
-    let pairs = waiter.ops.iter().flat_map(|op| blocker.ops.iter().map(move |other| (op, other)));
+fn possible_waits(index: &Index, waiter: &Attempt, blocker: &Attempt) -> Vec<Span> {
+    let late = |time_us: u64| time_us.saturating_add(index.clock_error_us);
+    let (waiter_gone_us, blocker_gone_us) =
+        (index.outages.gone_us(waiter), index.outages.gone_us(blocker));
     // An attempt that goes on to commit lets nobody past before it asks to.
     let held_us = blocker.committed_us().and(blocker.commit_us).unwrap_or(0);
-    let got_past =
-        |op: &Op| op.saw.is_some() && over_us(waiter, op).saturating_add(clock_error_us) < held_us;
-    join(pairs.filter(|(op, other)| conflict(op, other) && !got_past(op)).map(|(op, other)| {
-        let until_us = over_us(waiter, op).min(blocker.end_us);
-        op.sent_us.max(other.sent_us)..=until_us.saturating_add(clock_error_us)
-    }))
+    let got_past = |op: &Op| op.saw.is_some() && late(waiter.over_us(op)) < held_us;
+    let mut waits = Vec::new();
+    for op in waiter.ops.iter().filter(|op| !got_past(op)) {
+        let until_us = late(op.done_us.unwrap_or(waiter_gone_us).min(blocker_gone_us));
+        let conflicts = blocker.ops.iter().filter(|other| op.conflicts_with(other));
+        waits.extend(conflicts.map(|other| op.sent_us.max(other.sent_us)..=until_us));
+    }
+    join(waits)
 }
 
 /// The same instants as spans that neither touch nor are empty, which keeps their number small.
-fn join(spans: impl Iterator<Item = Span>) -> Vec<Span> {
-    let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
+fn join(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
+    let mut spans: Vec<_> = spans.into_iter().filter(|span| !span.is_empty()).collect();
     spans.sort_unstable_by_key(|span| *span.start());
     spans.dedup_by(|next, kept| {
         let touches = next.start() <= kept.end();

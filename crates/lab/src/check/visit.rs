@@ -3,7 +3,7 @@
 //! A commit must have found one version there, and after that only its own writes. An attempt that
 //! aborted is not held to this: it may have lost its locks and its writes before it heard.
 
-use super::index::{Place, over_us};
+use super::index::Place;
 use super::story::tell;
 use super::{Rule, Verdict};
 use crate::history::{Attempt, AttemptId, Cell, Op, OpKind};
@@ -78,8 +78,7 @@ impl<'a> Visit<'a> {
     /// Where the clock shows which adds came before an operation, it must have seen just those.
     fn follows_own_adds(&self, found: Cell) -> bool {
         let before = |one: &Op, other: &Op| {
-            over_us(self.attempt, one) <= other.sent_us
-                && one.sent_us < over_us(self.attempt, other)
+            self.attempt.over_us(one) <= other.sent_us && one.sent_us < self.attempt.over_us(other)
         };
         self.ops.iter().all(|&op| {
             let earlier = self.adds().filter(|add| before(add, op));

@@ -135,6 +135,11 @@ impl Attempt {
         }
     }
 
+    /// When one of its operations was over at the latest, answered or not.
+    pub fn over_us(&self, op: &Op) -> u64 {
+        op.done_us.unwrap_or(self.end_us)
+    }
+
     /// When the owner came to know that it committed.
     pub fn committed_us(&self) -> Option<u64> {
         self.decided().filter(|&(outcome, _)| outcome == Outcome::Committed).map(|(_, at_us)| at_us)
@@ -235,6 +240,11 @@ impl Op {
     /// The same, borrowed.
     pub fn address(&self) -> (u16, u16, &str) {
         (self.host, self.service, &self.key)
+    }
+
+    /// Whether it and another attempt's operation cannot hold their locks at once.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        (self.kind == OpKind::Add || other.kind == OpKind::Add) && self.address() == other.address()
     }
 }
 

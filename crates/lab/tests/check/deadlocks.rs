@@ -60,6 +60,7 @@ fn waits_that_never_stood_together_are_a_phantom() {
         gives_up(crossing(3, "c", "a"), 20),
     ]);
     phantom.clone().breaks(Rule::FalseVictim);
+    phantom.clone().fault(FaultKind::Pause, &[0], 15, 20).passes();
     phantom.clock_error(10).passes();
 }
 

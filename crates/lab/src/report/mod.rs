@@ -1,0 +1,176 @@
+//! The figures of a run, from its history: as text, as JSON and as one HTML page.
+//!
+//! A transaction's latency runs from when it was due until its owner knew that it had committed,
+//! over all its tries. One that never committed is infinitely late, unless the trace itself asked
+//! for the abort. Percentiles are exact.
+
+mod bystanders;
+mod chart;
+mod html;
+mod latency;
+mod text;
+mod timeline;
+mod transactions;
+
+use std::collections::BTreeMap;
+
+pub use latency::{Latency, Micros, NEVER};
+use serde::{Deserialize, Serialize};
+pub use timeline::Interval;
+
+use crate::history::{Fault, History, Outcome, Reason};
+use transactions::Transaction;
+
+/// How many keys count as hot.
+const HOT_KEYS: usize = 100;
+
+/// What a history does not show. The totals run from the end of the warm-up to that of the load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Facts {
+    /// How many copies of each log there are.
+    pub replicas: Option<u32>,
+    /// Transactions that were due before this are left out of the latencies and the costs.
+    pub warm_up_us: u64,
+    /// The CPU time of the whole machine, the driver's included.
+    pub cpu_seconds: Option<f64>,
+    /// Socket writes between hosts.
+    pub packets: Option<u64>,
+    /// Of all logs.
+    pub fsyncs: Option<u64>,
+    /// Written to all logs.
+    pub log_bytes: Option<u64>,
+    /// How many hosts those totals cover, if not all.
+    pub hosts: Option<u32>,
+}
+
+/// The figures of a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The trace's name.
+    pub name: String,
+    /// How many hosts there were.
+    pub hosts: u16,
+    /// How many services each ran.
+    pub services: usize,
+    /// What was measured beside the history.
+    pub facts: Facts,
+    /// Until the last transaction was due.
+    pub seconds: f64,
+    /// How many transactions were due.
+    pub transactions: u64,
+    /// How many of them committed.
+    pub commits: u64,
+    /// From due to committed.
+    pub latency: Latency,
+    /// The same, for transactions that touch one of the 100 hottest keys.
+    pub hot_latency: Latency,
+    /// From asking to commit until knowing that it did.
+    pub commit_latency: Latency,
+    /// Aborted attempts.
+    pub aborts: BTreeMap<Reason, u64>,
+    /// Attempts whose owner was told `unknown`.
+    pub unknowns: u64,
+    /// What the transactions cost.
+    pub costs: Costs,
+    /// The faults that were applied.
+    pub faults: Vec<Fault>,
+    /// With faults: the second with the worst p99, among transactions that neither touched a failed
+    /// host nor queued behind one that did.
+    pub worst_bystander_second: Option<WorstSecond>,
+    /// The run in equal steps.
+    pub timeline: Vec<Interval>,
+}
+
+/// The totals of [`Facts`], divided.
+#[derive(Clone, Debug, Serialize)]
+pub struct Costs {
+    /// For the whole machine.
+    pub commits_per_core_second: Option<f64>,
+    /// Socket writes between hosts.
+    pub packets_per_transaction: Option<f64>,
+    /// On all replicas together.
+    pub fsyncs_per_transaction: Option<f64>,
+    /// On all replicas together.
+    pub log_bytes_per_transaction: Option<f64>,
+    /// Each host counts as one disk.
+    pub fsyncs_per_disk_second: Option<f64>,
+}
+
+/// The transactions that were due in one second of the run.
+#[derive(Clone, Debug, Serialize)]
+pub struct WorstSecond {
+    /// Which second, from 0.
+    pub second: u64,
+    /// How long they took.
+    pub latency: Latency,
+}
+
+impl Report {
+    /// Works out the figures.
+    pub fn new(history: &History, facts: &Facts) -> Self {
+        let attempts = transactions::sorted_attempts(history);
+        let all = transactions::group(&attempts);
+        let measured = || all.iter().filter(|it| it.due_us() >= facts.warm_up_us);
+        let is_hot = transactions::touches_hottest(&all, HOT_KEYS);
+        let seconds = all.iter().map(Transaction::due_us).max().unwrap_or(0) as f64 / 1e6;
+        let commits = all.iter().filter(|it| it.is_committed()).count() as u64;
+        let mut aborts = BTreeMap::new();
+        for reason in history.attempts.iter().filter_map(|attempt| attempt.reason) {
+            *aborts.entry(reason).or_default() += 1;
+        }
+        Self {
+            name: history.header.name.clone(),
+            hosts: history.header.hosts,
+            services: history.header.services.len(),
+            facts: facts.clone(),
+            seconds,
+            transactions: all.len() as u64,
+            commits,
+            latency: measured().filter_map(Transaction::latency_us).collect(),
+            hot_latency: measured()
+                .filter(|it| is_hot(it))
+                .filter_map(|it| it.latency_us())
+                .collect(),
+            commit_latency: measured().filter_map(Transaction::commit_call_us).collect(),
+            aborts,
+            unknowns: attempts.iter().filter(|it| it.outcome == Outcome::Unknown).count() as u64,
+            costs: Costs::new(history, facts, measured(), seconds),
+            faults: history.faults.clone(),
+            worst_bystander_second: bystanders::worst_second(
+                &all,
+                &history.faults,
+                facts.warm_up_us,
+            ),
+            timeline: timeline::intervals(&all),
+        }
+    }
+}
+
+impl Costs {
+    fn new<'a>(
+        history: &History,
+        facts: &Facts,
+        measured: impl Iterator<Item = &'a Transaction<'a>> + Clone,
+        seconds: f64,
+    ) -> Self {
+        let transactions = measured.clone().count() as f64;
+        let commits = measured.filter(|it| it.is_committed()).count() as f64;
+        let disks = f64::from(facts.hosts.unwrap_or(history.header.hosts.into()));
+        let disk_seconds = disks * (seconds - facts.warm_up_us as f64 / 1e6);
+        let each = |total: Option<u64>| ratio(total? as f64, transactions);
+        Self {
+            commits_per_core_second: facts.cpu_seconds.and_then(|cpu| ratio(commits, cpu)),
+            packets_per_transaction: each(facts.packets),
+            fsyncs_per_transaction: each(facts.fsyncs),
+            log_bytes_per_transaction: each(facts.log_bytes),
+            fsyncs_per_disk_second: facts.fsyncs.and_then(|it| ratio(it as f64, disk_seconds)),
+        }
+    }
+}
+
+fn ratio(amount: f64, per: f64) -> Option<f64> {
+    (per > 0.0).then(|| amount / per)
+}
+
+#[cfg(test)]
+mod tests;

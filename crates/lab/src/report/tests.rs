@@ -1,0 +1,117 @@
+use super::*;
+use crate::history::{Attempt, Cell, FaultKind, Header, Op, OpKind};
+
+/// A commit on one host that is due and over at these times, and adds to these keys.
+fn commit(id: u64, host: u16, (due_ms, end_ms): (u64, u64), keys: &[&str]) -> Attempt {
+    let (due_us, end_us) = (due_ms * 1000, end_ms * 1000);
+    let (done_us, saw) = (Some(end_us - 200), Some(Cell::default()));
+    let add = Op { kind: OpKind::Add, host, sent_us: due_us, done_us, saw, ..Op::default() };
+    let ops = keys.iter().map(|&key| Op { key: key.into(), ..add.clone() }).collect();
+    let (outcome, commit_us) = (Outcome::Committed, Some(end_us - 100));
+    Attempt {
+        id,
+        from: host,
+        due_us,
+        begin_us: due_us,
+        commit_us,
+        end_us,
+        outcome,
+        ops,
+        ..<_>::default()
+    }
+}
+
+fn aborted(attempt: Attempt, reason: Reason) -> Attempt {
+    Attempt { outcome: Outcome::Aborted, reason: Some(reason), commit_us: None, ..attempt }
+}
+
+fn history(attempts: impl IntoIterator<Item = Attempt>) -> History {
+    let mut history = History::new(Header::new("a <b> test", 4, Vec::new()));
+    history.attempts.extend(attempts);
+    history
+}
+
+fn report(attempts: impl IntoIterator<Item = Attempt>) -> Report {
+    Report::new(&history(attempts), &Facts::default())
+}
+
+#[test]
+fn percentiles_are_exact() {
+    let latency: Latency = (1..=2000).rev().collect();
+    assert_eq!(latency.figures().map(|it| it.0), [1000, 1980, 1998, 2000]);
+}
+
+#[test]
+fn latency_runs_over_all_tries_until_the_outcome_is_known() {
+    let first = aborted(commit(1, 0, (10, 20), &[]), Reason::Deadlock);
+    let (outcome, resolved) = (Outcome::Unknown, Some(Outcome::Committed));
+    let second = Attempt { try_index: 1, begin_us: 25_000, ..commit(1, 0, (10, 30), &[]) };
+    let report =
+        report([Attempt { outcome, resolved, resolved_us: Some(90_000), ..second }, first]);
+    assert_eq!((report.latency.count, report.latency.max_us), (1, 80_000));
+    assert_eq!(report.commit_latency.max_us, 60_100);
+    assert_eq!((report.aborts[&Reason::Deadlock], report.unknowns), (1, 1));
+}
+
+#[test]
+fn what_never_commits_is_infinitely_late_unless_the_trace_asked_for_that() {
+    let with =
+        |reason| report([commit(1, 0, (0, 5), &[]), aborted(commit(2, 0, (0, 5), &[]), reason)]);
+    assert_eq!(with(Reason::Requested).latency.max_us, 5000);
+    let late = with(Reason::Overload);
+    assert_eq!((late.latency.p50_us, late.latency.p99_us), (5000, NEVER));
+    assert!(serde_json::to_value(&late).unwrap()["latency"]["p99_us"].is_null());
+    assert!(late.to_string().contains("never") && late.html().contains(">never</text>"));
+}
+
+#[test]
+fn hot_keys_are_the_most_used() {
+    let key = |id: u64| format!("k{}", if id < 200 { id / 2 } else { id });
+    let report = report((0..500).map(|id| commit(id, 0, (0, 1 + id), &[&key(id)])));
+    assert_eq!((report.hot_latency.count, report.hot_latency.max_us), (200, 200_000));
+}
+
+#[test]
+fn the_warm_up_is_drawn_but_not_counted() {
+    let history = history([commit(1, 0, (0, 900), &[]), commit(2, 0, (2000, 2001), &[])]);
+    let (cpu_seconds, fsyncs) = (Some(0.5), Some(40));
+    let report = Report::new(
+        &history,
+        &Facts { warm_up_us: 1_000_000, cpu_seconds, fsyncs, ..<_>::default() },
+    );
+    assert_eq!(report.latency.max_us, 1000);
+    assert_eq!(report.costs.commits_per_core_second, Some(2.0));
+    assert_eq!(report.costs.fsyncs_per_transaction, Some(40.0));
+    assert_eq!(report.costs.fsyncs_per_disk_second, Some(10.0));
+    assert_eq!(report.timeline.iter().map(|it| it.commits).sum::<u64>(), 2);
+}
+
+#[test]
+fn bystanders_are_those_that_no_chain_of_locks_ties_to_the_fault() {
+    let struck = Attempt { from: 0, ..commit(1, 1, (1000, 1010), &["a"]) };
+    let mut history = history([
+        aborted(struck, Reason::Failure),
+        // Its lock outlasts it and holds up 2, which holds up 3.
+        commit(2, 1, (1100, 1900), &["a", "b"]),
+        commit(3, 1, (1200, 1950), &["b"]),
+        commit(4, 1, (1300, 1307), &["c"]),
+        commit(5, 1, (2500, 2530), &["a"]),
+    ]);
+    history.faults.push(Fault {
+        kind: FaultKind::Kill,
+        at_us: 1_005_000,
+        hosts: vec![0],
+        for_us: None,
+    });
+    let report = Report::new(&history, &Facts::default());
+    let page = report.html();
+    let worst = report.worst_bystander_second.unwrap();
+    assert_eq!((worst.second, worst.latency.p99_us), (2, 30_000));
+    assert_eq!(page.matches(r#"<g class="fault">"#).count(), 2);
+    assert!(page.contains("<h1>a &lt;b> test</h1>"));
+}
+
+#[test]
+fn an_empty_history_has_a_page() {
+    assert!(report([]).html().contains("0 transactions"));
+}
