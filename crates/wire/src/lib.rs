@@ -49,7 +49,7 @@ generated!(
 );
 generated!(
     /// Between the replicas of one host's log.
-    pub replica
+    pub replica: group_message::Body, frame::Content
 );
 generated!(
     /// Waits, and the search for cycles among them.

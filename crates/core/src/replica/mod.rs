@@ -1,17 +1,45 @@
 //! The replica groups on one host: its own, and those that it guards, on one shared log.
-#![allow(unused_variables)]
+//!
+//! A record's way: the [`writer`] gathers it into a batch, the host's own [`group`] replicates that
+//! as one entry of its [`consensus`] log, and each replica's [`store`] writes the entry to its
+//! [`disk`] and, once it is committed, applies it to the ledger. The [`cleaner`] wins back space.
+
+mod cleaner;
+mod consensus;
+mod disk;
+mod group;
+mod parts;
+mod store;
+mod writer;
+
+use std::collections::VecDeque;
 
 use amalgam_wire::{
     HostId, Lsn,
     record::{Data, Record},
     replica::GroupMessage,
 };
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+use self::{
+    cleaner::Cleaner,
+    disk::{Disk, Done, Reader},
+    group::Group,
+    writer::Writer,
+};
 use crate::{
-    Config, Fatal, Outbox, Time,
+    Config, Fatal, Outbox, Output, Time,
     ledger::Ledger,
     log::{DiskReply, Storage},
 };
+
+/// A replica's place in its group: the ward first, then its guardians in the order of placement.
+type Seat = usize;
+
+const WARD: Seat = 0;
+
+/// The place of the host's own group among those that it keeps.
+const OWN: usize = 0;
 
 /// Names a force or a confirmation. Later ones compare greater, and several may share a ticket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,23 +70,64 @@ pub enum Standing {
     Open,
     /// It waits at the gate.
     AtGate,
+    /// It waits at the gate, having found its disk empty or damaged.
+    Rebuilding,
+    /// It has passed the gate, but does not lead yet, or no longer.
+    Campaigning,
     /// It leads, as far as it knows, but a majority has stopped answering.
     NoMajority,
 }
 
 impl std::fmt::Display for Standing {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{self:?}")
+        f.write_str(match self {
+            Self::Open => "open",
+            Self::AtGate => "starting: waiting to hear from its guardians",
+            Self::Rebuilding => "rebuilding its log from its guardians",
+            Self::Campaigning => "waiting for a majority of its replicas to elect it",
+            Self::NoMajority => "waiting: a majority of its replicas does not answer",
+        })
     }
 }
 
 /// All the replicas that this host keeps.
-pub struct Replicas {}
+pub struct Replicas {
+    groups: Vec<Group>,
+    writer: Writer,
+    cleaner: Cleaner,
+    shared: Shared,
+}
+
+/// What all the groups use.
+struct Shared {
+    disk: Disk,
+    rng: SmallRng,
+    events: VecDeque<Event>,
+}
+
+/// All that a part needs of the world to handle one input.
+struct Turn<'a> {
+    now: Time,
+    disk: &'a mut Disk,
+    rng: &'a mut SmallRng,
+    events: &'a mut VecDeque<Event>,
+    out: &'a mut Outbox,
+}
+
+impl Shared {
+    fn turn<'a>(&'a mut self, now: Time, out: &'a mut Outbox) -> Turn<'a> {
+        Turn { now, disk: &mut self.disk, rng: &mut self.rng, events: &mut self.events, out }
+    }
+}
+
+fn find(groups: &mut [Group], ward: HostId) -> Option<&mut Group> {
+    groups.iter_mut().find(|group| group.store.group == ward)
+}
 
 impl Replicas {
     /// Creates this host's replicas on an empty disk. Only ever for a new cluster.
     pub fn init(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
-        todo!()
+        store::init(config, storage)
     }
 
     /// Starts from whatever the disk holds. `seed` differs from run to run.
@@ -68,61 +137,82 @@ impl Replicas {
         now: Time,
         seed: u64,
     ) -> Result<Self, Fatal> {
-        todo!()
+        let (disk, stores) = store::recover(config, storage)?;
+        let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
+        Ok(Self {
+            groups: stores.into_iter().map(|store| Group::new(store, &disk)).collect(),
+            writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
+            cleaner: Cleaner::default(),
+            shared: Shared { disk, rng, events: VecDeque::new() },
+        })
     }
 
     /// Appends to this host's log, any time after the first [`Event::Opened`]. Records keep their
     /// order, and none is lost or doubled while this run lasts. An unforced one leaves with the
     /// next force, or after a short while.
     pub fn write(&mut self, record: Record) {
-        todo!()
+        self.writer.write(record);
     }
 
     /// Asks for all records so far to be on the disks of a majority.
     pub fn force(&mut self) -> Ticket {
-        todo!()
+        self.writer.force()
     }
 
     /// Asks a majority, afresh, whether this copy of the host is the current one. Writes nothing.
     pub fn confirm(&mut self) -> Ticket {
-        todo!()
+        self.writer.confirm()
     }
 
     /// Reads some of a server's records in this host's ledger, starting at `from`: at least one if
     /// there is one, at most `limit`, and about a megabyte at most.
     pub fn read(&mut self, token: u64, server: &str, from: Lsn, limit: usize) {
-        todo!()
+        let store = &self.groups[OWN].store;
+        let records = store.index.run(server, store.extent(server, from)).take(limit.max(1));
+        if self.shared.disk.read(Reader::Caller { token }, server, records).is_none() {
+            self.shared.events.push_back(Event::Read(token, Vec::new()));
+        }
     }
 
     /// The size of a server's records in this host's ledger, from `from` on.
     pub fn stream_bytes(&self, server: &str, from: Lsn) -> u64 {
-        todo!()
+        let store = &self.groups[OWN].store;
+        store.index.data_bytes(server, store.extent(server, from))
     }
 
     /// What this replica has applied of a group's log: always a true prefix, however old.
     pub fn ledger(&self, group: HostId) -> Option<&Ledger> {
-        todo!()
+        let mut stores = self.groups.iter().map(|group| &group.store);
+        stores.find(|store| store.group == group).map(|store| &store.ledger)
     }
 
     /// Somebody waits for an answer from this guarded group. Unless its ward shows that it is in
     /// charge, the guardians take over. Repeated for as long as the wait lasts.
     pub fn doubt(&mut self, now: Time, group: HostId, out: &mut Outbox) {
-        todo!()
+        if let Some(group) = find(&mut self.groups, group) {
+            group.doubt(&mut self.shared.turn(now, out));
+        }
     }
 
     /// Whether this host can commit.
     pub fn standing(&self) -> Standing {
-        todo!()
+        self.groups[OWN].standing()
+    }
+
+    /// Every replica here has passed its gate, and what it copied is durable. Until then this disk
+    /// may be the one bad disk that each of its groups survives.
+    pub fn is_caught_up(&self) -> bool {
+        self.groups.iter().all(|group| group.is_caught_up(&self.shared.disk))
     }
 
     /// The disk has refused more room.
     pub fn is_short_of_space(&self) -> bool {
-        todo!()
+        self.shared.disk.log.is_short_of_space()
     }
 
     /// The size of the records that are written and not yet in the ledger.
     pub fn backlog_bytes(&self) -> usize {
-        todo!()
+        self.writer.backlog_bytes()
     }
 
     /// Takes a message from another replica. It may be nonsense.
@@ -133,31 +223,69 @@ impl Replicas {
         message: GroupMessage,
         out: &mut Outbox,
     ) {
-        todo!()
+        let Some(group) = find(&mut self.groups, message.group) else { return };
+        let turn = &mut self.shared.turn(now, out);
+        group.handle_message(from, message, turn);
+        self.writer.observe(&self.groups[OWN], turn);
     }
 
     /// The link to a peer broke or was refused; messages may be lost.
     pub fn handle_link_lost(&mut self, now: Time, peer: HostId, out: &mut Outbox) {
-        todo!()
+        let turn = &mut self.shared.turn(now, out);
+        self.groups.iter_mut().for_each(|group| group.handle_link_lost(peer, turn));
     }
 
     /// Takes the disk's answer.
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
-        todo!()
+        self.shared.disk.log.handle_disk(now, reply, out);
+        self.drain_disk(now, out);
     }
 
     /// Fires timers, and sends and writes what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
-        todo!()
+        self.drain_disk(now, out);
+        let turn = &mut self.shared.turn(now, out);
+        self.writer.flush(&mut self.groups[OWN], turn);
+        self.groups.iter_mut().for_each(|group| group.flush(turn));
+        self.cleaner.flush(&mut self.groups, turn);
+        self.shared.disk.log.flush(now, out);
+        self.drain_disk(now, out);
     }
 
     /// Takes the oldest event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        self.shared.events.pop_front()
     }
 
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
-        todo!()
+        let disk = &self.shared.disk;
+        let groups = self.groups.iter().map(|group| group.wake_at(disk));
+        let others = [self.writer.wake_at(), self.cleaner.wake_at(disk), disk.log.wake_at()];
+        groups.chain(others).flatten().min()
+    }
+
+    fn drain_disk(&mut self, now: Time, out: &mut Outbox) {
+        let turn = &mut self.shared.turn(now, out);
+        while let Some(done) = turn.disk.poll() {
+            match done {
+                Done::Synced => {
+                    self.groups.iter_mut().for_each(|group| group.handle_synced(turn));
+                    self.writer.observe(&self.groups[OWN], turn);
+                }
+                Done::Read(_, Err(fatal)) => turn.out.push(Output::Stop(fatal)),
+                Done::Read(Reader::Caller { token }, Ok(records)) => {
+                    turn.events.push_back(Event::Read(token, records));
+                }
+                Done::Read(Reader::Puller { group, seat, id }, Ok(records)) => {
+                    if let Some(group) = find(&mut self.groups, group) {
+                        group.send_fetched(seat, id, records, turn);
+                    }
+                }
+                Done::Read(Reader::Cleaner, Ok(records)) => {
+                    self.cleaner.handle_read(records, &mut self.groups, turn);
+                }
+            }
+        }
     }
 }

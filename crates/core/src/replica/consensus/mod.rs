@@ -1,0 +1,304 @@
+//! Raft, by the `raft` library, which nothing outside this module knows.
+//!
+//! The library decides elections, log matching and commitment. It is never ticked, because
+//! elections and retries happen on demand, and it does not know about the disk: the caller writes
+//! what [`Node::take_appended`] returns, holds back the messages that promise it, and reports the
+//! leader's own progress with [`Node::note_durable`].
+
+mod codec;
+mod window;
+
+use amalgam_wire::replica::{Append, Body, Entry, Position};
+use bytes::Bytes;
+use raft::{
+    INVALID_ID, Progress, ProgressState, Raft, StateRole,
+    eraftpb::{self, Message, MessageType},
+};
+
+use self::window::Window;
+use super::Seat;
+
+/// No term, index or incarnation gets this far, so sums of smaller ones cannot overflow.
+pub const NUMBER_MAX: u64 = 1 << 63;
+
+/// How many appends a follower may owe an answer to. Later entries wait, and leave together.
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+
+/// A vote that went to nobody whom we could name.
+const SPENT: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Follower,
+    /// It asks whether it could win, without raising the term.
+    TrialCandidate,
+    Candidate,
+    Leader,
+}
+
+pub struct Node {
+    raft: Raft<Window>,
+    appended: Vec<(u64, Entry)>,
+}
+
+fn id(seat: Seat) -> u64 {
+    seat as u64 + 1
+}
+
+impl Node {
+    pub fn new(
+        seat: Seat,
+        seats: usize,
+        applied: Position,
+        unapplied: impl Iterator<Item = Entry>,
+        append_bytes_max: usize,
+    ) -> Self {
+        let mut window = Window::new((0..seats).map(id).collect(), applied);
+        for (index, entry) in (applied.index + 1..).zip(unapplied) {
+            window.put(index, entry);
+        }
+        let mut config = raft::Config::new(id(seat));
+        config.pre_vote = true;
+        config.skip_bcast_commit = true;
+        config.max_size_per_msg = append_bytes_max as u64;
+        config.max_inflight_msgs = APPENDS_IN_FLIGHT_MAX;
+        // A range of one leaves nothing to the library's unseeded randomness.
+        config.max_election_tick = config.election_tick + 1;
+        let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = Raft::new(&config, window, &silence).expect("the settings are constant");
+        Self { raft, appended: Vec::new() }
+    }
+
+    pub fn role(&self) -> Role {
+        match self.raft.state {
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate => Role::TrialCandidate,
+            StateRole::Candidate => Role::Candidate,
+            StateRole::Leader => Role::Leader,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn last(&self) -> Position {
+        self.raft.store().last()
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    pub fn has_voted_for(&self, seat: Seat) -> bool {
+        self.raft.vote == id(seat)
+    }
+
+    /// Gives up leading or campaigning, in the present term or a later one.
+    pub fn stand_down(&mut self, term: u64) {
+        self.raft.become_follower(term, INVALID_ID);
+    }
+
+    pub fn spend_vote(&mut self) {
+        self.raft.vote = SPENT;
+    }
+
+    pub fn campaign(&mut self) {
+        self.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
+    }
+
+    pub fn propose(&mut self, batches: Vec<Bytes>) {
+        let entries = batches.into_iter().map(|data| eraftpb::Entry { data, ..Default::default() });
+        let entries = entries.collect();
+        self.step(Message { msg_type: MessageType::MsgPropose, entries, ..Message::default() });
+    }
+
+    /// Takes one of Raft's four messages, sent in the present term.
+    pub fn receive(&mut self, from: Seat, body: Body) {
+        if let Some(message) = codec::decode(body, self.term(), self.last().index) {
+            self.step(Message { from: id(from), ..message });
+        }
+    }
+
+    /// The leader of the present term says that our log is committed up to `commit`.
+    pub fn follow(&mut self, leader: Seat, commit: u64) {
+        let commit = commit.min(self.last().index);
+        self.step(Message { commit, ..self.message(leader, MessageType::MsgHeartbeat) });
+    }
+
+    /// The entries that are new in the log, each of which replaces all from its index on.
+    pub fn take_appended(&mut self) -> Vec<(u64, Entry)> {
+        std::mem::take(&mut self.appended)
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(Seat, Body)> {
+        let addressed = |message: Message| Some((message.to as Seat - 1, codec::encode(message)?));
+        self.raft.msgs.drain(..).filter_map(addressed).collect()
+    }
+
+    /// Notes that all committed entries are applied, and drops old ones. It keeps `kept_bytes` of
+    /// them, and a leader up to `wanted_bytes` of those that a follower lacks.
+    pub fn shrink(&mut self, kept_bytes: usize, wanted_bytes: usize) {
+        let committed = self.committed();
+        let everywhere = (self.raft.prs().iter())
+            .filter(|&(&id, _)| self.role() == Role::Leader && id != self.raft.id)
+            .map(|(_, progress)| progress.matched)
+            .min();
+        self.raft.raft_log.applied = committed;
+        let window = self.raft.mut_store();
+        window.shrink(kept_bytes, everywhere.unwrap_or(committed).min(committed));
+        window.shrink(wanted_bytes, committed);
+    }
+
+    fn message(&self, from: Seat, msg_type: MessageType) -> Message {
+        Message { msg_type, from: id(from), term: self.term(), ..Message::default() }
+    }
+
+    fn step(&mut self, message: Message) {
+        // Its only error is a proposal to a replica that does not lead, and none is made.
+        let _ = self.raft.step(message);
+        self.gather_appended();
+    }
+
+    fn gather_appended(&mut self) {
+        let log = &mut self.raft.raft_log;
+        for entry in log.unstable.entries.drain(..) {
+            let (index, entry) = (entry.index, codec::our_entry(entry));
+            log.store.put(index, entry.clone());
+            self.appended.push((index, entry));
+        }
+        // Called persistent at once, so that a leader's slow disk does not hold up what a majority
+        // of others have. The leader's own copy is counted only by `note_durable`.
+        log.persisted = log.store.last().index;
+        log.unstable.offset = log.persisted + 1;
+        log.unstable.entries_size = 0;
+    }
+}
+
+/// What a leader knows of its followers, and does for them.
+impl Node {
+    /// The leader's own disk has the entries up to `index`.
+    pub fn note_durable(&mut self, seat: Seat, index: u64) {
+        if self.progress_mut(seat).maybe_update(index) {
+            self.raft.maybe_commit();
+        }
+    }
+
+    pub fn matched(&self, seat: Seat) -> u64 {
+        self.progress(seat).matched
+    }
+
+    /// The follower has every entry, and knows that all are committed.
+    pub fn is_level(&self, seat: Seat) -> bool {
+        self.progress(seat).committed_index >= self.last().index
+            && self.matched(seat) == self.last().index
+    }
+
+    pub fn note_commit_known(&mut self, seat: Seat, commit: u64) {
+        self.progress_mut(seat).update_committed(commit);
+    }
+
+    /// The follower needs entries that have left the window.
+    pub fn is_behind_window(&self, seat: Seat) -> bool {
+        self.progress(seat).next_idx <= self.raft.store().base().index
+    }
+
+    pub fn announce_commit(&mut self) {
+        self.raft.bcast_append();
+    }
+
+    /// Stops streaming to a follower until it answers.
+    pub fn throttle(&mut self, seat: Seat) {
+        let progress = self.progress_mut(seat);
+        if progress.state == ProgressState::Replicate {
+            progress.become_probe();
+        }
+    }
+
+    /// Sends again what a follower may have missed.
+    pub fn repair(&mut self, seat: Seat) {
+        if self.is_behind_window(seat) {
+            self.locate(seat);
+        } else {
+            self.step(self.message(seat, MessageType::MsgHeartbeatResponse));
+        }
+    }
+
+    /// Finds out afresh where a follower's log ends.
+    pub fn locate(&mut self, seat: Seat) {
+        let next = self.last().index + 1;
+        let progress = self.progress_mut(seat);
+        progress.become_probe();
+        progress.next_idx = next;
+        self.raft.send_append(id(seat));
+    }
+
+    /// Forgets all that a follower has acknowledged.
+    pub fn forget(&mut self, seat: Seat) {
+        *self.progress_mut(seat) = Progress::new(self.last().index + 1, APPENDS_IN_FLIGHT_MAX);
+    }
+
+    fn progress(&self, seat: Seat) -> &Progress {
+        self.raft.prs().get(id(seat)).expect("every seat is a voter")
+    }
+
+    fn progress_mut(&mut self, seat: Seat) -> &mut Progress {
+        self.raft.mut_prs().get_mut(id(seat)).expect("every seat is a voter")
+    }
+}
+
+/// Copying a log without a leader.
+impl Node {
+    /// The entries after `index`, or none if the log is shorter, unless some have left the window.
+    pub fn tail(&self, index: u64) -> Option<Append> {
+        let window = self.raft.store();
+        let after = window.position(index.min(window.last().index))?;
+        let entries = window.after(after.index).cloned().collect();
+        Some(Append { after, entries, commit: self.committed() })
+    }
+
+    /// Whether `tail` ends at a greater position than this log does.
+    pub fn is_worse_than(&self, tail: &Append) -> bool {
+        codec::is_plausible(tail, self.term()) && self.last() < end_of(tail)
+    }
+
+    /// Whether this log has reached a committed position.
+    pub fn has(&self, position: Position) -> bool {
+        position.index <= self.committed()
+            || self.raft.store().position(position.index) == Some(position)
+    }
+
+    /// Replaces the whole log by one that ends at a committed position which it has not reached.
+    pub fn restart_at(&mut self, base: Position) {
+        let log = &mut self.raft.raft_log;
+        log.store.restart(base);
+        (log.committed, log.applied) = (base.index, base.index);
+        self.gather_appended();
+    }
+
+    /// Takes over a better log's tail, whose start this log [`Self::has`]. False if the two
+    /// disagree about committed entries.
+    pub fn adopt(&mut self, tail: Append) -> bool {
+        let known = self.committed().saturating_sub(tail.after.index);
+        let after = match known.checked_sub(1).map(|last| tail.entries.get(last as usize)) {
+            None => tail.after,
+            Some(Some(entry)) => Position { term: entry.term, index: self.committed() },
+            Some(None) => return false,
+        };
+        let entries = (after.index + 1..).zip(tail.entries.into_iter().skip(known as usize));
+        let entries: Vec<_> =
+            entries.map(|(index, entry)| codec::library_entry(index, entry)).collect();
+        let log = &mut self.raft.raft_log;
+        let adopted = log.maybe_append(after.index, after.term, tail.commit, &entries).is_some();
+        self.gather_appended();
+        adopted
+    }
+}
+
+/// The position of a tail's last entry.
+pub fn end_of(tail: &Append) -> Position {
+    Position {
+        term: tail.entries.last().map_or(tail.after.term, |entry| entry.term),
+        index: tail.after.index.saturating_add(tail.entries.len() as u64),
+    }
+}

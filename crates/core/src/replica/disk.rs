@@ -1,0 +1,209 @@
+//! The shared log as the groups use it: what is durable, reading records by name, and the pace of
+//! bulk copying.
+
+use std::{collections::VecDeque, time::Duration};
+
+use amalgam_wire::{
+    HostId, Lsn,
+    record::{Data, Record},
+    replica::{Batch, Content, Frame},
+};
+use bytes::Bytes;
+use prost::Message;
+use rustc_hash::FxHashMap;
+
+use super::Seat;
+use crate::{
+    Fatal, Time,
+    log::{Location, LogEvent, SharedLog},
+};
+
+/// Pulling and cleaning together write at most 100 MB a second.
+const BULK_NANOS_PER_BYTE: u64 = 10;
+
+/// Each frame of a read may cost a system call, during which no fsync starts.
+const READ_FRAMES_MAX: usize = 1024;
+
+/// Sizes, in proportion to a segment, so that small segments exercise what large ones do rarely.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// About a segment.
+    pub frame_bytes: usize,
+    /// One step of reading, pulling or cleaning.
+    pub chunk_bytes: usize,
+    /// One batch or append, unless a single record is larger.
+    pub batch_bytes: usize,
+    /// The applied entries that every replica keeps in memory.
+    pub window_bytes: usize,
+    /// Those that a leader keeps for a follower that lacks them.
+    pub laggard_window_bytes: usize,
+    /// How far the disk may fall behind before the groups stop giving it entries.
+    pub backlog_bytes: usize,
+}
+
+impl Limits {
+    pub fn new(frame_bytes: usize) -> Self {
+        let scale = frame_bytes.min(4 << 20);
+        Self {
+            frame_bytes,
+            chunk_bytes: scale / 8,
+            batch_bytes: scale / 16,
+            window_bytes: scale / 32,
+            laggard_window_bytes: scale * 2,
+            backlog_bytes: scale * 8,
+        }
+    }
+}
+
+/// Whom records are read for.
+#[derive(Clone, Copy)]
+pub enum Reader {
+    Caller { token: u64 },
+    Puller { group: HostId, seat: Seat, id: u64 },
+    Cleaner,
+}
+
+struct Reading {
+    reader: Reader,
+    server: String,
+    /// In order of LSN.
+    wanted: Vec<(Lsn, Location)>,
+    frames: Vec<Location>,
+}
+
+/// What the disk has done.
+pub enum Done {
+    Synced,
+    Read(Reader, Result<Vec<Data>, Fatal>),
+}
+
+pub struct Disk {
+    pub log: SharedLog,
+    pub limits: Limits,
+    synced: Option<Location>,
+    readings: FxHashMap<u64, Reading>,
+    last_token: u64,
+    /// The last frame of each step of bulk copying that is not durable yet.
+    bulk_steps: VecDeque<Location>,
+    bulk_at: Time,
+}
+
+impl Disk {
+    /// `synced` is the last frame that recovery found.
+    pub fn new(log: SharedLog, synced: Option<Location>) -> Self {
+        Self {
+            limits: Limits::new(log.frame_bytes_max()),
+            log,
+            synced,
+            readings: FxHashMap::default(),
+            last_token: 0,
+            bulk_steps: VecDeque::new(),
+            bulk_at: Time::default(),
+        }
+    }
+
+    /// Appends a frame, and asks for it to become durable.
+    pub fn write(&mut self, frame: &Frame) -> Location {
+        let location = self.log.append(&frame.encode_to_vec());
+        self.log.sync();
+        location
+    }
+
+    pub fn is_durable(&self, frame: Option<Location>) -> bool {
+        frame <= self.synced
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.log.backlog_bytes() > self.limits.backlog_bytes
+    }
+
+    /// Whether a batch or record of this size fits a frame, with what surrounds it there.
+    pub fn fits(&self, bytes: usize) -> bool {
+        bytes + 64 <= self.limits.frame_bytes
+    }
+
+    /// When the next step of bulk copying may start; none while two still wait for an fsync.
+    pub fn bulk_at(&self) -> Option<Time> {
+        (self.bulk_steps.len() < 2).then_some(self.bulk_at)
+    }
+
+    pub fn note_bulk(&mut self, now: Time, bytes: usize, last_frame: Location) {
+        let duration = Duration::from_nanos(bytes as u64 * BULK_NANOS_PER_BYTE);
+        self.bulk_at = self.bulk_at.max(now) + duration;
+        self.bulk_steps.push_back(last_frame);
+    }
+
+    /// Starts to read about a chunk of these records, and returns the LSN of the last that it took.
+    pub fn read(
+        &mut self,
+        reader: Reader,
+        server: &str,
+        records: impl Iterator<Item = (Lsn, Location)>,
+    ) -> Option<Lsn> {
+        let (mut wanted, mut frames, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (lsn, location) in records {
+            if frames.last() != Some(&location) {
+                if bytes >= self.limits.chunk_bytes || frames.len() == READ_FRAMES_MAX {
+                    break;
+                }
+                bytes += location.len as usize;
+                frames.push(location);
+            }
+            wanted.push((lsn, location));
+        }
+        let &(last, _) = wanted.last()?;
+        frames.sort_unstable();
+        frames.dedup();
+        self.last_token += 1;
+        self.log.read(self.last_token, frames.clone());
+        let reading = Reading { reader, server: server.to_owned(), wanted, frames };
+        self.readings.insert(self.last_token, reading);
+        Some(last)
+    }
+
+    pub fn poll(&mut self) -> Option<Done> {
+        Some(match self.log.poll_event()? {
+            LogEvent::Synced(location) => {
+                self.synced = Some(location);
+                self.bulk_steps.retain(|&step| step > location);
+                Done::Synced
+            }
+            LogEvent::Read(token, frames) => {
+                let reading = self.readings.remove(&token).expect("the log answers each read once");
+                Done::Read(reading.reader, reading.pick(frames))
+            }
+        })
+    }
+}
+
+impl Reading {
+    fn pick(&self, frames: Vec<Bytes>) -> Result<Vec<Data>, Fatal> {
+        let mut records = Vec::with_capacity(self.wanted.len());
+        for (&location, frame) in self.frames.iter().zip(frames) {
+            records.extend(records_in(frame).into_iter().flatten().filter(|data| {
+                data.server == self.server
+                    && self.wanted.binary_search(&(data.lsn, location)).is_ok()
+            }));
+        }
+        records.sort_unstable_by_key(|data| data.lsn);
+        if records.len() != self.wanted.len() {
+            return Err(Fatal::Damaged(format!("records of {} are not in place", self.server)));
+        }
+        Ok(records)
+    }
+}
+
+fn records_in(frame: Bytes) -> Option<Vec<Data>> {
+    match Frame::decode(frame).ok()?.content? {
+        Content::Copies(copies) => Some(copies.records),
+        Content::Entry(numbered) => {
+            let records = Batch::decode(numbered.entry.batch).ok()?.records.into_iter();
+            let data = records.filter_map(|frame| match frame.record {
+                Some(Record::Data(data)) => Some(data),
+                _ => None,
+            });
+            Some(data.collect())
+        }
+        Content::Promises(_) | Content::Part(_) => None,
+    }
+}

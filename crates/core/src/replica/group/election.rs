@@ -1,0 +1,209 @@
+//! Elections on demand. The ward campaigns whenever it does not lead. A guardian does only while
+//! somebody doubts the group, and the leader fails to show that it is in charge.
+//!
+//! With the ward gone, a guardian needs the votes of all the others, so one rival spoils an
+//! election. Rivals therefore sort themselves out in the trial round, which needs no disk: a worse
+//! log is told to pull, and among equals the lower seat goes first. Nothing here bears on safety.
+
+use std::time::Duration;
+
+use amalgam_wire::replica::{Ballot, Canvass, Probe};
+use rand::Rng;
+
+use super::{Group, RETRY, backoff};
+use crate::{
+    Time,
+    replica::{Seat, Turn, WARD, consensus::Role},
+};
+
+/// How long a leader has to answer a probe, and how long its answer protects it.
+const PATIENCE: Duration = Duration::from_millis(150);
+
+/// How long a doubt lasts unless it is repeated.
+const DOUBT: Duration = Duration::from_secs(1);
+
+/// How long a trial has the right of way over those from higher seats.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(20);
+
+/// How long a candidate whom nobody has refused waits for votes, each of which costs an fsync.
+const CANDIDACY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Election {
+    /// Who leads or is about to, as far as this replica knows.
+    presumed: Seat,
+    /// The last term whose leader it has heard.
+    led_term: u64,
+    /// When the link to the presumed leader broke, if nothing has come from it since.
+    lost_at: Option<Time>,
+    trusted_until: Time,
+    doubt: Option<Doubt>,
+    campaign_at: Time,
+    /// Since it last knew of a leader.
+    attempts: u32,
+    began_at: Time,
+    is_refused: bool,
+}
+
+struct Doubt {
+    until: Time,
+    probe_at: Time,
+}
+
+impl Election {
+    pub fn note_heard(&mut self, from: Seat) {
+        if from == self.presumed {
+            self.lost_at = None;
+        }
+    }
+
+    pub fn note_link_lost(&mut self, now: Time, seat: Seat) {
+        if seat != self.presumed {
+            return;
+        }
+        (self.lost_at, self.trusted_until) = (Some(now), Time::default());
+        if self.doubt.is_some() && self.attempts == 0 {
+            self.campaign_at = now;
+        }
+    }
+
+    /// Somebody else is campaigning or has won. A guardian leaves them time.
+    pub fn note_later_term(&mut self, now: Time, own: Seat) {
+        (self.presumed, self.lost_at, self.attempts) = (WARD, None, 1);
+        self.campaign_at = if own == WARD { now } else { now + PATIENCE };
+    }
+
+    pub fn note_leader(&mut self, now: Time, own: Seat, leader: Seat, term: u64) {
+        if term > self.led_term {
+            (self.presumed, self.led_term, self.lost_at, self.attempts) = (leader, term, None, 0);
+            self.campaign_at = if own == WARD { now } else { now + PATIENCE };
+        }
+    }
+
+    pub fn note_won(&mut self, own: Seat, term: u64) {
+        *self = Self { presumed: own, led_term: term, ..Self::default() };
+    }
+
+    pub fn note_in_charge(&mut self, now: Time) {
+        (self.doubt, self.trusted_until) = (None, now + PATIENCE);
+    }
+
+    /// The ledger has reached a later term, which is probably what the doubter waited for.
+    pub fn note_term_closed(&mut self) {
+        self.doubt = None;
+    }
+
+    pub fn note_voter_ready(&mut self, now: Time, own: Seat) {
+        if own == WARD {
+            self.campaign_at = now;
+        }
+    }
+
+    /// The log that lost the last trial has been replaced.
+    pub fn note_pulled(&mut self, now: Time) {
+        if self.attempts > 0 && self.presumed == WARD {
+            self.campaign_at = now;
+        }
+    }
+}
+
+impl Group {
+    pub fn doubt(&mut self, turn: &mut Turn) {
+        let (now, election) = (turn.now, &mut self.election);
+        if self.leader.is_some() {
+            // If a later term has begun, the answers will say so.
+            self.poll_all(turn);
+        } else if let Some(doubt) = &mut election.doubt {
+            doubt.until = now + DOUBT;
+        } else if self.seat != WARD {
+            let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE);
+            election.campaign_at = if is_gone { now } else { now + PATIENCE };
+            election.attempts = 0;
+            election.doubt = Some(Doubt { until: now + DOUBT, probe_at: now });
+        }
+    }
+
+    pub(super) fn tick_election(&mut self, turn: &mut Turn) {
+        let now = turn.now;
+        self.election.doubt.take_if(|doubt| doubt.until <= now);
+        if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
+            doubt.probe_at = now + backoff(self.election.attempts);
+            if self.gate.is_none() && self.election.presumed != self.seat {
+                self.send(self.election.presumed, Probe {}, turn);
+            }
+        }
+        if self.wants_to_lead() && self.election.campaign_at <= now {
+            self.campaign(turn);
+        }
+    }
+
+    pub(super) fn election_wake_at(&self) -> Option<Time> {
+        let probe_at = self.election.doubt.as_ref().map(|doubt| doubt.probe_at);
+        let campaign_at = self.wants_to_lead().then_some(self.election.campaign_at);
+        probe_at.into_iter().chain(campaign_at).min()
+    }
+
+    pub(super) fn handle_canvass(&mut self, from: Seat, canvass: Canvass, turn: &mut Turn) {
+        if canvass.trial {
+            if from != WARD && self.trusts_leader(turn.now) {
+                return;
+            }
+            if canvass.last < self.node.last() {
+                self.tell_holding(from, turn);
+            } else if self.node.role() == Role::TrialCandidate {
+                let is_fresh = turn.now.since(self.election.began_at) < RIGHT_OF_WAY;
+                if is_fresh && self.seat < from && canvass.last == self.node.last() {
+                    return;
+                }
+                self.node.stand_down(self.node.term());
+            }
+        }
+        self.node.receive(from, canvass.into());
+        if !canvass.trial && self.node.has_voted_for(from) {
+            (self.election.presumed, self.election.lost_at) = (from, None);
+            self.election.campaign_at = turn.now + PATIENCE;
+        }
+    }
+
+    pub(super) fn handle_ballot(&mut self, from: Seat, ballot: Ballot) {
+        self.election.is_refused |= !ballot.trial && !ballot.granted;
+        self.node.receive(from, ballot.into());
+    }
+
+    fn wants_to_lead(&self) -> bool {
+        (self.seat == WARD || self.election.doubt.is_some())
+            && self.leader.is_none()
+            && self.gate.is_none()
+            && self.pull.is_none()
+    }
+
+    fn trusts_leader(&self, now: Time) -> bool {
+        match self.leader {
+            Some(_) => !self.has_lost_majority(),
+            None => now < self.election.trusted_until,
+        }
+    }
+
+    fn campaign(&mut self, turn: &mut Turn) {
+        let (now, election) = (turn.now, &mut self.election);
+        let is_hopeful = self.node.role() == Role::Candidate
+            && !election.is_refused
+            && now.since(election.began_at) < CANDIDACY;
+        if is_hopeful {
+            // Asking again makes up for losses, and keeps those who have voted from campaigning.
+            election.campaign_at = now + RETRY;
+            let canvass = Canvass { trial: false, last: self.node.last() };
+            self.others().for_each(|seat| self.send(seat, canvass, turn));
+        } else if !turn.disk.is_durable(self.post.term_frame) {
+            // Its vote in this term may still be on its way.
+            election.campaign_at = now + RETRY / 5;
+        } else {
+            election.attempts = election.attempts.saturating_add(1);
+            let wait = backoff(election.attempts / 2).mul_f32(turn.rng.random_range(0.5..1.0));
+            (election.campaign_at, election.began_at) = (now + wait, now);
+            election.is_refused = false;
+            self.node.campaign();
+            self.settle(turn);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The gate, and the incarnations that make it sound.
+//!
+//! A disk may be older than what its replica has promised, and look fine. So a replica that starts
+//! takes a new incarnation, and neither votes nor acknowledges until enough others to overlap every
+//! majority have noted that incarnation and shown a log no better than its own. It pulls until
+//! that is so.
+//!
+//! That covers a forgotten promise which was complete when they answered. One that was still on its
+//! way can only be completed by one of them, whose message then carries the new incarnation, and
+//! makes the leader or candidate forget the promise too.
+
+use amalgam_wire::replica::{Body, CaughtUp, Holding, Knock, Outdated, Position};
+use rand::Rng;
+
+use super::{Group, backoff};
+use crate::{
+    Fatal, Output, Time,
+    replica::{Seat, Turn, consensus::Role},
+};
+
+/// An incarnation is a count of milliseconds and this many random bits, which tell apart two runs
+/// that started from the same disk.
+const RANDOM_BITS: u32 = 20;
+
+pub struct Gate {
+    has_incarnation: bool,
+    /// Where each log ended at some moment after its holder had noted this incarnation.
+    answers: Vec<Option<Position>>,
+    /// None while everybody has answered.
+    knock_at: Option<Time>,
+    knocks: u32,
+}
+
+impl Gate {
+    pub fn new(seats: usize) -> Self {
+        let knock_at = Some(Time::default());
+        Self { has_incarnation: false, answers: vec![None; seats], knock_at, knocks: 0 }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.knock_at
+    }
+
+    /// Any one answer will do, so the one that is easiest to match is kept.
+    pub fn note_answer(&mut self, from: Seat, last: Position) {
+        self.answers[from] = Some(self.answers[from].map_or(last, |earlier| earlier.min(last)));
+    }
+
+    pub fn ask_again(&mut self, seat: Seat, now: Time) {
+        self.answers[seat] = None;
+        (self.knock_at, self.knocks) = (Some(now), 0);
+    }
+}
+
+impl Group {
+    /// Learns the incarnations that a message carries, and says whether to read on.
+    pub(super) fn admit(&mut self, from: Seat, told: &[u64], body: &Body, turn: &mut Turn) -> bool {
+        self.incarnate_once(turn);
+        let is_answerable = !matches!(body, Body::Outdated(_));
+        if told[from] < self.store.promises.incarnations[from] {
+            turn.out.count("stale_incarnations_refused");
+            if is_answerable {
+                self.send(from, Outdated {}, turn);
+            }
+            return false;
+        }
+        self.learn(told, turn);
+        let own = self.store.promises.incarnations[self.seat];
+        if told[self.seat] > own {
+            match self.gate {
+                Some(_) => self.incarnate_above(told[self.seat], turn),
+                None => turn.out.push(Output::Stop(Fatal::Replaced)),
+            }
+            return false;
+        }
+        if told[self.seat] < own && is_answerable && !matches!(body, Body::Knock(_)) {
+            self.send(from, Outdated {}, turn);
+            return false;
+        }
+        true
+    }
+
+    pub(super) fn tick_gate(&mut self, turn: &mut Turn) {
+        self.incarnate_once(turn);
+        let others = self.others();
+        let Some(gate) = &mut self.gate else { return };
+        if gate.knock_at.is_some_and(|due| due <= turn.now) {
+            let silent: Vec<_> = others.filter(|&seat| gate.answers[seat].is_none()).collect();
+            gate.knocks += 1;
+            gate.knock_at = (!silent.is_empty()).then(|| turn.now + backoff(gate.knocks));
+            silent.into_iter().for_each(|seat| self.send(seat, Knock {}, turn));
+        }
+        self.try_gate(turn);
+    }
+
+    /// The word of a half rebuilt replica is worth nothing, so it does not give it.
+    pub(super) fn tell_holding(&mut self, to: Seat, turn: &mut Turn) {
+        if !self.store.promises.rebuilding {
+            self.send(to, Holding { last: self.node.last() }, turn);
+        }
+    }
+
+    pub(super) fn handle_holding(&mut self, from: Seat, last: Position, turn: &mut Turn) {
+        match &mut self.gate {
+            Some(gate) => gate.note_answer(from, last),
+            None if last > self.node.last() => self.start_pull(from, turn),
+            None => {}
+        }
+    }
+
+    /// Passes if it may, and otherwise pulls the best log that it has heard of.
+    pub(super) fn try_gate(&mut self, turn: &mut Turn) {
+        let Some(gate) = &self.gate else { return };
+        let own = self.node.last();
+        let matched = gate.answers.iter().flatten().filter(|&&last| last <= own).count();
+        // A majority that included this replica left out `seats - majority` others.
+        let needed = (self.seats() - self.majority() + 1).min(self.seats() - 1);
+        if matched >= needed {
+            return self.pass_gate(turn);
+        }
+        let best = self.others().max_by_key(|&seat| gate.answers[seat]);
+        if let Some(holder) = best.filter(|&seat| gate.answers[seat] > Some(own)) {
+            self.start_pull(holder, turn);
+        }
+    }
+
+    fn pass_gate(&mut self, turn: &mut Turn) {
+        (self.gate, self.pull) = (None, None);
+        // Every answer has raised the term to its own, and an earlier run may have voted in it.
+        self.node.spend_vote();
+        if std::mem::take(&mut self.store.promises.rebuilding) {
+            self.write_promises(turn);
+            turn.out.count("rebuilds");
+        }
+        self.passed_with = self.store.written;
+        turn.out.count("gates_passed");
+        self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
+    }
+
+    fn incarnate_once(&mut self, turn: &mut Turn) {
+        if self.gate.as_ref().is_some_and(|gate| !gate.has_incarnation) {
+            self.incarnate_above(self.store.promises.incarnations[self.seat], turn);
+        }
+    }
+
+    /// The clock only saves a round trip: an incarnation that is too low is refused, and raised.
+    fn incarnate_above(&mut self, known: u64, turn: &mut Turn) {
+        let count = ((known >> RANDOM_BITS) + 1).max(turn.now.0 / 1000);
+        let incarnation = count << RANDOM_BITS | turn.rng.random_range(0..1 << RANDOM_BITS);
+        self.store.promises.incarnations[self.seat] = incarnation;
+        self.write_promises(turn);
+        self.gate = Some(Gate { has_incarnation: true, ..Gate::new(self.seats()) });
+        self.pull = None;
+    }
+
+    fn learn(&mut self, told: &[u64], turn: &mut Turn) {
+        let mut has_learnt = false;
+        for seat in self.others() {
+            if told[seat] > self.store.promises.incarnations[seat] {
+                self.store.promises.incarnations[seat] = told[seat];
+                self.forget(seat, turn.now);
+                has_learnt = true;
+            }
+        }
+        if has_learnt {
+            self.write_promises(turn);
+        }
+    }
+
+    /// Voids all that an earlier incarnation in this seat has said.
+    fn forget(&mut self, seat: Seat, now: Time) {
+        if let Some(gate) = &mut self.gate {
+            gate.ask_again(seat, now);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.forget(seat);
+            self.node.forget(seat);
+        }
+        if self.node.role() == Role::Candidate {
+            self.node.stand_down(self.node.term());
+        }
+        self.pull.take_if(|pull| pull.holder == seat);
+        self.offers[seat] = None;
+    }
+}

@@ -1,0 +1,72 @@
+//! The other end of a pull. The holder promises nothing, and keeps no record for the puller's sake.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    record::Data,
+    replica::{Fetch, Fetched, LogCopy, Pull, Pulled},
+};
+
+use super::Group;
+use crate::{
+    Time,
+    replica::{Seat, Turn, disk::Reader, parts::Whole},
+};
+
+const OFFER: Duration = Duration::from_secs(1);
+
+/// A copy of the log that takes several messages, kept while its parts are being asked for.
+pub struct Offer {
+    id: u64,
+    copy: Whole,
+    expires_at: Time,
+}
+
+impl Offer {
+    pub fn expires_at(&self) -> Time {
+        self.expires_at
+    }
+}
+
+impl Group {
+    pub(super) fn serve_pull(&mut self, from: Seat, request: Pull, turn: &mut Turn) {
+        let Pull { id, applied, offset } = request;
+        let copy = match self.offers[from].take_if(|offer| offer.id == id) {
+            Some(offer) => offer.copy,
+            None if offset > 0 || self.store.promises.rebuilding => return,
+            None => Whole::of(&self.copy_log(applied)),
+        };
+        let part = copy.part(offset, turn.disk.limits.chunk_bytes);
+        if part.bytes.len() < copy.len() {
+            self.offers[from] = Some(Offer { id, copy, expires_at: turn.now + OFFER });
+        }
+        self.send(from, Pulled { id, part }, turn);
+    }
+
+    pub(super) fn serve_fetch(&mut self, seat: Seat, request: Fetch, turn: &mut Turn) {
+        let Fetch { id, server, from, until } = request;
+        let reader = Reader::Puller { group: self.store.group, seat, id };
+        if turn.disk.read(reader, &server, self.store.index.run(&server, from..until)).is_none() {
+            self.send_fetched(seat, id, Vec::new(), turn);
+        }
+    }
+
+    pub fn send_fetched(&mut self, to: Seat, id: u64, records: Vec<Data>, turn: &mut Turn) {
+        self.send(to, Fetched { id, records }, turn);
+    }
+
+    pub(super) fn expire_offers(&mut self, now: Time) {
+        for offer in &mut self.offers {
+            offer.take_if(|offer| offer.expires_at <= now);
+        }
+    }
+
+    fn copy_log(&self, applied: u64) -> LogCopy {
+        if let Some(tail) = self.node.tail(applied) {
+            return LogCopy { tail, snapshot: None };
+        }
+        let tail = self.node.tail(self.store.applied.index);
+        let tail = tail.expect("the window holds all that is not applied");
+        LogCopy { tail, snapshot: Some(self.store.snapshot()) }
+    }
+}

@@ -1,0 +1,170 @@
+//! What a leader does beyond Raft's appends. It sends no heartbeats. It *polls* its followers when
+//! somebody wants proof that it is in charge, and a single follower that has owed it something for
+//! a while. A poll is answered without the disk, so it tells a slow follower from a dead one.
+
+use amalgam_wire::replica::{Appended, InCharge, Poll, Polled};
+
+use super::{Group, RETRY, backoff};
+use crate::{
+    Time,
+    replica::{Seat, Turn},
+};
+
+/// After this many retries in vain, 200 ms, a follower gets nothing but retries.
+const SILENCES_UNTIL_THROTTLED: u32 = 3;
+
+/// After this many, 400 ms, it counts as unreachable.
+const SILENCES_UNTIL_LOST: u32 = 4;
+
+pub struct Leader {
+    /// The latest round of polls.
+    round: u64,
+    /// By seat; the leader's own is unused.
+    followers: Vec<Follower>,
+}
+
+#[derive(Clone, Default)]
+struct Follower {
+    /// The latest round that it has answered.
+    round: u64,
+    /// Set while it owes an acknowledgement or an answer, or does not know of a commit.
+    retry_at: Option<Time>,
+    /// Retries since it was last heard.
+    silences: u32,
+    /// It has been retried, and its answer is the cue to send entries again.
+    needs_repair: bool,
+    /// It has probed, and is answered when a majority has answered this round.
+    awaits_round: Option<u64>,
+}
+
+impl Leader {
+    pub fn new(seats: usize) -> Self {
+        Self { round: 0, followers: vec![Follower::default(); seats] }
+    }
+
+    pub fn forget(&mut self, seat: Seat) {
+        self.followers[seat] = Follower::default();
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.followers.iter().filter_map(|follower| follower.retry_at).min()
+    }
+}
+
+impl Group {
+    /// Begins a round of polls, and returns its number.
+    pub fn poll_all(&mut self, turn: &mut Turn) -> u64 {
+        let Some(leader) = &mut self.leader else { return 0 };
+        leader.round += 1;
+        let round = leader.round;
+        for seat in self.others() {
+            if self.silences(seat) < SILENCES_UNTIL_THROTTLED {
+                self.poll(seat, turn);
+            }
+        }
+        round
+    }
+
+    /// The latest round that a majority has answered.
+    pub fn confirmed_round(&self) -> u64 {
+        let Some(leader) = &self.leader else { return 0 };
+        let rounds =
+            || self.others().map(|seat| leader.followers[seat].round).chain([leader.round]);
+        let is_confirmed =
+            |&round: &u64| rounds().filter(|&other| other >= round).count() >= self.majority();
+        rounds().filter(is_confirmed).max().unwrap_or(0)
+    }
+
+    /// It leads and waits for something, and too few followers answer.
+    pub(super) fn has_lost_majority(&self) -> bool {
+        let Some(leader) = &self.leader else { return false };
+        let answering = self.others().filter(|&seat| self.silences(seat) < SILENCES_UNTIL_LOST);
+        answering.count() + 1 < self.majority()
+            && (self.node.committed() < self.node.last().index
+                || self.confirmed_round() < leader.round)
+    }
+
+    pub(super) fn tick_leader(&mut self, turn: &mut Turn) {
+        for seat in self.others() {
+            let Some(leader) = &mut self.leader else { return };
+            let follower = &mut leader.followers[seat];
+            if self.node.is_level(seat) && follower.round == leader.round {
+                follower.retry_at = None;
+            } else if *follower.retry_at.get_or_insert(turn.now + RETRY) <= turn.now {
+                follower.silences = follower.silences.saturating_add(1);
+                follower.retry_at = Some(turn.now + backoff(follower.silences));
+                follower.needs_repair = true;
+                if follower.silences == SILENCES_UNTIL_THROTTLED {
+                    self.node.throttle(seat);
+                }
+                self.poll(seat, turn);
+            }
+        }
+    }
+
+    pub(super) fn handle_appended(&mut self, from: Seat, appended: Appended, turn: &mut Turn) {
+        let Some(leader) = &mut self.leader else { return };
+        let follower = &mut leader.followers[from];
+        let matched_before = self.node.matched(from);
+        self.node.receive(from, appended.into());
+        follower.silences = 0;
+        // Progress with entries puts off a retry, unless a poll may have been lost.
+        if self.node.matched(from) > matched_before && follower.round == leader.round {
+            follower.retry_at = None;
+        }
+        if self.node.is_behind_window(from) {
+            self.tell_holding(from, turn);
+        }
+    }
+
+    pub(super) fn handle_polled(&mut self, from: Seat, polled: Polled, turn: &mut Turn) {
+        let Some(leader) = &mut self.leader else { return };
+        let follower = &mut leader.followers[from];
+        follower.round = follower.round.max(polled.round.min(leader.round));
+        if std::mem::take(&mut follower.silences) > 0 {
+            follower.retry_at = None;
+        }
+        self.node.note_commit_known(from, polled.commit);
+        if std::mem::take(&mut follower.needs_repair) {
+            self.node.repair(from);
+        }
+        self.answer_probes(turn);
+    }
+
+    pub(super) fn handle_probe(&mut self, from: Seat, turn: &mut Turn) {
+        let Some(leader) = &mut self.leader else { return };
+        let follower = &mut leader.followers[from];
+        follower.silences = 0;
+        follower.awaits_round.get_or_insert(leader.round + 1);
+        self.poll_all(turn);
+    }
+
+    /// A follower has just become able to follow.
+    pub(super) fn welcome(&mut self, seat: Seat, turn: &mut Turn) {
+        let Some(leader) = &mut self.leader else { return };
+        let follower = &mut leader.followers[seat];
+        (follower.silences, follower.retry_at) = (0, None);
+        self.node.locate(seat);
+        self.poll(seat, turn);
+    }
+
+    fn silences(&self, seat: Seat) -> u32 {
+        self.leader.as_ref().map_or(0, |leader| leader.followers[seat].silences)
+    }
+
+    fn poll(&mut self, seat: Seat, turn: &mut Turn) {
+        let Some(leader) = &self.leader else { return };
+        let commit = self.node.committed().min(self.node.matched(seat));
+        self.send(seat, Poll { round: leader.round, commit }, turn);
+    }
+
+    fn answer_probes(&mut self, turn: &mut Turn) {
+        let confirmed = self.confirmed_round();
+        for seat in self.others() {
+            let Some(leader) = &mut self.leader else { return };
+            if leader.followers[seat].awaits_round.take_if(|round| *round <= confirmed).is_some() {
+                self.send(seat, InCharge {}, turn);
+            }
+        }
+    }
+}

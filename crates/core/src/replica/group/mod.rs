@@ -1,0 +1,288 @@
+//! One replica of one group. This file routes its messages and keeps Raft, the disk and the ledger
+//! in step; the others each add one protocol:
+//!
+//! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
+//! - [`election`]: when it campaigns, and whom it hears out;
+//! - [`leader`]: retries, and polls that show a leader to be in charge;
+//! - [`pull`] and [`holder`]: copying a better log from another replica.
+
+mod election;
+mod gate;
+mod holder;
+mod leader;
+mod post;
+mod pull;
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    HostId,
+    replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
+};
+use bytes::Bytes;
+
+use self::{election::Election, gate::Gate, holder::Offer, leader::Leader, post::Post, pull::Pull};
+use super::{
+    Event, Seat, Standing, Turn, WARD,
+    consensus::{NUMBER_MAX, Node, Role},
+    disk::Disk,
+    store::Store,
+};
+use crate::{Output, Time, log::Location};
+
+/// How long an answer is awaited before the question is first repeated.
+const RETRY: Duration = Duration::from_millis(50);
+
+/// The wait after a question was repeated so often in vain: it doubles, up to 400 ms.
+fn backoff(repeats: u32) -> Duration {
+    RETRY * (1 << repeats.saturating_sub(1).min(3))
+}
+
+pub struct Group {
+    pub store: Store,
+    seat: Seat,
+    node: Node,
+    post: Post,
+    /// Until it has passed.
+    gate: Option<Gate>,
+    /// The last frame that it had written when it passed.
+    passed_with: Option<Location>,
+    election: Election,
+    /// While it leads.
+    leader: Option<Leader>,
+    pull: Option<Pull>,
+    /// For each seat that is pulling from here.
+    offers: Vec<Option<Offer>>,
+}
+
+impl Group {
+    /// Starts at the gate.
+    pub fn new(store: Store, disk: &Disk) -> Self {
+        let members = &store.promises.members;
+        let seat = members.iter().position(|&host| host == store.promises.host).unwrap_or(WARD);
+        let batch_bytes = disk.limits.batch_bytes;
+        let mut node =
+            Node::new(seat, members.len(), store.applied, store.unapplied(), batch_bytes);
+        node.stand_down(store.promises.term);
+        Self {
+            seat,
+            node,
+            post: Post::default(),
+            gate: Some(Gate::new(members.len())),
+            passed_with: None,
+            election: Election::default(),
+            leader: None,
+            pull: None,
+            offers: members.iter().map(|_| None).collect(),
+            store,
+        }
+    }
+
+    /// The term in which this replica leads and has applied an entry of its own.
+    pub fn open_term(&self) -> Option<u64> {
+        let term = self.node.term();
+        (self.leader.is_some() && self.store.applied.term == term).then_some(term)
+    }
+
+    pub fn is_caught_up(&self, disk: &Disk) -> bool {
+        self.gate.is_none() && disk.is_durable(self.passed_with)
+    }
+
+    pub fn standing(&self) -> Standing {
+        if self.store.promises.rebuilding {
+            Standing::Rebuilding
+        } else if self.gate.is_some() {
+            Standing::AtGate
+        } else if self.has_lost_majority() {
+            Standing::NoMajority
+        } else if self.open_term().is_some() {
+            Standing::Open
+        } else {
+            Standing::Campaigning
+        }
+    }
+
+    pub fn propose(&mut self, batches: Vec<Bytes>, turn: &mut Turn) {
+        self.node.propose(batches);
+        self.settle(turn);
+    }
+
+    pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
+        let GroupMessage { term, incarnations, body: Some(body), .. } = message else { return };
+        let Some(from) = self.seat_of(from) else { return };
+        if incarnations.len() != self.seats()
+            || incarnations.iter().chain([&term]).any(|&number| number >= NUMBER_MAX)
+        {
+            return;
+        }
+        if self.admit(from, &incarnations, &body, turn) {
+            if term > self.node.term() {
+                self.node.stand_down(term);
+                self.election.note_later_term(turn.now, self.seat);
+                self.settle(turn);
+            }
+            self.election.note_heard(from);
+            self.dispatch(from, term, body, turn);
+        }
+        self.settle(turn);
+    }
+
+    pub fn handle_link_lost(&mut self, peer: HostId, turn: &mut Turn) {
+        let Some(seat) = self.seat_of(peer) else { return };
+        self.election.note_link_lost(turn.now, seat);
+        if self.leader.is_some() {
+            self.node.throttle(seat);
+        }
+    }
+
+    pub fn handle_synced(&mut self, turn: &mut Turn) {
+        self.post.release(turn);
+        if self.leader.is_some()
+            && let Some(index) = self.store.durable_index(turn.disk)
+        {
+            self.node.note_durable(self.seat, index);
+            self.settle(turn);
+        }
+    }
+
+    /// Fires timers.
+    pub fn flush(&mut self, turn: &mut Turn) {
+        self.tick_gate(turn);
+        self.tick_pull(turn);
+        self.tick_election(turn);
+        self.tick_leader(turn);
+        self.expire_offers(turn.now);
+    }
+
+    pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
+        let timers = [
+            self.gate.as_ref().and_then(Gate::wake_at),
+            self.pull.as_ref().and_then(|pull| pull.wake_at(disk)),
+            self.election_wake_at(),
+            self.leader.as_ref().and_then(Leader::wake_at),
+            self.offers.iter().flatten().map(Offer::expires_at).min(),
+        ];
+        timers.into_iter().flatten().min()
+    }
+
+    fn seats(&self) -> usize {
+        self.store.promises.members.len()
+    }
+
+    fn majority(&self) -> usize {
+        self.seats() / 2 + 1
+    }
+
+    fn others(&self) -> impl Iterator<Item = Seat> + use<> {
+        let own = self.seat;
+        (0..self.seats()).filter(move |&seat| seat != own)
+    }
+
+    /// Of another member.
+    fn seat_of(&self, host: HostId) -> Option<Seat> {
+        self.others().find(|&seat| self.store.promises.members[seat] == host)
+    }
+
+    fn dispatch(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
+        match body {
+            Body::Outdated(_) => {}
+            Body::Knock(_) => self.tell_holding(from, turn),
+            Body::Holding(holding) => self.handle_holding(from, holding.last, turn),
+            Body::Pull(request) => self.serve_pull(from, request, turn),
+            Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
+            Body::Fetch(request) => self.serve_fetch(from, request, turn),
+            Body::Fetched(fetched) => self.handle_fetched(from, fetched, turn),
+
+            // The rest is said within one term, by replicas that have passed the gate.
+            _ if term < self.node.term() => self.send(from, Outdated {}, turn),
+            _ if self.gate.is_some() => {}
+            Body::Append(append) => self.handle_append(from, append, turn),
+            Body::Appended(appended) => self.handle_appended(from, appended, turn),
+            Body::Canvass(canvass) => self.handle_canvass(from, canvass, turn),
+            Body::Ballot(ballot) => self.handle_ballot(from, ballot),
+            Body::Poll(poll) => self.handle_poll(from, poll, turn),
+            Body::Polled(polled) => self.handle_polled(from, polled, turn),
+            Body::Probe(_) => self.handle_probe(from, turn),
+            Body::InCharge(_) => self.election.note_in_charge(turn.now),
+            Body::CaughtUp(_) => {
+                self.welcome(from, turn);
+                self.election.note_voter_ready(turn.now, self.seat);
+            }
+        }
+    }
+
+    fn handle_append(&mut self, from: Seat, mut append: Append, turn: &mut Turn) {
+        self.election.note_leader(turn.now, self.seat, from, self.node.term());
+        let fits = append.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
+        if !fits || turn.disk.is_overloaded() {
+            return turn.out.count("appends_shed");
+        }
+        // The window outlives the message, and a slice would keep a whole receive buffer alive.
+        for entry in &mut append.entries {
+            entry.batch = Bytes::copy_from_slice(&entry.batch);
+        }
+        self.node.receive(from, append.into());
+    }
+
+    fn handle_poll(&mut self, from: Seat, Poll { round, commit }: Poll, turn: &mut Turn) {
+        self.election.note_leader(turn.now, self.seat, from, self.node.term());
+        self.node.follow(from, commit);
+        self.send(from, Polled { round, commit: self.node.committed() }, turn);
+    }
+
+    /// Writes, applies and sends whatever Raft has just decided.
+    fn settle(&mut self, turn: &mut Turn) {
+        if self.store.promises.term != self.node.term() {
+            self.store.promises.term = self.node.term();
+            self.write_promises(turn);
+            self.post.term_frame = self.store.written;
+        }
+        for (index, entry) in self.node.take_appended() {
+            self.store.write_entry(index, entry, turn.disk);
+        }
+        if self.node.role() != Role::Leader {
+            self.leader = None;
+        } else if self.leader.is_none() {
+            self.leader = Some(Leader::new(self.seats()));
+            self.election.note_won(self.seat, self.node.term());
+            turn.out.count(if self.seat == WARD { "elections" } else { "takeovers" });
+        }
+        if self.store.applied.index < self.node.committed() {
+            self.apply(turn);
+        }
+        for (to, body) in self.node.take_messages() {
+            self.send(to, body, turn);
+        }
+    }
+
+    fn apply(&mut self, turn: &mut Turn) {
+        let term_before = self.store.applied.term;
+        if let Err(fatal) = self.store.apply(self.node.committed()) {
+            return turn.out.push(Output::Stop(fatal));
+        }
+        let limits = turn.disk.limits;
+        self.node.shrink(limits.window_bytes, limits.laggard_window_bytes);
+        if self.store.applied.term > term_before {
+            self.election.note_term_closed();
+            if self.leader.is_some() {
+                // Others wait for this one commit: it settles all that earlier terms left open.
+                self.node.announce_commit();
+            }
+        }
+        self.report_advance(turn);
+    }
+
+    fn report_advance(&self, turn: &mut Turn) {
+        let group = self.store.group;
+        let is_reported =
+            matches!(turn.events.back(), Some(&Event::Advanced(last)) if last == group);
+        if self.seat != WARD && !is_reported {
+            turn.events.push_back(Event::Advanced(group));
+        }
+    }
+
+    fn write_promises(&mut self, turn: &mut Turn) {
+        self.store.write_promises(turn.disk);
+        self.post.promises_frame = self.store.written;
+    }
+}

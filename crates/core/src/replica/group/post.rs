@@ -1,0 +1,66 @@
+//! Sending: each message leaves once the disk holds what it promises.
+
+use amalgam_wire::{
+    HostId,
+    replica::{Appended, Ballot, Body, GroupMessage},
+};
+
+use super::Group;
+use crate::{
+    log::Location,
+    replica::{Seat, Turn},
+};
+
+/// Beyond this a message is dropped, as the network might have.
+const HELD_MAX: usize = 1024;
+
+#[derive(Default)]
+pub struct Post {
+    /// The frame that first held the present term.
+    pub term_frame: Option<Location>,
+    /// The frame that holds the present term and incarnations.
+    pub promises_frame: Option<Location>,
+    held: Vec<(Option<Location>, HostId, GroupMessage)>,
+}
+
+impl Post {
+    pub fn release(&mut self, turn: &mut Turn) {
+        let due = self.held.extract_if(.., |&mut (frame, ..)| turn.disk.is_durable(frame));
+        for (_, to, message) in due {
+            turn.out.send(to, message);
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn send(&mut self, to: Seat, body: impl Into<Body>, turn: &mut Turn) {
+        let body = body.into();
+        let frame = self.frame_promised_by(&body);
+        let to = self.store.promises.members[to];
+        // Stamped now, so that an answer to one incarnation never passes for one to the next.
+        let message = GroupMessage {
+            group: self.store.group,
+            term: self.node.term(),
+            incarnations: self.store.promises.incarnations.clone(),
+            body: Some(body),
+        };
+        if turn.disk.is_durable(frame) {
+            turn.out.send(to, message);
+        } else if self.post.held.len() < HELD_MAX {
+            self.post.held.push((frame, to, message));
+        }
+    }
+
+    fn frame_promised_by(&self, body: &Body) -> Option<Location> {
+        match body {
+            Body::Appended(Appended { hint: None, .. })
+            | Body::Ballot(Ballot { trial: false, granted: true }) => self.store.written,
+            // A candidate asks for votes while its own is being written, but leads only afterwards.
+            Body::Append(_) => self.post.term_frame,
+            Body::Holding(_) | Body::Pulled(_) => self.post.promises_frame,
+            // The next run must know of this incarnation if anybody else does.
+            _ if self.gate.is_some() => self.post.promises_frame,
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Where on this disk the committed records of one group's servers are.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use amalgam_wire::{Lsn, record::Data};
+
+use crate::{ledger::Ledger, log::Location};
+
+/// At least what a record takes on disk besides its data and its server's name.
+const OVERHEAD_BYTES: u64 = 48;
+
+struct Slot {
+    location: Location,
+    data_bytes: u32,
+}
+
+/// Every record that the ledger needs, and those of a later ledger that a pull has fetched.
+#[derive(Default)]
+pub struct Index {
+    streams: BTreeMap<String, BTreeMap<Lsn, Slot>>,
+    live_bytes: u64,
+}
+
+fn cost(server: &str, slot: &Slot) -> u64 {
+    u64::from(slot.data_bytes) + server.len() as u64 + OVERHEAD_BYTES
+}
+
+impl Index {
+    /// What the records would take if they were copied forward.
+    pub fn live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &String> {
+        self.streams.keys()
+    }
+
+    pub fn contains(&self, data: &Data) -> bool {
+        self.streams.get(&data.server).is_some_and(|slots| slots.contains_key(&data.lsn))
+    }
+
+    pub fn insert(&mut self, data: &Data, location: Location) {
+        let slots = match self.streams.get_mut(&data.server) {
+            Some(slots) => slots,
+            None => self.streams.entry(data.server.clone()).or_default(),
+        };
+        let slot = Slot { location, data_bytes: data.data.len() as u32 };
+        self.live_bytes += cost(&data.server, &slot);
+        if let Some(old) = slots.insert(data.lsn, slot) {
+            self.live_bytes -= cost(&data.server, &old);
+        }
+    }
+
+    pub fn drop_below(&mut self, server: &str, tail: Lsn) {
+        let Some(slots) = self.streams.get_mut(server) else { return };
+        let kept = slots.split_off(&tail);
+        let dropped = std::mem::replace(slots, kept);
+        self.live_bytes -= dropped.values().map(|slot| cost(server, slot)).sum::<u64>();
+    }
+
+    /// Those of these records that are here.
+    pub fn find(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (Lsn, Location)> {
+        self.slots(server, lsns).map(|(&lsn, slot)| (lsn, slot.location))
+    }
+
+    /// These records, up to the first that is not here.
+    pub fn run(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (Lsn, Location)> {
+        let found = self.find(server, lsns.clone()).zip(lsns);
+        found.map_while(|(found, expected)| (found.0 == expected).then_some(found))
+    }
+
+    pub fn data_bytes(&self, server: &str, lsns: Range<Lsn>) -> u64 {
+        self.slots(server, lsns).map(|(_, slot)| u64::from(slot.data_bytes)).sum()
+    }
+
+    /// The records that `ledger` needs and that are not here.
+    pub fn gaps(&self, ledger: &Ledger) -> Vec<(String, Range<Lsn>)> {
+        let mut gaps = Vec::new();
+        for (server, stream) in ledger.streams() {
+            let mut expected = stream.tail;
+            let present = self.find(server, stream.tail..stream.next).map(|(lsn, _)| lsn);
+            for lsn in present.chain([stream.next]) {
+                if expected < lsn {
+                    gaps.push((server.clone(), expected..lsn));
+                }
+                expected = lsn.saturating_add(1);
+            }
+        }
+        gaps
+    }
+
+    fn slots(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (&Lsn, &Slot)> {
+        let slots = self.streams.get(server).filter(|_| !lsns.is_empty());
+        slots.map(|slots| slots.range(lsns)).into_iter().flatten()
+    }
+}

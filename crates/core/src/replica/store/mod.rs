@@ -1,0 +1,194 @@
+//! One replica's share of the disk, and what it adds up to in memory.
+//!
+//! Every change is a frame, and recovery replays the frames through the same code. A crash leaves a
+//! prefix of them, and every prefix is a state that the replica could have been in.
+
+mod index;
+mod recovery;
+
+use std::{collections::VecDeque, ops::Range};
+
+use amalgam_wire::{
+    HostId, Lsn,
+    record::{Data, Record},
+    replica::{
+        Batch, BatchId, Content, Copies, Entry, Frame, NumberedEntry, Position, Promises, Snapshot,
+    },
+};
+use prost::Message;
+
+use self::index::Index;
+pub use self::recovery::{init, recover};
+use super::{disk::Disk, parts::Whole};
+use crate::{Fatal, Time, ledger::Ledger, log::Location};
+
+#[derive(Default)]
+pub struct Store {
+    pub group: HostId,
+    /// Whoever changes them calls [`Self::write_promises`].
+    pub promises: Promises,
+    pub ledger: Ledger,
+    /// The last entry in the ledger.
+    pub applied: Position,
+    /// The last batch in the ledger.
+    pub last_batch: BatchId,
+    pub index: Index,
+    /// The newest frame that a promise may rest on.
+    pub written: Option<Location>,
+    unapplied: VecDeque<(Entry, Location)>,
+    unapplied_bytes: usize,
+    /// Before this segment, recovery needs only records. Zero until this run has saved a snapshot,
+    /// because a crash may have cut the last one off from the entries that follow it.
+    saved_in: u64,
+    snapshot_bytes: usize,
+}
+
+impl Store {
+    pub fn unapplied(&self) -> impl Iterator<Item = Entry> {
+        self.unapplied.iter().map(|(entry, _)| entry.clone())
+    }
+
+    pub fn unapplied_bytes(&self) -> usize {
+        self.unapplied_bytes
+    }
+
+    /// What this replica would take on a disk without garbage.
+    pub fn live_bytes(&self) -> u64 {
+        self.index.live_bytes() + (self.snapshot_bytes + self.unapplied_bytes) as u64
+    }
+
+    /// The last entry that is durable here, unless it is applied already.
+    pub fn durable_index(&self, disk: &Disk) -> Option<u64> {
+        let count = self.unapplied.partition_point(|&(_, frame)| disk.is_durable(Some(frame)));
+        (count > 0).then_some(self.applied.index + count as u64)
+    }
+
+    /// A server's records in the ledger, from `from` on.
+    pub fn extent(&self, server: &str, from: Lsn) -> Range<Lsn> {
+        self.ledger.stream(server).map_or(0..0, |stream| from.max(stream.tail)..stream.next)
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            applied: self.applied,
+            last_batch: self.last_batch,
+            ledger: self.ledger.encode(),
+        }
+    }
+
+    pub fn write_promises(&mut self, disk: &mut Disk) {
+        self.write(self.promises.clone(), disk);
+    }
+
+    pub fn write_entry(&mut self, index: u64, entry: Entry, disk: &mut Disk) {
+        let location = self.write(NumberedEntry { index, entry: entry.clone() }, disk);
+        self.place(index, entry, location);
+    }
+
+    /// Writes committed records, as one step of bulk copying.
+    pub fn write_copies(&mut self, now: Time, records: Vec<Data>, disk: &mut Disk) {
+        let (mut rest, mut total_bytes, mut last_frame) = (&records[..], 0, None);
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fitting = rest.iter().take_while(|data| {
+                bytes += data.encoded_len();
+                bytes <= disk.limits.chunk_bytes
+            });
+            let (records, later) = rest.split_at(fitting.count().max(1));
+            let location = disk.write(&self.frame(Copies { records: records.to_vec() }));
+            records.iter().for_each(|data| self.index.insert(data, location));
+            (rest, last_frame) = (later, Some(location));
+            total_bytes += location.len as usize;
+        }
+        if let Some(last_frame) = last_frame {
+            disk.note_bulk(now, total_bytes, last_frame);
+        }
+    }
+
+    /// Makes sure that recovery needs nothing but records from the segments below `horizon`.
+    pub fn save_beyond(&mut self, horizon: u64, disk: &mut Disk) {
+        if self.saved_in >= horizon {
+            return;
+        }
+        self.write_snapshot(&self.snapshot(), disk);
+        for (index, entry) in (self.applied.index + 1..).zip(self.unapplied().collect::<Vec<_>>()) {
+            self.write_entry(index, entry, disk);
+        }
+    }
+
+    /// Replaces the log by another replica's snapshot, all of whose records are here.
+    pub fn install(&mut self, snapshot: &Snapshot, ledger: Ledger, disk: &mut Disk) {
+        self.write_snapshot(snapshot, disk);
+        self.drop_unapplied(0);
+        self.restore(snapshot, ledger);
+    }
+
+    /// Moves the entries up to `commit` into the ledger.
+    pub fn apply(&mut self, commit: u64) -> Result<(), Fatal> {
+        while self.applied.index < commit {
+            let Some((entry, location)) = self.unapplied.pop_front() else { break };
+            self.unapplied_bytes -= entry.batch.len();
+            self.applied = Position { term: entry.term, index: self.applied.index + 1 };
+            let batch = Batch::decode(entry.batch).ok();
+            let batch = batch
+                .filter(|batch| batch.records.iter().all(|frame| frame.record.is_some()))
+                .ok_or_else(|| Fatal::Damaged("an entry holds unknown records".into()))?;
+            if !batch.records.is_empty() {
+                self.last_batch = batch.id;
+            }
+            let records = batch.records.iter().flat_map(|frame| &frame.record);
+            self.ledger.apply(entry.term, records.clone());
+            for record in records {
+                match record {
+                    Record::Data(data) => self.index.insert(data, location),
+                    Record::Tail(tail) => self.index.drop_below(&tail.server, tail.lsn),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn frame(&self, content: impl Into<Content>) -> Frame {
+        Frame { group: self.group, applied: self.applied.index, content: Some(content.into()) }
+    }
+
+    fn write(&mut self, content: impl Into<Content>, disk: &mut Disk) -> Location {
+        *self.written.insert(disk.write(&self.frame(content)))
+    }
+
+    fn write_snapshot(&mut self, snapshot: &Snapshot, disk: &mut Disk) {
+        let whole = Whole::of(snapshot);
+        self.saved_in = *disk.log.segments().end();
+        self.snapshot_bytes = whole.len();
+        for part in whole.parts(disk.limits.chunk_bytes) {
+            self.write(part, disk);
+        }
+    }
+
+    /// Puts an entry after the applied ones, in place of those from its index on if it is new.
+    fn place(&mut self, index: u64, entry: Entry, location: Location) {
+        let before = (index - self.applied.index - 1) as usize;
+        match self.unapplied.get_mut(before) {
+            Some((same, moved)) if same.term == entry.term => *moved = location,
+            _ => {
+                self.drop_unapplied(before);
+                self.unapplied_bytes += entry.batch.len();
+                self.unapplied.push_back((entry, location));
+            }
+        }
+    }
+
+    fn drop_unapplied(&mut self, kept: usize) {
+        let dropped = self.unapplied.drain(kept..);
+        self.unapplied_bytes -= dropped.map(|(entry, _)| entry.batch.len()).sum::<usize>();
+    }
+
+    fn restore(&mut self, snapshot: &Snapshot, ledger: Ledger) {
+        for (server, stream) in ledger.streams() {
+            self.index.drop_below(server, stream.tail);
+        }
+        (self.applied, self.last_batch) = (snapshot.applied, snapshot.last_batch);
+        self.ledger = ledger;
+    }
+}

@@ -1,0 +1,202 @@
+//! The ward's side of its own log: it gathers records into batches, keeps each batch until it is in
+//! the ledger, and tells when forces and confirmations are done.
+//!
+//! Batches are proposed only while the ward is *open*: it leads, and has applied an entry of its
+//! own term. By then the fate of every earlier entry is settled, so the last batch in the ledger
+//! says exactly which ones Raft dropped.
+
+use std::{collections::VecDeque, time::Duration};
+
+use amalgam_wire::{
+    record::{Record, RecordFrame},
+    replica::{Batch, BatchId},
+};
+use bytes::Bytes;
+use prost::Message;
+
+use super::{Event, Ticket, Turn, group::Group};
+use crate::{Fatal, Output, Time};
+
+/// How long a record waits for a force to take it along.
+const LINGER: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Writer {
+    run: u64,
+    batch_bytes_max: usize,
+    /// The term in which the ward is open.
+    open: Option<u64>,
+    /// The last batch of earlier runs, known once the ward has been open.
+    inherited: Option<BatchId>,
+
+    gathered: Vec<RecordFrame>,
+    gathered_bytes: usize,
+    gathered_until: Option<Time>,
+    /// The batches after the first `settled`, which are in the ledger.
+    sealed: VecDeque<Bytes>,
+    sealed_bytes: usize,
+    settled: u64,
+    /// How many of the sealed batches have been proposed in this term.
+    proposed: usize,
+
+    last_ticket: Ticket,
+    /// With the number of the batch that each waits for.
+    forces: VecDeque<(Ticket, u64)>,
+    /// With the round of polls that each waits for.
+    confirmations: VecDeque<(Ticket, u64)>,
+    /// The last confirmation that has no round yet.
+    unpolled: Option<Ticket>,
+    /// Since the last flush.
+    has_written: u64,
+    has_forced: bool,
+}
+
+impl Writer {
+    pub fn new(run: u64, batch_bytes_max: usize) -> Self {
+        Self { run, batch_bytes_max, ..Self::default() }
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.gathered_bytes + self.sealed_bytes
+    }
+
+    pub fn write(&mut self, record: Record) {
+        let frame = RecordFrame { record: Some(record) };
+        let bytes = frame.encoded_len();
+        if self.gathered_bytes + bytes > self.batch_bytes_max {
+            self.seal();
+        }
+        self.gathered.push(frame);
+        self.gathered_bytes += bytes;
+        self.has_written += 1;
+    }
+
+    pub fn force(&mut self) -> Ticket {
+        let batch = self.last_sealed() + u64::from(!self.gathered.is_empty());
+        let ticket = self.next_ticket();
+        self.forces.pop_back_if(|&mut (_, awaited)| awaited == batch);
+        self.forces.push_back((ticket, batch));
+        self.has_forced = true;
+        ticket
+    }
+
+    pub fn confirm(&mut self) -> Ticket {
+        let ticket = self.next_ticket();
+        *self.unpolled.insert(ticket)
+    }
+
+    pub fn flush(&mut self, group: &mut Group, turn: &mut Turn) {
+        if self.has_written > 0 {
+            turn.out.add("records", std::mem::take(&mut self.has_written));
+            self.gathered_until.get_or_insert(turn.now + LINGER);
+        }
+        let is_forced = std::mem::take(&mut self.has_forced);
+        if is_forced {
+            turn.out.count("forces");
+        }
+        if is_forced || self.gathered_until.is_some_and(|until| until <= turn.now) {
+            self.seal();
+        }
+        if self.open.is_some() {
+            self.propose(group, turn);
+            if let Some(ticket) = self.unpolled.take() {
+                turn.out.count("confirmations");
+                self.confirmations.push_back((ticket, group.poll_all(turn)));
+            }
+        }
+        self.observe(group, turn);
+    }
+
+    /// Reports what the group has achieved.
+    pub fn observe(&mut self, group: &Group, turn: &mut Turn) {
+        let last_batch = group.store.last_batch;
+        if last_batch.run == self.run {
+            self.settle(last_batch.number);
+        } else if self.inherited.is_some_and(|inherited| inherited != last_batch) {
+            return turn.out.push(Output::Stop(Fatal::Replaced));
+        }
+        if self.open != group.open_term() {
+            self.close(turn);
+        }
+        let Some(term) = group.open_term() else { return };
+        if self.open.replace(term).is_none() {
+            self.inherited.get_or_insert(last_batch);
+            if self.proposed > 0 {
+                turn.out.add("batches_proposed_again", std::mem::take(&mut self.proposed) as u64);
+            }
+            turn.events.push_back(Event::Opened(term));
+        }
+        turn.events.extend(take_done(&mut self.forces, self.settled).map(Event::Forced));
+        if !self.confirmations.is_empty() {
+            let done = take_done(&mut self.confirmations, group.confirmed_round());
+            turn.events.extend(done.map(Event::Confirmed));
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let must_poll = self.open.is_some() && self.unpolled.is_some();
+        if self.has_written > 0 || self.has_forced || must_poll {
+            return Some(Time::default());
+        }
+        self.gathered_until
+    }
+
+    fn next_ticket(&mut self) -> Ticket {
+        self.last_ticket.0 += 1;
+        self.last_ticket
+    }
+
+    fn last_sealed(&self) -> u64 {
+        self.settled + self.sealed.len() as u64
+    }
+
+    fn seal(&mut self) {
+        if self.gathered.is_empty() {
+            return;
+        }
+        let id = BatchId { run: self.run, number: self.last_sealed() + 1 };
+        let batch = Batch { id, records: std::mem::take(&mut self.gathered) }.encode_to_vec();
+        (self.gathered_bytes, self.gathered_until) = (0, None);
+        self.sealed_bytes += batch.len();
+        self.sealed.push_back(batch.into());
+    }
+
+    /// Up to about a segment is in flight, which bounds what every replica holds in memory.
+    fn propose(&mut self, group: &mut Group, turn: &mut Turn) {
+        let mut in_flight = group.store.unapplied_bytes();
+        let waiting = self.sealed.range(self.proposed..).take_while(|batch| {
+            let has_room = in_flight < turn.disk.limits.frame_bytes && !turn.disk.is_overloaded();
+            in_flight += batch.len();
+            has_room
+        });
+        let batches: Vec<_> = waiting.cloned().collect();
+        if !batches.is_empty() {
+            self.proposed += batches.len();
+            group.propose(batches, turn);
+        }
+    }
+
+    fn settle(&mut self, number: u64) {
+        while self.settled < number {
+            let Some(batch) = self.sealed.pop_front() else { return };
+            self.sealed_bytes -= batch.len();
+            self.settled += 1;
+            self.proposed = self.proposed.saturating_sub(1);
+        }
+    }
+
+    fn close(&mut self, turn: &mut Turn) {
+        if self.open.take().is_some() {
+            let unanswered = self.confirmations.drain(..).next_back();
+            self.unpolled = self.unpolled.or(unanswered.map(|(ticket, _)| ticket));
+            turn.out.count("depositions");
+            turn.events.push_back(Event::Deposed);
+        }
+    }
+}
+
+/// Removes the tickets that wait for no more than `reached`, and returns the last of them.
+fn take_done(waiting: &mut VecDeque<(Ticket, u64)>, reached: u64) -> Option<Ticket> {
+    let done = waiting.partition_point(|&(_, awaited)| awaited <= reached);
+    waiting.drain(..done).next_back().map(|(ticket, _)| ticket)
+}
