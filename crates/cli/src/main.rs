@@ -1,15 +1,20 @@
 //! The one binary. Each command lives in a module of its own.
 
+mod bench;
 mod cells;
+mod chaos;
 mod check;
 mod daemon;
 mod demo;
+mod findings;
 mod freight;
 mod init;
+mod merge;
 mod outcome;
 mod replay;
 mod shell;
 mod status;
+mod takeover;
 mod up;
 
 use std::process::ExitCode;
@@ -41,6 +46,14 @@ enum Command {
     Daemon(daemon::Args),
     /// Run a trace on a new local cluster, with its faults, and record the history
     Replay(replay::Args),
+    /// Measure the standard mix on a new local cluster, and check every answer
+    Bench(bench::Args),
+    /// Run the standard mix under random faults, and check every answer
+    Chaos(chaos::Args),
+    /// Measure what the loss of a birth host costs the others
+    Takeover(takeover::Args),
+    /// Join the histories that several machines recorded, check the whole and report on it
+    Merge(merge::Args),
     #[command(hide = true)]
     Cells(cells::Args),
     /// Judge a history against the promises; exits 1 if one was broken, 2 if it cannot be read
@@ -63,6 +76,10 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Init(args) => init::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Replay(args) => replay::run(args),
+        Command::Bench(args) => bench::run(args),
+        Command::Chaos(args) => chaos::run(args),
+        Command::Takeover(args) => takeover::run(args),
+        Command::Merge(args) => merge::run(args),
         Command::Cells(args) => cells::run(args),
         Command::Check(args) => check::run(args),
         Command::RiggedDaemon(args) => daemon::run_rigged(args),

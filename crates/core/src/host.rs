@@ -151,7 +151,7 @@ impl Host {
             transactions: self.txns.len() as u64,
             in_doubt: self.txns.in_doubt(cx).take(IN_DOUBT_SHOWN_MAX).collect(),
             counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
-            caught_up: None,
+            caught_up: Some(cx.replicas.is_caught_up()),
         }
     }
 

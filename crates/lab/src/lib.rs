@@ -1,6 +1,7 @@
 //! Local clusters, faults, traces, the benchmark and the history checker.
 
 mod alarm;
+pub mod bench;
 pub mod cells;
 pub mod chaos;
 pub mod check;
@@ -10,5 +11,6 @@ pub mod faults;
 pub mod history;
 pub mod replay;
 pub mod report;
+pub mod takeover;
 pub mod trace;
 pub mod workload;

@@ -73,6 +73,8 @@ pub struct Summary {
     pub tally: Tally,
     /// From the end of the warm-up to the end of the load.
     pub usage: Usage,
+    /// How many hosts were this machine's.
+    pub hosts: u32,
     /// Of each log.
     pub replicas: u32,
 }
@@ -180,7 +182,8 @@ impl Driver<'_> {
         });
         faults.into_iter().try_for_each(|line| sink.fault(line))?;
         let replicas = stage.replica_groups[0].len() as u32;
-        let summary = Summary { tally: recorder.tally, usage, replicas };
+        let summary =
+            Summary { tally: recorder.tally, usage, hosts: stage.sockets.len() as u32, replicas };
         let written = recorder.finish(sink)?;
         run.result().map(|()| (summary, written))
     }
@@ -243,10 +246,10 @@ fn measure(run: &Run, stage: &Stage, options: &Options, faults: &[FaultLine]) ->
     let restarts =
         |kind: FaultKind| kind.kills_manager() || matches!(kind, FaultKind::KillService { .. });
     let restarts = faults.iter().any(|line| restarts(line.fault.kind));
-    // Reading takes a little of every daemon's time, so it is best done before the first transaction.
-    if !options.warm_up.is_zero() || options.start_at.is_some() {
-        run.sleep_until(options.warm_up.as_micros() as u64);
-    }
+    // Reading takes a little of every daemon's time, so it is done just before the timed load.
+    let from = run.clock.instant(options.warm_up_us);
+    let lead = if options.warm_up_us == 0 { HEAD_START } else { Duration::ZERO };
+    thread::sleep(from.saturating_duration_since(Instant::now() + lead));
     let before = Usage::read(stage.cluster.as_ref(), restarts);
     run.wait_for_end_of_load();
     Usage::read(stage.cluster.as_ref(), restarts).since(before)

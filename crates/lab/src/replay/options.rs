@@ -1,6 +1,6 @@
 //! Where and how a trace is run.
 
-use std::{path::PathBuf, str::FromStr, time::Duration};
+use std::{path::PathBuf, str::FromStr};
 
 use crate::trace::parse_hosts;
 
@@ -43,7 +43,7 @@ pub struct Options {
     pub peak_rate: f64,
     /// What the load costs is counted from here.
     #[arg(skip)]
-    pub warm_up: Duration,
+    pub warm_up_us: u64,
     /// Make a wipe or rollback a mere power loss, if it would be the second in some replica group that
     /// has not caught up.
     #[arg(skip)]

@@ -107,7 +107,7 @@ impl Sink for HistoryFile {
 }
 
 /// What has been recorded so far.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Tally {
     /// Those whose first try has ended.
     pub transactions: u64,

@@ -104,9 +104,14 @@ impl Workload {
 
     /// Its trace.
     pub fn trace(&self) -> Trace<Transactions> {
+        self.trace_from(0..self.hosts)
+    }
+
+    /// Its trace, with only the transactions that are born on `hosts`.
+    pub fn trace_from(&self, hosts: impl IntoIterator<Item = u16>) -> Trace<Transactions> {
         let mut faults: Vec<_> = self.faults.iter().cloned().map(FaultLine::from).collect();
         faults.sort_by_key(|line| line.fault.at_us);
-        Trace { header: self.header(), faults, transactions: self.transactions() }
+        Trace { header: self.header(), faults, transactions: self.transactions_from(hosts) }
     }
 }
 

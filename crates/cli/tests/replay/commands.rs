@@ -1,0 +1,76 @@
+//! What the commands refuse, print and leave behind.
+
+use std::{process::Stdio, thread, time::Duration};
+
+use amalgam_daemon::{Probe, setup::Layout};
+use nix::sys::{
+    signal::{Signal, kill},
+    socket::{getsockopt, sockopt::PeerCredentials},
+};
+
+use super::*;
+
+#[test]
+fn a_bad_trace_is_refused_with_its_line_before_anything_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    let lines =
+        vec![transaction(1, 0, 0, [add(1, 0, "a", 1)]), transaction(2, 5, 0, [add(2, 0, "a", 1)])];
+    write_trace(directory.path(), 2, lines);
+    let output =
+        amalgam(directory.path(), "replay trace.jsonl --history h --data d").output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("line 3: there is no host 2"));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_process_that_dies_by_itself_fails_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let lines = (0..600).map(|id| transaction(id, id * 100, 0, [add(0, 0, "a", 1)])).collect();
+    write_trace(directory.path(), 1, lines);
+    let mut command = amalgam(directory.path(), "replay trace.jsonl --history h --data d");
+    let replay = command.stderr(Stdio::piped()).spawn().unwrap();
+    let socket = Layout(directory.path().join("d/run-1")).socket(0);
+    let status = || Probe::connect(&socket, Duration::from_secs(5))?.status();
+    while !status().is_ok_and(|status| status.servers.len() == 2) {
+        thread::sleep(Duration::from_millis(50));
+    }
+    thread::sleep(Duration::from_secs(1));
+    let stream = std::os::unix::net::UnixStream::connect(&socket).unwrap();
+    let daemon = getsockopt(&stream, PeerCredentials).unwrap().pid();
+    kill(nix::unistd::Pid::from_raw(daemon), Signal::SIGKILL).unwrap();
+
+    let output = replay.wait_with_output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("SIGKILL"), "{complaint}");
+}
+
+#[test]
+fn bench_reports_on_the_trace_that_it_can_also_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let bench = |args: &str| {
+        let args = format!("bench --hosts 4 --services 3 --rate 100 --seconds 2 {args}");
+        succeeded(amalgam(directory.path(), &args).output().unwrap())
+    };
+    bench("--write-trace trace.jsonl");
+    let printed: Value =
+        serde_json::from_str(&bench("--json --history h --report page.html")).unwrap();
+    let history = checked(History::load(&[directory.path().join("h")]).unwrap());
+
+    let due = fs::read_to_string(directory.path().join("trace.jsonl")).unwrap().lines().count() - 1;
+    assert_eq!(history.attempts.iter().filter(|it| it.try_index == 0).count(), due);
+    assert_eq!(printed["verdict"]["attempts"], history.attempts.len());
+    assert!(printed["latency"]["p99_us"].as_u64().unwrap() > 0);
+    assert!(printed["usage"]["counters"]["fsyncs"].as_u64().unwrap() > 0);
+    assert!(fs::read_to_string(directory.path().join("page.html")).unwrap().contains("<svg"));
+}
+
+#[test]
+fn a_short_chaos_keeps_every_promise() {
+    let directory = tempfile::tempdir().unwrap();
+    for seed in [1, 2] {
+        let args =
+            format!("chaos --seed {seed} --hosts 6 --services 3 --rate 150 --seconds 10 --data .");
+        succeeded(amalgam(directory.path(), &args).output().unwrap());
+    }
+}

@@ -1,0 +1,90 @@
+//! Runs that span several machines, with a process of the binary standing in for each.
+
+use std::{
+    process::{Child, Stdio},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use amalgam_lab::history::Reason;
+
+use super::*;
+
+/// Time enough for a slow machine to start its hosts.
+const START_SECONDS: u64 = 10;
+
+/// Makes a cluster in `c`, and returns a start time for it.
+fn init(directory: &Path, hosts: u16) -> u64 {
+    succeeded(amalgam(directory, &format!("init --dir c --hosts {hosts}")).output().unwrap());
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_SECONDS
+}
+
+fn spawn(directory: &Path, args: &str) -> Child {
+    amalgam(directory, args).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[test]
+fn the_histories_of_two_machines_merge_with_their_cycle_and_their_fault() {
+    let directory = tempfile::tempdir().unwrap();
+    let member = |id, from, to| {
+        let steps = [add(from, 0, "ring", 1), sleep_ms(1000), add(to, 0, "ring", 1)];
+        with(transaction(id, 0, from, steps), "retries", 20)
+    };
+    let cut = json!({"fault": "cut", "at_us": 4_000_000, "hosts": [1, 2], "for_us": 300_000});
+    let last = with(transaction(3, 6000, 2, [add(0, 0, "ring", 1)]), "retries", 20);
+    write_trace(directory.path(), 4, vec![member(1, 0, 3), member(2, 3, 0), cut, last]);
+    let start = init(directory.path(), 4);
+    let machines = [("0-1", "a"), ("2-3", "b")].map(|(share, history)| {
+        let args = format!("--cluster c --share {share} --start-at {start} --history {history}");
+        spawn(directory.path(), &format!("replay trace.jsonl {args}"))
+    });
+    machines.into_iter().for_each(|it| _ = succeeded(it.wait_with_output().unwrap()));
+    succeeded(amalgam(directory.path(), "merge a b --history all").output().unwrap());
+
+    let history = checked(History::load(&[directory.path().join("all")]).unwrap());
+    let victim = history.attempts.iter().find(|it| it.reason == Some(Reason::Deadlock)).unwrap();
+    assert_eq!(victim.cycle.iter().map(|member| member.id).sum::<u64>(), 1 + 2);
+    let mut values: Vec<_> = history.finals.iter().map(|it| it.saw.value).collect();
+    values.sort_unstable();
+    assert_eq!((values, history.faults.len()), (vec![2, 3], 1));
+    assert!(history.header.clock_error_us.unwrap() < 1_000_000);
+}
+
+/// Ends a machine's hosts when the test does, however it does.
+struct Machine(Child);
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn owners_elsewhere_outlive_a_machine_that_is_broken_from_outside() {
+    let directory = tempfile::tempdir().unwrap();
+    let start = init(directory.path(), 4);
+    let bench = "bench --hosts 4 --services 3 --rate 50 --seconds 5 --retries 64 --cluster c";
+    let hosts =
+        |share| Machine(spawn(directory.path(), &format!("{bench} --hosts-only --share {share}")));
+    let (_steady, doomed) = (hosts("1-3"), hosts("0"));
+    let owners =
+        spawn(directory.path(), &format!("{bench} --owners-only --start-at {start} --history h"));
+
+    let zero = SystemTime::UNIX_EPOCH + Duration::from_secs(start);
+    thread::sleep(
+        (zero + Duration::from_secs(2)).duration_since(SystemTime::now()).unwrap_or_default(),
+    );
+    let at_us = zero.elapsed().unwrap().as_micros();
+    drop(doomed);
+    thread::sleep(Duration::from_secs(1));
+    let for_us = zero.elapsed().unwrap().as_micros() - at_us;
+    let _restarted = hosts("0");
+    succeeded(owners.wait_with_output().unwrap());
+
+    let merge = format!("merge h --fault kill@{at_us}us+{for_us}us:0 --json");
+    let findings = succeeded(amalgam(directory.path(), &merge).output().unwrap());
+    let findings: Value = serde_json::from_str(&findings).unwrap();
+    assert_eq!(findings["commits"], findings["transactions"]);
+    assert!(findings["aborts"]["failure"].as_u64().unwrap() > 0);
+}
