@@ -13,6 +13,7 @@ mod merge;
 mod outcome;
 mod replay;
 mod shell;
+mod sim;
 mod status;
 mod takeover;
 mod up;
@@ -60,6 +61,8 @@ enum Command {
     Check(check::Args),
     #[command(hide = true)]
     Freight(freight::Args),
+    /// Run the production logic through simulated faults, from seeds that replay exactly
+    Sim(sim::Args),
     #[command(hide = true)]
     RiggedDaemon(daemon::Args),
 }
@@ -82,6 +85,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Merge(args) => merge::run(args),
         Command::Cells(args) => cells::run(args),
         Command::Check(args) => check::run(args),
+        Command::Sim(args) => sim::run(args),
         Command::RiggedDaemon(args) => daemon::run_rigged(args),
     }
 }

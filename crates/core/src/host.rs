@@ -155,6 +155,17 @@ impl Host {
         }
     }
 
+    /// What it still holds for the sake of some transaction or request. Nothing, once at rest.
+    pub fn leftovers(&self) -> Vec<String> {
+        let ledger = self.cx.replicas.ledger(self.cx.config.host);
+        let open = ledger.into_iter().flat_map(|ledger| ledger.open().keys());
+        let mut leftovers: Vec<_> = open.map(|txn| format!("open records of {txn}")).collect();
+        leftovers.extend(self.txns.leftovers());
+        leftovers.extend((!self.streams.is_idle()).then(|| "a force or a scan".into()));
+        leftovers.extend(self.detector.wake_at().map(|_| "a wait or a search".into()));
+        leftovers
+    }
+
     /// The replicas that this host keeps.
     pub fn replicas(&self) -> &Replicas {
         &self.cx.replicas

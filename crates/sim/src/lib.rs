@@ -1,1 +1,23 @@
 //! The production state machines under one seed.
+//!
+//! A [`run`] builds a cluster of real [`amalgam_core::Host`]s, with the SDK's store and lock table
+//! in their servers, on a network, disks and clocks that exist only in memory. The seed draws the
+//! cluster's size and settings, its workload and its faults (`mix`), and every later choice, so it
+//! replays exactly. `world` moves the machines, `actors` are the processes on them, `faults` harms
+//! them, and `truth` knows what really happened and judges it. Start at `run.rs`.
+
+mod actors;
+mod campaign;
+mod cost;
+mod dice;
+mod faults;
+mod mix;
+mod run;
+mod truth;
+mod world;
+
+pub use campaign::{Campaign, RARE_PATHS, SEEDS_FOR_RARE_PATHS};
+pub use cost::{Cost, cost};
+pub use run::{Report, run};
+pub use truth::{Judge, Violation};
+pub use world::{Counters, Tracer};

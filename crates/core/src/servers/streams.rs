@@ -211,6 +211,10 @@ impl Streams {
         self.early.retain(|&(waiting, _)| waiting != session);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.early.is_empty() && self.forces.len() == 0 && self.scans.is_empty()
+    }
+
     fn cursor(&mut self, session: SessionId) -> Result<&mut Cursor, Violation> {
         let unattached = || Violation("only an attached server may do that".into());
         self.cursors.get_mut(&session).ok_or_else(unattached)

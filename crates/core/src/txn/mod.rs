@@ -159,6 +159,19 @@ impl Manager {
         self.branches.len() + self.failed.len()
     }
 
+    pub fn leftovers(&self) -> impl Iterator<Item = String> {
+        let proofs = self.forces.len() + self.confirmations.len();
+        let others = [
+            (self.roots > 0, "a count of roots"),
+            (!self.calls.is_empty(), "a call"),
+            (!self.questions.is_empty(), "a question"),
+            (proofs > 0, "a force or a confirmation"),
+        ];
+        (others.into_iter().filter(|(is_left, _)| *is_left).map(|(_, what)| what.into()))
+            .chain(self.failed.keys().map(|txn| format!("the abort of {txn}")))
+            .chain(self.branches.keys().map(|txn| format!("a branch of {txn}")))
+    }
+
     /// The transactions that this host may not decide, and what each waits for.
     pub fn in_doubt(&self, cx: &Context) -> impl Iterator<Item = InDoubt> {
         self.branches.values().filter_map(move |branch| {

@@ -1,0 +1,104 @@
+//! `amalgam sim`: the simulator.
+
+use std::{
+    io::{Write, stdout},
+    num::NonZero,
+    process::ExitCode,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Instant,
+};
+
+use amalgam_sim::{Campaign, Tracer};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    runs: u64,
+    /// The size of every cluster; each seed draws its own if this is left out
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    hosts: Option<u32>,
+    /// How many seeds to run at once; one for each core if this is left out
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Stop after this many seeds have failed
+    #[arg(long, default_value_t = 10)]
+    failures_max: usize,
+    /// Show how often each path was taken
+    #[arg(long)]
+    counters: bool,
+    /// Run the first seed alone, and show all that happens
+    #[arg(long, conflicts_with_all = ["runs", "counters"])]
+    trace: bool,
+    /// Instead, count the round trips, forces and packets of a commit when nothing fails
+    #[arg(long, exclusive = true)]
+    cost: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let passed = match args {
+        Args { cost: true, .. } => show_costs()?,
+        Args { trace: true, .. } => trace(&args),
+        _ => campaign(&args)?,
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn campaign(args: &Args) -> anyhow::Result<bool> {
+    let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let seeds = args.seed..args.seed.saturating_add(args.runs);
+    let (started, failures) = (Instant::now(), AtomicUsize::new(0));
+    let campaign = Campaign::run(seeds, args.hosts, threads, |seed, report| {
+        let Some(violation) = &report.violation else { return true };
+        println!("seed {seed}: {violation}");
+        failures.fetch_add(1, Relaxed) + 1 < args.failures_max
+    });
+    if args.counters {
+        println!("{:<40} {:>14} {:>10}", "path", "times", "seeds");
+        for (path, times) in &campaign.counters {
+            println!("{path:<40} {times:>14} {:>10}", campaign.reached[path]);
+        }
+    }
+    let total = |counter| campaign.counters.get(counter).unwrap_or(&0);
+    println!(
+        "{} seeds in {:.1?}: {} transactions, {} committed, {} faults; {} failed",
+        campaign.runs,
+        started.elapsed(),
+        total("sim_transactions"),
+        total("sim_commits"),
+        total("sim_faults"),
+        campaign.violations.len(),
+    );
+    let missed = campaign.missed_paths();
+    if !missed.is_empty() {
+        println!("no seed reached: {}", missed.join(", "));
+    }
+    if let Some(seed) = campaign.violations.keys().next() {
+        let hosts = args.hosts.map(|hosts| format!(" --hosts {hosts}")).unwrap_or_default();
+        println!("to see why: amalgam sim --seed {seed}{hosts} --trace");
+    }
+    Ok(campaign.violations.is_empty() && missed.is_empty())
+}
+
+fn trace(args: &Args) -> bool {
+    let mut out = stdout();
+    // A reader that has seen enough may close the pipe.
+    let tracer: Tracer = Box::new(move |line| drop(writeln!(out, "{line}")));
+    let violation = amalgam_sim::run(args.seed, args.hosts, Some(tracer)).violation;
+    violation.inspect(|violation| eprintln!("seed {}: {violation}", args.seed)).is_none()
+}
+
+fn show_costs() -> anyhow::Result<bool> {
+    println!("replicas  hosts  round trips  forces  packets  fsyncs");
+    for (replicas, hosts) in [1, 3, 4].into_iter().flat_map(|r| (2..=5).map(move |h| (r, h))) {
+        let cost = amalgam_sim::cost(hosts, replicas)?;
+        println!(
+            "{replicas:>8}  {hosts:>5}  {:>11}  {:>6}  {:>7}  {:>6}",
+            cost.round_trips, cost.forces, cost.packets, cost.fsyncs
+        );
+    }
+    Ok(true)
+}

@@ -1,0 +1,160 @@
+//! The processes on a host: owners and servers. They speak the local protocol to their daemon, and
+//! tell the truth what they do and hear.
+
+mod diary;
+mod owner;
+mod script;
+mod server;
+mod store;
+
+use std::time::Duration;
+
+use amalgam_core::Time;
+use amalgam_wire::{
+    HostId, Style, TxnId,
+    local::{Notice, Request},
+};
+
+pub use self::{
+    owner::Errand,
+    script::{Job, Jobs, LONG_DEADLINE},
+};
+use crate::{dice::Dice, mix::Workload, truth::Truth, world::ProcessId};
+
+/// A kind of server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Service {
+    /// The SDK's store, recoverable.
+    Stock,
+    /// Another, so that a host has several voters.
+    Bills,
+    /// The SDK's store, volatile.
+    Names,
+    Stateless,
+    Immediate,
+    Standard,
+    Delayed,
+    /// Uses the log directly, and takes no calls.
+    Diary,
+}
+
+/// What a process is started as, and started as again after it dies.
+#[derive(Clone, Debug)]
+pub enum Role {
+    Server(Service),
+    /// Draws transactions for as long as there is work.
+    Owner,
+    /// Runs one errand, and is done.
+    Messenger(Errand),
+}
+
+/// One life of a process.
+pub trait Actor {
+    /// Its daemon has welcomed it.
+    fn connected(&mut self, cx: &mut Context);
+    fn notice(&mut self, notice: Notice, cx: &mut Context);
+    fn timer(&mut self, token: u64, cx: &mut Context);
+    /// It has lost its daemon, or is about to die.
+    fn disconnected(&mut self, cx: &mut Context);
+    /// The transactions whose end it is owed within a bounded time, each with since when.
+    fn awaited(&self) -> Vec<(TxnId, Time)>;
+    /// What keeps it from being at rest, if anything.
+    fn unfinished(&self) -> Option<String>;
+}
+
+/// What an actor can see and do.
+pub struct Context<'a> {
+    pub now: Time,
+    pub process: ProcessId,
+    pub host: HostId,
+    /// It runs on a copy of the host that a newer one has taken over from.
+    pub displaced: bool,
+    /// Whether to start anything new.
+    pub working: bool,
+    pub workload: &'a Workload,
+    pub dice: &'a mut Dice,
+    pub jobs: &'a mut Jobs,
+    pub truth: &'a mut Truth,
+    pub deeds: &'a mut Vec<Deed>,
+}
+
+/// What an actor has done.
+pub enum Deed {
+    Send(Request),
+    /// It is dropped if the connection ends first.
+    Timer(Duration, u64),
+    Count(&'static str, u64),
+    Die,
+}
+
+impl Service {
+    pub const OPTIONAL: [Self; 7] = [
+        Self::Bills,
+        Self::Names,
+        Self::Stateless,
+        Self::Immediate,
+        Self::Standard,
+        Self::Delayed,
+        Self::Diary,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Stock => "stock",
+            Self::Bills => "bills",
+            Self::Names => "names",
+            Self::Stateless => "stateless",
+            Self::Immediate => "immediate",
+            Self::Standard => "standard",
+            Self::Delayed => "delayed",
+            Self::Diary => "diary",
+        }
+    }
+
+    pub fn has_store(self) -> bool {
+        self.style() == Style::TwoPhase
+    }
+
+    pub fn style(self) -> Style {
+        match self {
+            Self::Stock | Self::Bills | Self::Names => Style::TwoPhase,
+            Self::Stateless | Self::Diary => Style::Stateless,
+            Self::Immediate => Style::Immediate,
+            Self::Standard => Style::Standard,
+            Self::Delayed => Style::Delayed,
+        }
+    }
+}
+
+impl Role {
+    pub fn start(&self) -> Box<dyn Actor> {
+        match self {
+            Self::Server(Service::Diary) => Box::<diary::Diary>::default(),
+            Self::Server(service) => Box::new(server::Server::new(*service)),
+            Self::Owner => Box::new(owner::Owner::new(None)),
+            Self::Messenger(errand) => Box::new(owner::Owner::new(Some(errand.clone()))),
+        }
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Server(service) => service.name(),
+            Self::Owner => "owner",
+            Self::Messenger(_) => "messenger",
+        }
+    }
+}
+
+impl Context<'_> {
+    fn send(&mut self, request: impl Into<Request>) {
+        self.deeds.push(Deed::Send(request.into()));
+    }
+
+    fn after(&mut self, delay: Duration, token: u64) {
+        self.deeds.push(Deed::Timer(delay, token));
+    }
+
+    fn count(&mut self, event: &'static str) {
+        self.deeds.push(Deed::Count(event, 1));
+    }
+}

@@ -1,0 +1,246 @@
+//! An owner: one transaction at a time, and questions about those of others in between.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use amalgam_core::Time;
+use amalgam_wire::{
+    Abort, Answer, Outcome, Reason, TxnId,
+    local::{AskOutcome, Begin, Begun, Cancel, Commit, Finished, Known, Notice, Returned},
+};
+
+use super::{
+    Actor, Context, Deed,
+    script::{Ending, Script, decode},
+};
+use crate::{dice::ms, truth::require};
+
+/// The timer between transactions. Any other is the tag of a Begin, and ends that transaction.
+const RESTED: u64 = 0;
+
+/// A transaction that must commit, and transactions whose outcomes must then be known.
+#[derive(Clone, Debug)]
+pub struct Errand {
+    pub script: Script,
+    pub questions: Vec<TxnId>,
+}
+
+pub struct Owner {
+    errand: Option<Errand>,
+    /// It must have a definite answer to its questions.
+    insistent: bool,
+    tag: u64,
+    current: Option<Current>,
+    /// The script and the age of a deadlock's victim.
+    retry: Option<(Script, u64)>,
+    questions: BTreeMap<u64, TxnId>,
+}
+
+struct Current {
+    script: Script,
+    tag: u64,
+    begun_at: Time,
+    begun: Option<Begun>,
+    next_stage: usize,
+    calls: BTreeSet<u64>,
+    commit_asked_at: Option<Time>,
+}
+
+impl Owner {
+    pub fn new(errand: Option<Errand>) -> Self {
+        let (insistent, questions) = (errand.is_some(), BTreeMap::new());
+        Self { errand, insistent, tag: RESTED, current: None, retry: None, questions }
+    }
+
+    fn next_tag(&mut self) -> u64 {
+        self.tag += 1;
+        self.tag
+    }
+
+    fn begin(&mut self, cx: &mut Context) {
+        let (script, age) = match (&self.errand, self.retry.take()) {
+            (Some(errand), _) => (errand.script.clone(), None),
+            _ if !cx.working || self.insistent => return,
+            (None, Some((script, age))) => (script, Some(age)),
+            (None, None) => (cx.jobs.draw_script(cx.workload, cx.dice), None),
+        };
+        let tag = self.next_tag();
+        cx.send(Begin { tag, timeout_ms: script.timeout.as_millis() as u32, age });
+        self.current = Some(Current {
+            script,
+            tag,
+            begun_at: cx.now,
+            begun: None,
+            next_stage: 0,
+            calls: BTreeSet::new(),
+            commit_asked_at: None,
+        });
+        let begun = cx.truth.begun();
+        if !begun.is_empty() && cx.dice.chance(cx.workload.questions) {
+            let txn = begun[begun.len() - cx.dice.spread(1, begun.len() as u32) as usize];
+            self.ask(txn, cx);
+        }
+    }
+
+    fn ask(&mut self, txn: TxnId, cx: &mut Context) {
+        let tag = self.next_tag();
+        self.questions.insert(tag, txn);
+        cx.send(AskOutcome { tag, txn });
+    }
+
+    fn handle_begun(&mut self, begun: Begun, cx: &mut Context) {
+        let current = self.current.as_mut().expect("it asked to begin");
+        cx.truth.begin(begun.txn, current.begun_at, current.script.timeout);
+        current.begun = Some(begun);
+        if let Ending::Cancel(delay) | Ending::Die(delay) = current.script.ending {
+            cx.after(delay, current.tag);
+        }
+        self.proceed(cx);
+    }
+
+    fn proceed(&mut self, cx: &mut Context) {
+        let Some(current @ &mut Current { begun: Some(Begun { txn, .. }), .. }) =
+            self.current.as_mut()
+        else {
+            return;
+        };
+        if let Some(stage) = current.script.stages.get(current.next_stage) {
+            current.next_stage += 1;
+            for &job in stage {
+                self.tag += 1;
+                current.calls.insert(self.tag);
+                cx.send(cx.jobs.call(job, self.tag, txn, None));
+            }
+        } else {
+            self.tag += 1;
+            current.commit_asked_at = Some(cx.now);
+            cx.truth.ask_commit(txn);
+            cx.send(Commit { tag: self.tag, txn });
+        }
+    }
+
+    fn handle_returned(&mut self, returned: Returned, cx: &mut Context) {
+        let Some(current) = &mut self.current else { return };
+        let Some(Begun { txn, .. }) = current.begun.filter(|_| current.calls.remove(&returned.tag))
+        else {
+            return;
+        };
+        match returned.result.answer {
+            Some(Answer::Aborted(abort)) => {
+                self.hear_abort(&abort, cx);
+                return self.cancel(cx);
+            }
+            Some(Answer::Reply(reply)) => cx.truth.claim(txn, decode(&reply)),
+            Some(Answer::Rejected(_)) | None => cx.count("sim_calls_rejected"),
+        }
+        if current.calls.is_empty() {
+            self.proceed(cx);
+        }
+    }
+
+    fn hear_abort(&mut self, abort: &Abort, cx: &mut Context) {
+        let Some(Current { begun: Some(begun), script, .. }) = &self.current else { return };
+        cx.truth.report_abort(begun.txn, abort);
+        if abort.reason() == Reason::Deadlock {
+            self.retry = Some((script.clone(), begun.age));
+        }
+    }
+
+    fn handle_finished(&mut self, finished: Finished, cx: &mut Context) {
+        let current = self.current.as_ref().expect("it asked to begin or to commit");
+        match (current.begun.zip(current.commit_asked_at), finished.outcome()) {
+            (None, _) => cx.count("sim_begins_refused"),
+            (Some((begun, asked_at)), Outcome::Committed) => {
+                cx.truth.acknowledge(begun.txn);
+                let waited_us = cx.now.since(asked_at).as_micros() as u64;
+                cx.deeds.push(Deed::Count("sim_commit_wait_us", waited_us));
+                for txn in self.errand.take().into_iter().flat_map(|errand| errand.questions) {
+                    self.ask(txn, cx);
+                }
+            }
+            (Some(_), Outcome::Aborted) => self.hear_abort(&finished.abort.unwrap_or_default(), cx),
+            (Some((begun, _)), Outcome::Undecided | Outcome::Forgotten) => {
+                cx.count("sim_commits_unknown");
+                self.ask(begun.txn, cx);
+            }
+        }
+        self.rest(cx);
+    }
+
+    fn handle_known(&mut self, known: Known, cx: &mut Context) {
+        let txn = self.questions.remove(&known.tag).expect("one answer for each question");
+        cx.truth.answer(txn, known.outcome(), cx.host);
+        let evasive = self.insistent && known.outcome() == Outcome::Undecided;
+        require!(cx.truth, !evasive, Rest, "host {} cannot tell how {txn} ended", cx.host);
+        if known.outcome() == Outcome::Forgotten {
+            cx.count("sim_answers_forgotten");
+        }
+    }
+
+    fn cancel(&mut self, cx: &mut Context) {
+        if let Some(Current { begun: Some(Begun { txn, .. }), .. }) = self.current {
+            cx.truth.abandon(txn);
+            cx.send(Cancel { txn });
+        }
+        self.rest(cx);
+    }
+
+    fn rest(&mut self, cx: &mut Context) {
+        self.current = None;
+        let rest = cx.dice.about(if self.insistent { ms(100) } else { cx.workload.rest });
+        // Owners wake on a common beat, so that even a few of them meet.
+        let beat_us = cx.workload.rest.as_micros().max(1) as u64;
+        let wake = Time((cx.now + rest).0.next_multiple_of(beat_us));
+        let slack = cx.dice.span(ms(1) / 100, ms(20));
+        cx.after(wake.since(cx.now) + slack, RESTED);
+    }
+}
+
+impl Actor for Owner {
+    fn connected(&mut self, cx: &mut Context) {
+        self.begin(cx);
+    }
+
+    fn notice(&mut self, notice: Notice, cx: &mut Context) {
+        match notice {
+            Notice::Begun(begun) => self.handle_begun(begun, cx),
+            Notice::Returned(returned) => self.handle_returned(returned, cx),
+            Notice::Finished(finished) => self.handle_finished(finished, cx),
+            Notice::Known(known) => self.handle_known(known, cx),
+            other => require!(cx.truth, false, Conduct, "an owner was told {other:?}"),
+        }
+    }
+
+    fn timer(&mut self, token: u64, cx: &mut Context) {
+        match &self.current {
+            None if token == RESTED => self.begin(cx),
+            Some(current) if current.tag == token => match current.script.ending {
+                Ending::Die(_) => cx.deeds.push(Deed::Die),
+                _ if current.commit_asked_at.is_none() => self.cancel(cx),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn disconnected(&mut self, cx: &mut Context) {
+        if let Some(begun) = self.current.take().and_then(|current| current.begun) {
+            cx.truth.abandon(begun.txn);
+        }
+        self.questions.clear();
+    }
+
+    fn awaited(&self) -> Vec<(TxnId, Time)> {
+        let asked = self.current.as_ref().and_then(|it| it.begun.zip(it.commit_asked_at));
+        asked.map(|(begun, at)| (begun.txn, at)).into_iter().collect()
+    }
+
+    fn unfinished(&self) -> Option<String> {
+        if let Some(current) = &self.current {
+            Some(format!("runs {:?}", current.begun.map(|begun| begun.txn)))
+        } else if let Some(txn) = self.questions.values().next() {
+            Some(format!("has no answer about {txn}"))
+        } else {
+            self.errand.as_ref().map(|_| "has not committed".into())
+        }
+    }
+}

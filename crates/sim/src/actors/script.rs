@@ -1,0 +1,160 @@
+//! What a transaction means to do: a tree of calls, drawn before it begins.
+
+use std::{rc::Rc, time::Duration};
+
+use amalgam_wire::{HostId, TxnId, local::Call};
+use bytes::Bytes;
+
+use super::Service;
+use crate::{
+    dice::{Dice, ms, us},
+    mix::Workload,
+    truth::AccessId,
+};
+
+/// Longer than any promised bound, so that a timeout cannot stand in for a promise.
+pub const LONG_DEADLINE: Duration = ms(9000);
+const DEPTH_MAX: u32 = 4;
+
+/// An index into [`Jobs`], and all that a call's payload holds.
+pub type JobId = u32;
+
+/// What one call asks of a server, in this order.
+#[derive(Clone, Debug)]
+pub struct Job {
+    pub host: HostId,
+    pub service: Service,
+    /// Servers without a store ignore it.
+    pub key: u8,
+    /// If set, it replaces the value with one of this size.
+    pub write_bytes: Option<u32>,
+    pub dawdle: Duration,
+    /// Calls of its own, all at once.
+    pub nested: Vec<JobId>,
+    pub quirk: Option<Quirk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Quirk {
+    /// It answers the call with an abort.
+    Abort,
+    /// It votes no.
+    Veto,
+    /// It never votes.
+    Mute,
+    /// It makes this call before it votes.
+    CallLate(JobId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ending {
+    Commit,
+    /// This long after it began, whatever it is doing, unless it has asked to commit by then.
+    Cancel(Duration),
+    /// This long after it began, the owner's process dies.
+    Die(Duration),
+}
+
+#[derive(Clone, Debug)]
+pub struct Script {
+    /// One after the other; the calls of a stage go at once.
+    pub stages: Vec<Vec<JobId>>,
+    pub timeout: Duration,
+    pub ending: Ending,
+}
+
+/// Every job of the run.
+#[derive(Default)]
+pub struct Jobs(Vec<Rc<Job>>);
+
+impl Job {
+    /// Reads a cell, or writes it, and does nothing else.
+    pub fn plain(host: HostId, service: Service, key: u8, writes: bool) -> Self {
+        let (write_bytes, dawdle) = (writes.then_some(4), Duration::ZERO);
+        Self { host, service, key, write_bytes, dawdle, nested: Vec::new(), quirk: None }
+    }
+}
+
+impl Jobs {
+    pub fn add(&mut self, job: Job) -> JobId {
+        self.0.push(Rc::new(job));
+        self.0.len() as JobId - 1
+    }
+
+    /// A script that makes these calls at once, and commits.
+    pub fn errand(&mut self, jobs: impl IntoIterator<Item = Job>) -> Script {
+        let stage = jobs.into_iter().map(|job| self.add(job)).collect();
+        Script { stages: vec![stage], timeout: LONG_DEADLINE, ending: Ending::Commit }
+    }
+
+    pub fn call(&self, id: JobId, tag: u64, txn: TxnId, within: Option<u64>) -> Call {
+        let Job { host, service, .. } = *self.0[id as usize];
+        Call { tag, txn, host, service: service.name().into(), payload: encode(&[id]), within }
+    }
+
+    pub fn named_by(&self, payload: &[u8]) -> Rc<Job> {
+        let id = decode(payload).next().expect("a payload arrives as it was sent");
+        self.0[id as usize].clone()
+    }
+
+    pub fn draw_script(&mut self, workload: &Workload, dice: &mut Dice) -> Script {
+        let stages = dice.between(1, workload.stages_max);
+        let stages = (0..stages).map(|_| self.draw_stage(workload, dice, 1)).collect();
+        let short = dice.chance(workload.short_deadlines);
+        let timeout = if short { ms(dice.spread(1, 500)) } else { LONG_DEADLINE };
+        let ending = match (dice.chance(workload.fickle), dice.chance(500)) {
+            (false, _) => Ending::Commit,
+            (true, false) => Ending::Cancel(dice.span(us(10), ms(50))),
+            (true, true) => Ending::Die(dice.span(us(10), ms(50))),
+        };
+        Script { stages, timeout, ending }
+    }
+
+    fn draw_stage(&mut self, workload: &Workload, dice: &mut Dice, depth: u32) -> Vec<JobId> {
+        let calls = if dice.chance(workload.parallel / depth) { dice.between(2, 3) } else { 1 };
+        (0..calls).map(|_| self.draw_job(workload, dice, depth)).collect()
+    }
+
+    fn draw_job(&mut self, workload: &Workload, dice: &mut Dice, depth: u32) -> JobId {
+        let host = dice.below(workload.hosts_called);
+        let service = match dice.pick(&workload.services) {
+            service if service == Service::Diary || dice.chance(300) => Service::Stock,
+            service => service,
+        };
+        let mut job = Job::plain(host, service, dice.below(workload.keys.into()) as u8, false);
+        if dice.chance(workload.writes) {
+            job.write_bytes = Some(dice.spread(4, workload.value_bytes_max));
+        }
+        if dice.chance(workload.slow) {
+            job.dawdle = dice.span(us(500), ms(100));
+        }
+        if depth < DEPTH_MAX && dice.chance(workload.nested) {
+            job.nested = self.draw_stage(workload, dice, depth + 1);
+        }
+        if dice.chance(workload.quirks) {
+            job.quirk = Some(match dice.below(20) {
+                0 => Quirk::Mute,
+                1..3 => Quirk::Abort,
+                3..7 => Quirk::Veto,
+                _ => Quirk::CallLate(self.draw_late_job(&job, workload, dice)),
+            });
+        }
+        self.add(job)
+    }
+
+    /// Often it comes back to a lock that the transaction holds, as only then may it use a store.
+    fn draw_late_job(&mut self, caller: &Job, workload: &Workload, dice: &mut Dice) -> JobId {
+        let earlier = self.0.last().filter(|_| dice.chance(500)).map_or(caller, |job| job);
+        let again = Job { nested: Vec::new(), quirk: None, ..earlier.clone() };
+        if dice.chance(600) { self.add(again) } else { self.draw_job(workload, dice, DEPTH_MAX) }
+    }
+}
+
+/// A reply lists the accesses of the call and of all calls below it.
+pub fn encode(ids: &[AccessId]) -> Bytes {
+    ids.iter().flat_map(|id| id.to_le_bytes()).collect()
+}
+
+pub fn decode(bytes: &[u8]) -> impl Iterator<Item = AccessId> {
+    bytes.as_chunks().0.iter().map(|&chunk| AccessId::from_le_bytes(chunk))
+}

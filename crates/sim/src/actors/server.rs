@@ -1,0 +1,271 @@
+//! A server of any style. It does the [`Job`] that each call names, on a store if it is two-phase.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use amalgam::store::Hurdle;
+use amalgam_core::Time;
+use amalgam_wire::{
+    Abort, Answer, Reason, Style, TxnId, Vote,
+    local::{Attach, Ballot, End, Invoke, Notice, Prepare, Ready, Reply, Request, Returned},
+};
+
+use super::{
+    Actor, Context, Deed, Job, Service,
+    script::{JobId, Quirk, decode, encode},
+    store::{Setback, Store},
+};
+use crate::truth::{AccessId, Witness, require};
+
+/// The timer of the lock table. Any other is the number of a call that has dawdled enough.
+const ALARM: u64 = 0;
+
+pub struct Server {
+    service: Service,
+    store: Option<Store>,
+    is_ready: bool,
+    parts: BTreeMap<TxnId, Part>,
+    /// By the number of the call.
+    tasks: BTreeMap<u64, Task>,
+    /// Its own calls, by tag: the transaction, and the task unless it calls to prepare.
+    calls: BTreeMap<u64, (TxnId, Option<u64>)>,
+    last_tag: u64,
+}
+
+/// A transaction whose end it has yet to hear.
+struct Part {
+    since: Time,
+    promised: bool,
+    /// What it will do when it is asked to vote.
+    quirks: Vec<Quirk>,
+}
+
+struct Task {
+    txn: TxnId,
+    job: Rc<Job>,
+    hurdle: Option<Hurdle>,
+    accesses: Vec<AccessId>,
+}
+
+impl Server {
+    pub fn new(service: Service) -> Self {
+        Self {
+            service,
+            store: None,
+            is_ready: false,
+            parts: BTreeMap::new(),
+            tasks: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            last_tag: 1,
+        }
+    }
+
+    fn invoke(&mut self, Invoke { call, txn, payload, .. }: Invoke, cx: &mut Context) {
+        let job = cx.jobs.named_by(&payload);
+        if self.service.style() != Style::Stateless {
+            self.part(txn, cx.now).quirks.extend(job.quirk);
+        }
+        self.tasks.insert(call, Task { txn, job, hurdle: None, accesses: Vec::new() });
+        self.access(call, cx);
+    }
+
+    fn part(&mut self, txn: TxnId, since: Time) -> &mut Part {
+        self.parts.entry(txn).or_insert(Part { since, promised: false, quirks: Vec::new() })
+    }
+
+    fn access(&mut self, call: u64, cx: &mut Context) {
+        let Some(task) = self.tasks.get_mut(&call) else { return };
+        task.hurdle = None;
+        match self.store.as_mut().map(|store| store.access(task.txn, &task.job, cx)).transpose() {
+            Ok(access) => task.accesses.extend(access),
+            Err(Setback::Wait(hurdle)) => return task.hurdle = Some(hurdle),
+            Err(Setback::Aborted(abort)) => {
+                cx.count("sim_late_locks_refused");
+                cx.truth.object(task.txn);
+                return self.reply(call, Some(abort), cx);
+            }
+        }
+        if task.job.dawdle.is_zero() {
+            self.call_nested(call, cx);
+        } else {
+            cx.after(task.job.dawdle, call);
+        }
+    }
+
+    fn call_nested(&mut self, call: u64, cx: &mut Context) {
+        let Some(task) = self.tasks.get(&call) else { return };
+        let (txn, job) = (task.txn, task.job.clone());
+        job.nested.iter().for_each(|&nested| self.call(nested, txn, Some(call), cx));
+        if job.nested.is_empty() {
+            self.reply(call, None, cx);
+        }
+    }
+
+    fn call(&mut self, job: JobId, txn: TxnId, within: Option<u64>, cx: &mut Context) {
+        self.last_tag += 1;
+        self.calls.insert(self.last_tag, (txn, within));
+        cx.send(cx.jobs.call(job, self.last_tag, txn, within));
+    }
+
+    fn handle_returned(&mut self, Returned { tag, result }: Returned, cx: &mut Context) {
+        let Some(purpose @ (txn, within)) = self.calls.remove(&tag) else { return };
+        let (accesses, abort) = match result.answer {
+            Some(Answer::Reply(reply)) => (decode(&reply).collect(), None),
+            Some(Answer::Aborted(abort)) => (Vec::new(), Some(abort)),
+            Some(Answer::Rejected(_)) | None => (Vec::new(), None),
+        };
+        let Some(call) = within else {
+            cx.truth.claim(txn, accesses);
+            return self.prepare(txn, cx);
+        };
+        let Some(task) = self.tasks.get_mut(&call) else { return };
+        task.accesses.extend(accesses);
+        if abort.is_some() || !self.calls.values().any(|other| *other == purpose) {
+            self.reply(call, abort, cx);
+        }
+    }
+
+    fn reply(&mut self, call: u64, abort: Option<Abort>, cx: &mut Context) {
+        let Some(task) = self.tasks.remove(&call) else { return };
+        let result = match (abort, task.job.quirk) {
+            (Some(abort), _) => abort.into(),
+            (None, Some(Quirk::Abort)) => {
+                cx.truth.object(task.txn);
+                Abort::new(Reason::Vetoed, "it was told to").into()
+            }
+            (None, _) => Answer::Reply(encode(&task.accesses)).into(),
+        };
+        cx.send(Reply { call, result });
+    }
+
+    /// Works off the quirks, and then lets the store vote.
+    fn prepare(&mut self, txn: TxnId, cx: &mut Context) {
+        while let Some(quirk) = self.parts.get_mut(&txn).and_then(|part| part.quirks.pop()) {
+            match quirk {
+                Quirk::Abort => continue,
+                Quirk::Mute => cx.count("sim_votes_withheld"),
+                Quirk::CallLate(job) => self.call(job, txn, None, cx),
+                Quirk::Veto => self.send(Ballot { txn, vote: Vote::Abort.into() }.into(), cx),
+            }
+            return;
+        }
+        if let Some(store) = &mut self.store {
+            store.handle(&Prepare { txn }.into(), cx);
+        }
+    }
+
+    fn end(&mut self, End { txn, committed }: End, cx: &mut Context) {
+        let promised = self.parts.remove(&txn).is_some_and(|part| part.promised);
+        // An old copy may wake when the commit is forgotten; what it then does reaches nobody.
+        if committed || (promised && !cx.displaced) {
+            cx.truth.witness(txn, committed, Witness::Server(cx.host));
+        }
+        // The immediate style hears of the end while late calls can still come.
+        if self.service.style() != Style::Immediate {
+            self.tasks.retain(|_, task| task.txn != txn);
+            self.calls.retain(|_, (of, _)| *of != txn);
+        }
+    }
+
+    fn send(&mut self, request: Request, cx: &mut Context) {
+        match &request {
+            Request::Ready(_) => self.is_ready = true,
+            &Request::Ballot(ballot @ Ballot { txn, .. }) => match ballot.vote() {
+                Vote::Abort => cx.truth.object(txn),
+                Vote::ReadOnly => drop(self.parts.remove(&txn)),
+                Vote::Volatile | Vote::Recoverable => {
+                    cx.truth.promise(txn);
+                    self.part(txn, cx.now).promised = true;
+                }
+            },
+            _ => {}
+        }
+        cx.send(request);
+    }
+
+    /// Lets the store finish what the last step has made possible.
+    fn drive_store(&mut self, cx: &mut Context) {
+        while let Some(hurdle) = self.store.as_mut().and_then(Store::poll_cleared) {
+            let waiting = self.tasks.iter().filter(|(_, task)| task.hurdle == Some(hurdle));
+            let calls: Vec<_> = waiting.map(|(&call, _)| call).collect();
+            calls.into_iter().for_each(|call| self.access(call, cx));
+        }
+        while let Some(request) = self.store.as_mut().and_then(|store| store.poll_request(cx)) {
+            self.send(request, cx);
+        }
+        if let Some(delay) = self.store.as_mut().and_then(|store| store.settle(cx)) {
+            cx.after(delay, ALARM);
+        }
+    }
+}
+
+impl Actor for Server {
+    fn connected(&mut self, cx: &mut Context) {
+        match self.service.style() {
+            Style::TwoPhase => self.store = Some(Store::open(self.service, cx)),
+            style => {
+                cx.send(Attach { tag: 1, name: self.service.name().into(), style: style.into() })
+            }
+        }
+        self.drive_store(cx);
+    }
+
+    fn notice(&mut self, notice: Notice, cx: &mut Context) {
+        let is_ours =
+            matches!(notice, Notice::Prepare(_) | Notice::Returned(_) | Notice::Refused(_));
+        if let Some(store) = self.store.as_mut().filter(|_| !is_ours) {
+            store.handle(&notice, cx);
+        }
+        match notice {
+            Notice::Attached(_) if self.store.is_none() => self.send(Ready {}.into(), cx),
+            Notice::Attached(attached) => {
+                for txn in attached.in_doubt {
+                    cx.count("sim_locks_retaken");
+                    self.part(txn, cx.now).promised = true;
+                }
+            }
+            Notice::Invoke(invoke) => self.invoke(invoke, cx),
+            Notice::Returned(returned) => self.handle_returned(returned, cx),
+            Notice::Prepare(prepare) => self.prepare(prepare.txn, cx),
+            Notice::End(end) => self.end(end, cx),
+            // The daemon has yet to notice that the last holder of the name is dead.
+            Notice::Refused(refused) if refused.tag == 1 && !self.is_ready => {
+                cx.deeds.push(Deed::Die)
+            }
+            Notice::Refused(refused) => {
+                require!(cx.truth, false, Conduct, "a server got {refused:?}")
+            }
+            _ => {}
+        }
+        self.drive_store(cx);
+    }
+
+    fn timer(&mut self, token: u64, cx: &mut Context) {
+        if token != ALARM {
+            self.call_nested(token, cx);
+        }
+        self.drive_store(cx);
+    }
+
+    fn disconnected(&mut self, cx: &mut Context) {
+        if let Some(store) = std::mem::replace(self, Self::new(self.service)).store {
+            store.close(cx);
+        }
+    }
+
+    fn awaited(&self) -> Vec<(TxnId, Time)> {
+        let parts = self.parts.iter().filter(|_| self.store.is_some() && self.is_ready);
+        parts.map(|(&txn, part)| (txn, part.since)).collect()
+    }
+
+    fn unfinished(&self) -> Option<String> {
+        if !self.is_ready {
+            Some("is not ready".into())
+        } else if let Some(txn) = self.parts.keys().next() {
+            Some(format!("awaits the end of {txn}"))
+        } else if let Some(task) = self.tasks.values().next() {
+            Some(format!("works for {}", task.txn))
+        } else {
+            self.store.as_ref().filter(|store| !store.is_idle()).map(|_| "holds locks".into())
+        }
+    }
+}

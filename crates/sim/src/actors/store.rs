@@ -1,0 +1,109 @@
+//! The SDK's store, with its lock table and its recovery, watched by the truth.
+
+use std::time::Duration;
+
+use amalgam::{
+    locks::Mode,
+    store::{Durability, Hurdle, Machine, Operation, Step},
+};
+use amalgam_wire::{
+    Abort, TxnId,
+    local::{Notice, Request},
+};
+use bytes::Bytes;
+
+use super::{
+    Context, Job, Service,
+    script::{decode, encode},
+};
+use crate::truth::{AccessId, Cell, StoreId, require};
+
+/// A store for the life of one connection.
+pub struct Store {
+    id: StoreId,
+    machine: Machine,
+    /// When its driver will next look for waits to report.
+    alarm: Duration,
+    had_waits: bool,
+}
+
+/// Why an access is not done.
+pub enum Setback {
+    Wait(Hurdle),
+    Aborted(Abort),
+}
+
+impl Store {
+    pub fn open(service: Service, cx: &mut Context) -> Self {
+        let (durability, life) = match service {
+            Service::Names => (Durability::Volatile, cx.dice.any()),
+            _ => (Durability::Recoverable, 0),
+        };
+        let (id, alarm) = (StoreId { host: cx.host, service, life }, Duration::ZERO);
+        Self { id, machine: Machine::new(service.name(), durability), alarm, had_waits: false }
+    }
+
+    pub fn handle(&mut self, notice: &Notice, cx: &mut Context) {
+        if let Err(error) = self.machine.handle_notice(notice) {
+            require!(cx.truth, false, Durability, "{:?} gave up: {error}", self.id);
+        }
+    }
+
+    /// Reads the job's cell, and replaces it if the job writes. After a wait, call it again.
+    pub fn access(&mut self, txn: TxnId, job: &Job, cx: &mut Context) -> Result<AccessId, Setback> {
+        let key = Bytes::from(vec![job.key]);
+        let mode = if job.write_bytes.is_some() { Mode::Exclusive } else { Mode::Shared };
+        let value = self.execute(txn, Operation::Read(key.clone(), mode), cx)?;
+        let saw = value.and_then(|value| decode(&value).next());
+        let cell = Cell { store: self.id, key: job.key };
+        let id = cx.truth.access(txn, cell, saw, job.write_bytes.is_some(), cx.displaced);
+        if let Some(bytes) = job.write_bytes {
+            let value = encode(&vec![id; bytes.div_ceil(4) as usize]);
+            self.execute(txn, Operation::Write(key, Some(value)), cx)?;
+        }
+        Ok(id)
+    }
+
+    fn execute(
+        &mut self,
+        txn: TxnId,
+        operation: Operation,
+        cx: &Context,
+    ) -> Result<Option<Bytes>, Setback> {
+        match self.machine.execute(clock(cx), txn, &operation) {
+            Step::Done(value) => Ok(value),
+            Step::Wait(hurdle) => Err(Setback::Wait(hurdle)),
+            Step::Aborted(abort) => Err(Setback::Aborted(abort)),
+        }
+    }
+
+    pub fn poll_cleared(&mut self) -> Option<Hurdle> {
+        self.machine.poll_cleared()
+    }
+
+    pub fn poll_request(&mut self, cx: &Context) -> Option<Request> {
+        self.machine.poll_request(clock(cx))
+    }
+
+    /// Ends a step of the server. Says how soon it must take another, if that is news.
+    pub fn settle(&mut self, cx: &mut Context) -> Option<Duration> {
+        let waits = self.machine.locks().waits();
+        if std::mem::replace(&mut self.had_waits, !waits.is_empty()) || !waits.is_empty() {
+            cx.truth.set_waits(cx.process, cx.host, self.id.service.name(), waits);
+        }
+        self.alarm = self.machine.wake_at().filter(|&at| at != self.alarm)?;
+        Some(self.alarm.saturating_sub(clock(cx)))
+    }
+
+    pub fn close(self, cx: &mut Context) {
+        cx.truth.set_waits(cx.process, cx.host, self.id.service.name(), Vec::new());
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.machine.locks().is_empty() && self.machine.transactions().next().is_none()
+    }
+}
+
+fn clock(cx: &Context) -> Duration {
+    Duration::from_micros(cx.now.0)
+}

@@ -1,0 +1,81 @@
+//! Many seeds, on many cores.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::Mutex,
+    thread::{self, Builder},
+};
+
+use crate::{Counters, Judge, Report, Violation, run};
+
+/// What the seeds of a campaign must reach between them. If one of these stays at zero, the judges
+/// have not been shown that path, and their silence about it means nothing.
+pub const RARE_PATHS: &[&str] = &["aborts_deadlock"];
+
+/// So many seeds reach every one of [`RARE_PATHS`] many times over.
+pub const SEEDS_FOR_RARE_PATHS: u64 = 1000;
+
+/// What came of many seeds.
+#[derive(Debug, Default)]
+pub struct Campaign {
+    /// How many were run.
+    pub runs: u64,
+    /// By seed.
+    pub violations: BTreeMap<u64, Violation>,
+    /// Summed over all.
+    pub counters: Counters,
+    /// In how many runs each counter moved.
+    pub reached: Counters,
+}
+
+impl Campaign {
+    /// Runs the seeds on so many threads. `on_report` sees each result as it comes, and returns
+    /// whether to go on.
+    pub fn run(
+        seeds: Range<u64>,
+        hosts: Option<u32>,
+        threads: usize,
+        on_report: impl Fn(u64, &Report) -> bool + Sync,
+    ) -> Self {
+        let (seeds, campaign) = (Mutex::new(seeds), Mutex::new(Self::default()));
+        let next_seed = || seeds.lock().expect("no worker panics").next();
+        let work = || {
+            while let Some(seed) = next_seed() {
+                let report = run_apart(seed, hosts);
+                if !on_report(seed, &report) {
+                    *seeds.lock().expect("no worker panics") = 0..0;
+                }
+                campaign.lock().expect("no worker panics").add(seed, report);
+            }
+        };
+        thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        campaign.into_inner().expect("no worker panics")
+    }
+
+    /// The rare paths that no seed reached, if there were enough seeds to expect it.
+    pub fn missed_paths(&self) -> Vec<&'static str> {
+        let is_missed = |path: &&str| !self.reached.contains_key(path);
+        let expected = if self.runs >= SEEDS_FOR_RARE_PATHS { RARE_PATHS } else { &[] };
+        expected.iter().copied().filter(is_missed).collect()
+    }
+
+    fn add(&mut self, seed: u64, report: Report) {
+        self.runs += 1;
+        self.violations.extend(report.violation.map(|violation| (seed, violation)));
+        for (event, amount) in report.counters.into_iter().filter(|&(_, amount)| amount > 0) {
+            *self.counters.entry(event).or_default() += amount;
+            *self.reached.entry(event).or_default() += 1;
+        }
+    }
+}
+
+/// On a thread that is named for the seed, so that a panic names it even where panics abort.
+fn run_apart(seed: u64, hosts: Option<u32>) -> Report {
+    let thread = Builder::new().name(format!("seed {seed}")).spawn(move || run(seed, hosts, None));
+    thread.expect("there is room for a thread").join().unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
+        Report { violation: Some(Violation { judge: Judge::Panic, detail }), ..Report::default() }
+    })
+}

@@ -1,0 +1,101 @@
+//! Faults of disks.
+
+use amalgam_core::{Time, log::MemoryStorage};
+use amalgam_wire::HostId;
+
+use super::{Action, Kind};
+use crate::world::{Event, MachineId, Soundness, World, trace};
+
+impl World {
+    pub(super) fn fill_disk(&mut self, id: MachineId, until: Time) {
+        let machine = &mut self.machines[id];
+        machine.disk.set_capacity(Some(machine.disk.used_bytes()));
+        machine.disk_harmed = true;
+        self.truth.crowded = true;
+        self.agenda.at(until, Event::Fault(Action::MendDisk(id)));
+    }
+
+    pub(super) fn fail_disk(&mut self, id: MachineId, until: Time) {
+        if self.dice.chance(300) {
+            self.crash(id, until);
+        }
+        let machine = &mut self.machines[id];
+        machine.disk.fail_after(Some(u64::from(self.dice.spread(1, 32) - 1)));
+        machine.disk_harmed = true;
+    }
+
+    pub(super) fn mend_disk(&mut self, id: MachineId) {
+        self.machines[id].disk.set_capacity(None);
+        self.machines[id].disk.fail_after(None);
+    }
+
+    pub(super) fn back_up_a_disk(&mut self) {
+        if self.mix.weather.kinds.contains(&Kind::Rollback) {
+            let machine = &self.machines[self.dice.pick(&self.current)];
+            self.nemesis.backups.push((machine.host, machine.disk.clone()));
+        }
+    }
+
+    /// Makes a host forget what it has acknowledged, if its groups can bear that now.
+    pub(super) fn spoil_disk(&mut self, kind: Kind, id: MachineId, until: Time) {
+        let host = self.machines[id].host;
+        let bearable = self.mix.weather.reckless || self.are_partners_sound(host);
+        if !bearable || self.current[host as usize] != id {
+            return trace!(self, id, "FAULT withheld");
+        }
+        let disk = match kind {
+            Kind::FlipBit => return self.flip_bit(id, until),
+            Kind::Replace => return self.replace(id, until),
+            Kind::Rollback => self.backup_of(id),
+            _ => MemoryStorage::new(),
+        };
+        if self.machines[id].soundness == Soundness::Rebuilding {
+            self.count("sim_disks_spoilt_while_rebuilding", 1);
+        }
+        self.cut_power(id, until);
+        self.machines[id].disk = disk;
+        self.machines[id].soundness = Soundness::Spoilt;
+        self.mend_disk(id);
+    }
+
+    /// Whether all other hosts that share a group with this one hold what they have acknowledged.
+    fn are_partners_sound(&self, host: HostId) -> bool {
+        let placement = &self.mix.config.placement;
+        let groups = placement.wards(host).chain([host]);
+        let mut partners = groups.flat_map(|ward| [placement.guardians(ward), &[ward]].concat());
+        partners.all(|other| other == host || self.machine_of(other).soundness == Soundness::Sound)
+    }
+
+    fn backup_of(&mut self, id: MachineId) -> MemoryStorage {
+        let machine = &self.machines[id];
+        let backups = self.nemesis.backups.iter().filter(|(host, _)| *host == machine.host);
+        let backups: Vec<_> = backups.map(|(_, disk)| disk).collect();
+        let mut disk = match backups[..] {
+            [] => machine.disk.clone(),
+            _ => self.dice.pick(&backups).clone(),
+        };
+        disk.power_loss(self.dice.any());
+        disk
+    }
+
+    /// The daemon runs on, and may stumble on the damage before it is restarted.
+    fn flip_bit(&mut self, id: MachineId, until: Time) {
+        let machine = &mut self.machines[id];
+        machine.disk.flip_random_bit(self.dice.any());
+        machine.soundness = Soundness::Spoilt;
+        self.agenda.at(Time(until.0 - 1), Event::Fault(Action::Strike(Kind::KillDaemon, id)));
+    }
+
+    fn replace(&mut self, id: MachineId, until: Time) {
+        let old = &self.machines[id];
+        // A copy that has yet to pass its gate would pass it later, and be the newer one.
+        if !old.daemon.as_ref().is_some_and(|daemon| daemon.host.replicas().is_caught_up()) {
+            return trace!(self, id, "FAULT withheld");
+        }
+        let host = old.host;
+        let roles = old.processes.iter().map(|&it| self.processes[it].role.clone()).collect();
+        self.pause_machine(id, until);
+        self.add_machine(host, MemoryStorage::new(), roles);
+        self.machines[self.current[host as usize]].soundness = Soundness::Spoilt;
+    }
+}

@@ -1,0 +1,259 @@
+//! What goes wrong, and when. Every fault mends itself, at the latest when its season ends.
+
+mod aim;
+mod disks;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use amalgam_core::{Time, log::MemoryStorage};
+use amalgam_wire::HostId;
+
+use self::aim::Trap;
+use crate::{
+    dice::{ms, us},
+    world::{Cut, Event, MachineId, Manner, Noise, ProcessId, World, trace},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    KillDaemon,
+    KillProcess,
+    PauseDaemon,
+    PauseProcess,
+    PauseMachine,
+    PowerLoss,
+    FleetPowerLoss,
+    /// Cuts the host off from all others, one way or both.
+    Isolate,
+    /// Cuts the host off from one other.
+    CutLink,
+    /// Splits the cluster in two, for good or flapping.
+    Partition,
+    LeapClock,
+    SlowDisk,
+    FullDisk,
+    /// An operation fails, now or during recovery.
+    FailDisk,
+    FlipBit,
+    Wipe,
+    Rollback,
+    /// Pauses a machine and starts an empty one in its place. Later the old one wakes up.
+    Replace,
+}
+
+impl Kind {
+    pub const ALL: [Self; 18] = [
+        Self::KillDaemon,
+        Self::KillProcess,
+        Self::PauseDaemon,
+        Self::PauseProcess,
+        Self::PauseMachine,
+        Self::PowerLoss,
+        Self::FleetPowerLoss,
+        Self::Isolate,
+        Self::CutLink,
+        Self::Partition,
+        Self::LeapClock,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::FailDisk,
+        Self::FlipBit,
+        Self::Wipe,
+        Self::Rollback,
+        Self::Replace,
+    ];
+
+    /// Those that plainly leave a host either in reach or out of it, for as long as they last.
+    const STANDING: [Self; 6] = [
+        Self::KillDaemon,
+        Self::PauseDaemon,
+        Self::PauseMachine,
+        Self::PowerLoss,
+        Self::Isolate,
+        Self::CutLink,
+    ];
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    /// Choose the storm's next fault.
+    Draw,
+    Strike(Kind, MachineId),
+    KillProcess(ProcessId),
+    StartDaemon(MachineId),
+    MendDisk(MachineId),
+}
+
+/// The state of the troublemaker.
+#[derive(Default)]
+pub struct Nemesis {
+    /// When a fault last struck.
+    pub struck_at: Time,
+    /// The end of the season.
+    horizon: Time,
+    /// Faults last until the horizon, and are not mended sooner.
+    standing: bool,
+    traps: Vec<Trap>,
+    backups: Vec<(HostId, MemoryStorage)>,
+}
+
+impl World {
+    /// From now until `horizon`, faults come and go.
+    pub fn begin_storm(&mut self, horizon: Time) {
+        self.nemesis.horizon = horizon;
+        self.network.noise = self.mix.weather.noise;
+        if !self.mix.weather.kinds.is_empty() {
+            self.agenda.after(self.dice.about(self.mix.weather.gap), Event::Fault(Action::Draw));
+        }
+    }
+
+    /// Ends the storm, and aims a few faults that stand until `horizon`.
+    pub fn begin_siege(&mut self, horizon: Time) {
+        self.network.noise = Noise::default();
+        self.disarm();
+        for id in 0..self.machines.len() {
+            self.mend_disk(id);
+            if self.current[self.machines[id].host as usize] != id {
+                self.cut_power(id, Time(u64::MAX));
+            }
+        }
+        (self.nemesis.horizon, self.nemesis.standing) = (horizon, true);
+        self.nemesis.struck_at = self.now();
+        if !self.mix.weather.kinds.is_empty() {
+            for _ in 0..self.dice.pick(&[0, 1, 1, 1, 2, 3]) {
+                let kind = self.dice.pick(&Kind::STANDING);
+                self.launch(kind, 800);
+            }
+        }
+    }
+
+    pub fn disarm(&mut self) {
+        self.nemesis.traps.clear();
+    }
+
+    pub fn act(&mut self, action: Action) {
+        match action {
+            Action::Draw if self.nemesis.standing => {}
+            Action::Draw => {
+                self.back_up_a_disk();
+                let kind = self.dice.pick(&self.mix.weather.kinds);
+                self.launch(kind, self.mix.weather.aimed);
+                let gap = self.mix.weather.gap * self.dice.below(2000) / 1000;
+                self.agenda.after(gap, Event::Fault(Action::Draw));
+            }
+            Action::Strike(kind, machine) => self.strike(kind, machine),
+            Action::KillProcess(process) => {
+                let until = self.draw_end();
+                self.kill_process(process, until);
+            }
+            Action::StartDaemon(machine) => self.start_daemon(machine),
+            Action::MendDisk(machine) => self.mend_disk(machine),
+        }
+    }
+
+    fn launch(&mut self, kind: Kind, aimed: u32) {
+        if self.dice.chance(aimed) {
+            self.set_trap(kind);
+        } else {
+            let machine = self.dice.pick(&self.current);
+            self.strike(kind, machine);
+        }
+    }
+
+    fn strike(&mut self, kind: Kind, id: MachineId) {
+        if self.nemesis.standing && !Kind::STANDING.contains(&kind) {
+            return;
+        }
+        let until = self.draw_end();
+        self.nemesis.struck_at = self.now();
+        self.count("sim_faults", 1);
+        trace!(self, id, "FAULT {kind:?} until {} ms", until.0 / 1000);
+        let process = self.dice.pick(&self.machines[id].processes);
+        match kind {
+            Kind::KillDaemon => self.crash(id, until),
+            Kind::KillProcess => self.kill_process(process, until),
+            Kind::PauseDaemon => self.pause_daemon(id, until),
+            Kind::PauseProcess => self.pause_process(process, until),
+            Kind::PauseMachine => self.pause_machine(id, until),
+            Kind::PowerLoss => self.cut_power(id, until),
+            Kind::FleetPowerLoss => {
+                for id in 0..self.machines.len() {
+                    let until = self.draw_end();
+                    self.cut_power(id, until);
+                }
+            }
+            Kind::Isolate | Kind::CutLink | Kind::Partition => self.cut(kind, id, until),
+            Kind::LeapClock => {
+                let ahead = ms(self.dice.spread(1, 200_000_000));
+                self.leap_clock(id, ahead);
+            }
+            Kind::SlowDisk => self.machines[id].slowness = (self.dice.span(ms(5), ms(1000)), until),
+            Kind::FullDisk => self.fill_disk(id, until),
+            Kind::FailDisk => self.fail_disk(id, until),
+            Kind::FlipBit | Kind::Wipe | Kind::Rollback | Kind::Replace => {
+                self.spoil_disk(kind, id, until);
+            }
+        }
+    }
+
+    fn draw_end(&mut self) -> Time {
+        let lasts = self.dice.span(ms(1), ms(3000));
+        let Nemesis { horizon, standing, .. } = self.nemesis;
+        if standing { horizon } else { horizon.min(self.now() + lasts) }
+    }
+
+    fn crash(&mut self, id: MachineId, until: Time) {
+        self.kill_daemon(id);
+        let machine = &mut self.machines[id];
+        machine.down_until = until.max(machine.down_until);
+        self.agenda.at(until, Event::Fault(Action::StartDaemon(id)));
+    }
+
+    fn cut_power(&mut self, id: MachineId, until: Time) {
+        let machine = &mut self.machines[id];
+        machine.dark_until = until.max(machine.dark_until);
+        self.crash(id, until);
+        self.machines[id].disk.power_loss(self.dice.any());
+        for process in self.machines[id].processes.clone() {
+            self.kill_process(process, until);
+        }
+    }
+
+    fn pause_daemon(&mut self, id: MachineId, until: Time) {
+        if let Some(daemon) = &mut self.machines[id].daemon {
+            daemon.paused_until = until.max(daemon.paused_until);
+        }
+    }
+
+    fn pause_machine(&mut self, id: MachineId, until: Time) {
+        self.pause_daemon(id, until);
+        for process in self.machines[id].processes.clone() {
+            self.pause_process(process, until);
+        }
+    }
+
+    fn cut(&mut self, kind: Kind, id: MachineId, until: Time) {
+        let (hosts, dice) = (self.mix.hosts(), &mut self.dice);
+        let mut near = BTreeSet::from([self.machines[id].host]);
+        if kind == Kind::Partition {
+            near.extend((0..hosts).filter(|_| dice.chance(400)));
+        }
+        let mut far: BTreeSet<_> = match kind {
+            Kind::CutLink => [dice.below(hosts)].into(),
+            _ => (0..hosts).collect(),
+        };
+        far.retain(|host| !near.contains(host));
+        let flaps = kind == Kind::Partition && dice.chance(400);
+        let flap: Option<Duration> = flaps.then(|| dice.span(us(500), ms(400)));
+        let manner = dice.pick(&[Manner::Swallow, Manner::Swallow, Manner::Refuse, Manner::Hold]);
+        let ways = dice.pick(&[[true, true], [true, true], [true, false], [false, true]]);
+        for (cuts, (senders, receivers)) in ways.into_iter().zip([(&near, &far), (&far, &near)]) {
+            if cuts {
+                let (senders, receivers) = (senders.clone(), receivers.clone());
+                let cut = Cut { senders, receivers, until, flap, manner };
+                trace!(self, id, "FAULT {cut:?}");
+                self.network.cuts.push(cut);
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What a seed draws: the cluster, its settings, its workload and its weather.
+
+use std::time::Duration;
+
+use amalgam_core::{Config, Placement};
+
+use crate::{
+    actors::Service,
+    dice::{Dice, Permille, ms, us},
+    faults::Kind,
+    world::Noise,
+};
+
+/// Everything that differs between runs before their first event.
+#[derive(Debug)]
+pub struct Mix {
+    /// The settings of host 0, and but for the host's own name, of all.
+    pub config: Config,
+    pub speeds: Speeds,
+    pub workload: Workload,
+    pub weather: Weather,
+}
+
+/// How long things take when nothing is wrong.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Speeds {
+    /// One way, between hosts.
+    pub latency: Duration,
+    pub jitter: Duration,
+    /// One way, between a process and its daemon.
+    pub socket: Duration,
+    pub fsync: Duration,
+    /// From an input to the turn that takes it, with whatever else has come by then.
+    pub turn: Duration,
+}
+
+/// What the owners do.
+#[derive(Clone, Debug, Default)]
+pub struct Workload {
+    /// What every host runs.
+    pub services: Vec<Service>,
+    pub owners: u32,
+    /// Between one transaction of an owner and its next.
+    pub rest: Duration,
+    /// Calls go to this many hosts, counted from the first. Few hosts and few keys make hot keys.
+    pub hosts_called: u32,
+    pub keys: u8,
+    pub stages_max: u32,
+    pub value_bytes_max: u32,
+    pub writes: Permille,
+    pub parallel: Permille,
+    pub nested: Permille,
+    /// Calls that hold their locks for a while.
+    pub slow: Permille,
+    /// Calls that make their server veto, stay mute, call late or abort.
+    pub quirks: Permille,
+    /// Owners that cancel or die.
+    pub fickle: Permille,
+    pub short_deadlines: Permille,
+    pub questions: Permille,
+}
+
+/// What goes wrong.
+#[derive(Clone, Debug, Default)]
+pub struct Weather {
+    pub storm: Duration,
+    pub noise: Noise,
+    /// The faults to draw from; none in a fair-weather run.
+    pub kinds: Vec<Kind>,
+    /// Between faults.
+    pub gap: Duration,
+    /// Faults that wait for a step of the protocol.
+    pub aimed: Permille,
+    /// Clocks drift, and start anywhere.
+    pub wild_clocks: bool,
+    /// Disks are wiped with no regard for how many others of a group are, so it may stall.
+    pub reckless: bool,
+}
+
+impl Mix {
+    pub fn draw(dice: &mut Dice, hosts: Option<u32>) -> Self {
+        let drawn = match dice.below(10_000) {
+            0 => dice.spread(128, 1000),
+            1..100 => dice.spread(8, 64),
+            100..800 => 3,
+            _ => dice.between(4, 7),
+        };
+        let hosts = hosts.unwrap_or(drawn);
+        let config = draw_config(dice, hosts);
+        let weather = Weather::draw(dice, &config);
+        let workload = Workload::draw(dice, &config, weather.storm);
+        Self { config, speeds: Speeds::draw(dice), workload, weather }
+    }
+
+    pub fn hosts(&self) -> u32 {
+        self.config.placement.hosts()
+    }
+}
+
+fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
+    let replicas = dice.pick(&[1, 3, 3, 4, 4, 4, 4, 4, 4, 4]);
+    let mut config = Config::new(0, Placement::ring(hosts, replicas));
+    config.segment_bytes = dice.pick(&[8 << 10, 16 << 10, 64 << 10]);
+    config.checkpoint_bytes = dice.spread(64, 16 << 10).into();
+    config.force_pace = dice.pick(&[Duration::ZERO, Duration::ZERO, us(500), ms(5)]);
+    if dice.chance(100) {
+        config.transactions_max = dice.between(1, 3) as usize;
+    }
+    // Forgetting asks every host, which only a small cluster can afford several times a second.
+    if hosts < 16 && dice.chance(300) {
+        config.outcome_retention = dice.span(ms(200), ms(4000));
+    }
+    config
+}
+
+impl Speeds {
+    fn draw(dice: &mut Dice) -> Self {
+        Self {
+            latency: dice.span(us(50), ms(4)),
+            jitter: dice.span(us(10), ms(2)),
+            socket: dice.span(us(5), us(500)),
+            fsync: dice.span(us(100), ms(10)),
+            turn: dice.span(us(2), us(300)),
+        }
+    }
+}
+
+impl Workload {
+    fn draw(dice: &mut Dice, config: &Config, storm: Duration) -> Self {
+        let hosts = config.placement.hosts();
+        let mut services = vec![Service::Stock];
+        services.extend(Service::OPTIONAL.into_iter().filter(|_| dice.chance(400)));
+        let owners = dice.between(2, 10) + hosts / 8;
+        let transactions_each = dice.between(5, 30);
+        Self {
+            services,
+            owners,
+            rest: storm / transactions_each,
+            hosts_called: if dice.chance(300) { dice.spread(1, hosts) } else { hosts },
+            keys: dice.pick(&[1, 1, 2, 4, 8]),
+            stages_max: dice.between(1, 5),
+            // A record must fit a segment, which here is far smaller than a daemon allows.
+            value_bytes_max: dice.spread(16, config.segment_bytes / 64),
+            writes: dice.pick(&[200, 500, 800, 1000]),
+            parallel: dice.sometimes(700),
+            nested: dice.sometimes(600),
+            slow: dice.sometimes(600),
+            quirks: dice.sometimes(150),
+            fickle: dice.sometimes(200),
+            short_deadlines: dice.sometimes(400),
+            questions: dice.sometimes(1000),
+        }
+    }
+}
+
+impl Weather {
+    fn draw(dice: &mut Dice, config: &Config) -> Self {
+        let storm = dice.span(ms(300), ms(5000));
+        if dice.chance(50) {
+            return Self { storm, ..Self::default() };
+        }
+        let reckless = dice.chance(50);
+        let replicated = !config.placement.guardians(0).is_empty();
+        // A disk that lies about its age is safe only while the others of its group are sound.
+        let survivable = |kind: &Kind| match kind {
+            Kind::Wipe => replicated,
+            Kind::Rollback | Kind::FlipBit | Kind::Replace => replicated && !reckless,
+            _ => true,
+        };
+        let mut kinds: Vec<_> =
+            Kind::ALL.into_iter().filter(survivable).filter(|_| dice.chance(350)).collect();
+        kinds.push(if reckless && replicated { Kind::Wipe } else { Kind::KillDaemon });
+        let noise = Noise {
+            lost: dice.sometimes(100),
+            late: dice.sometimes(100),
+            repeated: dice.sometimes(100),
+            noticed: dice.pick(&[0, 500, 1000]),
+        };
+        Self {
+            storm,
+            noise,
+            kinds,
+            gap: storm / dice.spread(2, 30 + config.placement.hosts() / 4),
+            aimed: dice.pick(&[0, 500, 900]),
+            wild_clocks: dice.chance(300),
+            reckless: reckless && replicated,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Who read and wrote what. A stored value names the access that wrote it, and every write also
+//! reads, so the order of a cell's versions is known exactly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use amalgam_wire::{HostId, TxnId};
+use petgraph::{algo::tarjan_scc, graphmap::DiGraphMap};
+use rustc_hash::FxBuildHasher;
+
+use super::{Instant, Truth, Witness};
+use crate::actors::Service;
+
+/// An index into all accesses of the run.
+pub type AccessId = u32;
+
+/// One body of state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StoreId {
+    pub host: HostId,
+    pub service: Service,
+    /// A volatile store is another one each time it starts from nothing. Zero if recoverable.
+    pub life: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cell {
+    pub store: StoreId,
+    pub key: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Access {
+    txn: TxnId,
+    cell: Cell,
+    saw: Option<AccessId>,
+    wrote: bool,
+    /// How many writes came before the one that it saw, and that one.
+    version: u32,
+    /// It ran on a copy of a host that had been replaced.
+    displaced: bool,
+}
+
+#[derive(Default)]
+pub struct Cells {
+    accesses: Vec<Access>,
+    /// The newest version of each cell whose writer's owner has heard "committed".
+    published: BTreeMap<Cell, (u32, TxnId)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Vertex {
+    Txn(TxnId),
+    /// Comes after all that was acknowledged by then, and before all that began later.
+    Moment(Instant),
+}
+
+type Order = DiGraphMap<Vertex, (), FxBuildHasher>;
+
+impl Truth {
+    /// A store has shown a transaction a cell. If it `wrote`, it stores the id that this returns.
+    pub fn access(
+        &mut self,
+        txn: TxnId,
+        cell: Cell,
+        saw: Option<AccessId>,
+        wrote: bool,
+        displaced: bool,
+    ) -> AccessId {
+        let writer = saw.map(|saw| self.cells.accesses[saw as usize]);
+        let version = writer.map_or(0, |writer| writer.version + 1);
+        if let Some(writer) = writer.filter(|writer| writer.txn != txn) {
+            self.witness(writer.txn, true, Witness::Reader(txn));
+        }
+        if let Some(&(newest, by)) = self.cells.published.get(&cell).filter(|_| !displaced) {
+            let fresh = version >= newest;
+            require!(self, fresh, Durability, "{txn} missed what {by} had committed to {cell:?}");
+        }
+        self.cells.accesses.push(Access { txn, cell, saw, wrote, version, displaced });
+        self.cells.accesses.len() as AccessId - 1
+    }
+
+    /// From now on every read must see what the transaction wrote.
+    pub(super) fn publish(&mut self, txn: TxnId) {
+        for &id in &self.attempts[&txn].accesses {
+            let access = self.cells.accesses[id as usize];
+            if access.wrote {
+                let newest = self.cells.published.entry(access.cell).or_insert((0, txn));
+                *newest = (access.version + 1, txn).max(*newest);
+            }
+        }
+    }
+
+    /// Judges the whole run. The transactions from `audit` on began when all others were over.
+    pub fn judge_history(&self, audit: usize) {
+        let committed = self.attempts.values().filter(|attempt| attempt.is_committed());
+        let real: BTreeSet<AccessId> =
+            committed.flat_map(|attempt| attempt.accesses.iter().copied()).collect();
+        let accesses = || real.iter().map(|&id| self.cells.accesses[id as usize]);
+
+        let mut overwriters = BTreeMap::new();
+        for Access { txn, cell, saw, wrote, displaced, .. } in accesses() {
+            require!(self, !displaced, Serializability, "{txn} used {cell:?} on a replaced copy");
+            let stray = saw.is_some_and(|saw| !real.contains(&saw));
+            require!(self, !stray, Atomicity, "{txn} saw in {cell:?} a write nobody committed");
+            if wrote && let Some(other) = overwriters.insert((cell, saw), txn) {
+                require!(self, false, Durability, "{txn} and {other} both replaced one {cell:?}");
+            }
+        }
+
+        let auditors: BTreeSet<_> = self.begun[audit..].iter().collect();
+        let mut order = self.real_time_order();
+        for Access { txn, cell, saw, .. } in accesses() {
+            if let Some(saw) = saw {
+                precede(&mut order, self.cells.accesses[saw as usize].txn, txn);
+            }
+            if let Some(&next) = overwriters.get(&(cell, saw)) {
+                let lost = auditors.contains(&txn) && !auditors.contains(&next);
+                require!(self, !lost, Durability, "{cell:?} lacks what {next} committed");
+                precede(&mut order, txn, next);
+            }
+        }
+        if let Some(knot) = tarjan_scc(&order).into_iter().find(|knot| knot.len() > 1) {
+            let txns = knot.iter().filter(|vertex| matches!(vertex, Vertex::Txn(_)));
+            require!(self, false, Serializability, "no order fits {:?}", Vec::from_iter(txns));
+        }
+    }
+
+    fn real_time_order(&self) -> Order {
+        let mut order = Order::default();
+        let mut moments = BTreeSet::new();
+        for (&txn, attempt) in self.attempts.iter().filter(|(_, attempt)| attempt.is_committed()) {
+            order.add_edge(Vertex::Moment(attempt.begun), Vertex::Txn(txn), ());
+            moments.insert(attempt.begun);
+            if let Some(acknowledged) = attempt.acknowledged {
+                order.add_edge(Vertex::Txn(txn), Vertex::Moment(acknowledged), ());
+                moments.insert(acknowledged);
+            }
+        }
+        for (&earlier, &later) in moments.iter().zip(moments.iter().skip(1)) {
+            order.add_edge(Vertex::Moment(earlier), Vertex::Moment(later), ());
+        }
+        order
+    }
+}
+
+fn precede(order: &mut Order, earlier: TxnId, later: TxnId) {
+    if earlier != later {
+        order.add_edge(Vertex::Txn(earlier), Vertex::Txn(later), ());
+    }
+}

@@ -1,0 +1,192 @@
+//! How each transaction ended. Whoever hears of it is a witness, and all witnesses must agree.
+
+use std::time::Duration;
+
+use amalgam_core::Time;
+use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
+
+use super::{AccessId, Instant, Truth};
+use crate::dice::ms;
+
+/// No root gives up on votes sooner.
+const VOTES_WAIT_MIN: Duration = ms(1000);
+
+/// Who shows how a transaction ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Witness {
+    Owner,
+    /// A server on this host, which had promised, or heard "committed".
+    Server(HostId),
+    /// Another transaction, which read what it wrote.
+    Reader(TxnId),
+    /// Somebody on this host who asked for its outcome.
+    Asker(HostId),
+}
+
+/// One try of a transaction.
+#[derive(Debug, Default)]
+pub struct Attempt {
+    pub(super) begun: Instant,
+    /// When its root showed that it was aborted.
+    pub(super) doomed: Option<Instant>,
+    pub(super) acknowledged: Option<Instant>,
+    /// The accesses whose results its owner, or a server as it voted, has seen.
+    pub(super) accesses: Vec<AccessId>,
+    begun_at: Time,
+    timeout: Duration,
+    /// When its owner asked to commit, cancelled, or was lost.
+    released_at: Option<Time>,
+    commit_asked: bool,
+    /// A server did something that deserves an abort as vetoed.
+    objected: bool,
+    /// A server voted volatile or recoverable.
+    changed: bool,
+    fate: Option<(bool, Witness)>,
+    /// Who was told that it "aborted or changed nothing".
+    denied: Option<HostId>,
+}
+
+impl Attempt {
+    pub fn is_committed(&self) -> bool {
+        matches!(self.fate, Some((true, _)))
+    }
+}
+
+impl Truth {
+    /// An owner that asked at `begun_at` has been given an id.
+    pub fn begin(&mut self, txn: TxnId, begun_at: Time, timeout: Duration) {
+        let attempt = Attempt { begun: self.tick(), begun_at, timeout, ..Attempt::default() };
+        let earlier = self.attempts.insert(txn, attempt);
+        require!(self, earlier.is_none(), Atomicity, "the id {txn} was issued twice");
+        self.begun.push(txn);
+    }
+
+    /// Every transaction so far, oldest first.
+    pub fn begun(&self) -> &[TxnId] {
+        &self.begun
+    }
+
+    pub fn commits(&self) -> usize {
+        self.attempts.values().filter(|attempt| attempt.is_committed()).count()
+    }
+
+    /// Since when the transaction's end has been up to the hosts alone.
+    pub fn released_at(&self, txn: TxnId) -> Option<Time> {
+        self.attempts[&txn].released_at
+    }
+
+    pub fn ask_commit(&mut self, txn: TxnId) {
+        let now = self.now;
+        let attempt = self.attempt(txn);
+        (attempt.commit_asked, attempt.released_at) = (true, Some(now));
+    }
+
+    /// The owner has cancelled, died or lost its daemon.
+    pub fn abandon(&mut self, txn: TxnId) {
+        let now = self.now;
+        let attempt = self.attempt(txn);
+        attempt.released_at.get_or_insert(now);
+        if !attempt.commit_asked {
+            self.witness(txn, false, Witness::Owner);
+        }
+    }
+
+    /// These accesses are part of the transaction, and stand or fall with it.
+    pub fn claim(&mut self, txn: TxnId, accesses: impl IntoIterator<Item = AccessId>) {
+        self.attempt(txn).accesses.extend(accesses);
+    }
+
+    pub fn object(&mut self, txn: TxnId) {
+        self.attempt(txn).objected = true;
+    }
+
+    pub fn promise(&mut self, txn: TxnId) {
+        self.attempt(txn).changed = true;
+    }
+
+    /// The transaction's root has begun to tell others that it is aborted.
+    pub fn doom(&mut self, txn: TxnId) {
+        let instant = self.tick();
+        if let Some(attempt) = self.attempts.get_mut(&txn) {
+            attempt.doomed.get_or_insert(instant);
+        }
+    }
+
+    pub fn acknowledge(&mut self, txn: TxnId) {
+        self.witness(txn, true, Witness::Owner);
+        let instant = self.tick();
+        self.attempt(txn).acknowledged = Some(instant);
+        self.publish(txn);
+    }
+
+    /// The owner hears of an abort.
+    pub fn report_abort(&mut self, txn: TxnId, abort: &Abort) {
+        self.witness(txn, false, Witness::Owner);
+        self.judge_victim(&abort.cycle);
+        let attempt = &self.attempts[&txn];
+        let honest = match abort.reason() {
+            Reason::Deadlock => self.waits.is_victim(txn),
+            Reason::Requested => attempt.released_at.is_some() && !attempt.commit_asked,
+            Reason::Vetoed => attempt.objected,
+            Reason::Overload => self.crowded,
+            Reason::Failure => self.healthy_since.is_none_or(|since| attempt.begun_at < since),
+            Reason::Timeout => {
+                self.may_have_passed(attempt.begun_at, attempt.timeout)
+                    || attempt
+                        .released_at
+                        .is_some_and(|asked| self.may_have_passed(asked, VOTES_WAIT_MIN))
+            }
+        };
+        require!(self, honest, Reasons, "{txn} was {abort}, with no such cause: {attempt:?}");
+    }
+
+    pub fn answer(&mut self, txn: TxnId, outcome: Outcome, asker: HostId) {
+        match outcome {
+            Outcome::Undecided => {}
+            Outcome::Committed => self.witness(txn, true, Witness::Asker(asker)),
+            Outcome::Aborted => {
+                self.attempt(txn).denied = Some(asker);
+                self.judge_denial(txn);
+            }
+            Outcome::Forgotten => {
+                let old = self.may_have_passed(self.attempts[&txn].begun_at, self.retention);
+                require!(self, old, Answers, "host {asker} heard too soon that {txn} is forgotten");
+            }
+        }
+    }
+
+    pub fn witness(&mut self, txn: TxnId, committed: bool, witness: Witness) {
+        let attempt = self.attempt(txn);
+        let asked = attempt.commit_asked;
+        let (fate, first) = *attempt.fate.get_or_insert((committed, witness));
+        let word = |committed| if committed { "committed" } else { "aborted" };
+        require!(
+            self,
+            fate == committed,
+            Atomicity,
+            "{txn} {} for {first:?}, but {} for {witness:?}",
+            word(fate),
+            word(committed)
+        );
+        require!(self, asked || !committed, Atomicity, "{txn} committed unasked for {witness:?}");
+        self.judge_denial(txn);
+    }
+
+    fn judge_denial(&self, txn: TxnId) {
+        let attempt = &self.attempts[&txn];
+        let Some(asker) = attempt.denied else { return };
+        let wrong = attempt.is_committed() && attempt.changed;
+        require!(self, !wrong, Answers, "{txn} committed, but host {asker} heard that it did not");
+    }
+
+    /// Whether some host's clock could have measured `span` since `start`. Clocks drift by a
+    /// twentieth, and timeouts travel in whole milliseconds.
+    fn may_have_passed(&self, start: Time, span: Duration) -> bool {
+        self.clock_leapt_at.is_some_and(|leap| leap >= start)
+            || self.now.since(start) + ms(5) >= span * 9 / 10
+    }
+
+    fn attempt(&mut self, txn: TxnId) -> &mut Attempt {
+        self.attempts.get_mut(&txn).expect("only transactions that owners began go round")
+    }
+}

@@ -1,0 +1,113 @@
+//! What really happened, and the judges that hold it against the promises.
+//!
+//! Owners and servers report here all that they do and hear, the moment they do. No judge asks a
+//! host what it believes.
+
+/// Records a violation unless the condition holds.
+macro_rules! require {
+    ($truth:expr, $holds:expr, $judge:ident, $($detail:tt)*) => {
+        if !$holds {
+            $truth.accuse($crate::truth::Judge::$judge, format!($($detail)*));
+        }
+    };
+}
+pub(crate) use require;
+
+mod cells;
+mod diaries;
+mod fates;
+mod waits;
+
+use std::{cell::OnceCell, collections::BTreeMap, fmt, time::Duration};
+
+use amalgam_core::Time;
+use amalgam_wire::{HostId, TxnId};
+
+pub use self::{
+    cells::{AccessId, Cell, StoreId},
+    fates::{Attempt, Witness},
+};
+
+/// The promise that was broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Judge {
+    /// Everybody who hears how a transaction ended hears the same, so nobody decided alone.
+    Atomicity,
+    /// What was committed or forced is there.
+    Durability,
+    /// The committed transactions fit one order, which agrees with real time.
+    Serializability,
+    /// `outcome` is never wrong.
+    Answers,
+    /// A victim was in a real cycle.
+    Victims,
+    /// An abort names its true reason.
+    Reasons,
+    /// With a majority in reach, a transaction is decided in 5 seconds.
+    DecidedInTime,
+    /// A cycle of waits is broken in 3 seconds.
+    BrokenInTime,
+    /// Once all is mended, every host commits again, and nothing is left over.
+    Rest,
+    /// A host neither stops, spins nor refuses a request without cause.
+    Conduct,
+    /// Nothing panics.
+    Panic,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Violation {
+    /// Which.
+    pub judge: Judge,
+    /// How, for people.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.judge, self.detail)
+    }
+}
+
+impl std::error::Error for Violation {}
+
+/// Orders all that happens, also within one microsecond.
+pub type Instant = u64;
+
+#[derive(Default)]
+pub struct Truth {
+    pub now: Time,
+    /// Since when nothing has been wrong, nor still recovering from having been.
+    pub healthy_since: Option<Time>,
+    /// When a clock last jumped or was set.
+    pub clock_leapt_at: Option<Time>,
+    /// How long hosts must remember outcomes.
+    pub retention: Duration,
+    /// Whether some host has been short of room, for transactions or on its disk.
+    pub crowded: bool,
+    instant: Instant,
+    /// Only the first, since the rest may follow from it.
+    violation: OnceCell<Violation>,
+    attempts: BTreeMap<TxnId, Attempt>,
+    /// The keys of `attempts`, oldest first.
+    begun: Vec<TxnId>,
+    cells: cells::Cells,
+    waits: waits::Waits,
+    diaries: BTreeMap<HostId, diaries::Diary>,
+}
+
+impl Truth {
+    pub fn accuse(&self, judge: Judge, detail: String) {
+        self.violation.get_or_init(|| Violation { judge, detail });
+    }
+
+    pub fn violation(&self) -> Option<&Violation> {
+        self.violation.get()
+    }
+
+    fn tick(&mut self) -> Instant {
+        self.instant += 1;
+        self.instant
+    }
+}

@@ -1,0 +1,101 @@
+//! The true graph of waits, at every instant of the run.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use amalgam::locks::Blocked;
+use amalgam_core::Time;
+use amalgam_wire::{HostId, TxnId, Wait};
+use bytes::Bytes;
+use petgraph::{algo::tarjan_scc, graphmap::DiGraphMap};
+use rustc_hash::FxBuildHasher;
+
+use super::{Instant, Truth};
+use crate::{dice::ms, world::ProcessId};
+
+const CYCLE_LIFE_MAX: Duration = ms(3000);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Edge {
+    waiter: TxnId,
+    blocker: TxnId,
+    host: HostId,
+    server: String,
+    key: Bytes,
+}
+
+#[derive(Default)]
+pub struct Waits {
+    /// The edges of each lock table, and since when they stand.
+    standing: BTreeMap<ProcessId, BTreeMap<Edge, (Instant, Time)>>,
+    ended: BTreeMap<Edge, Vec<Range<Instant>>>,
+    victims: BTreeSet<TxnId>,
+}
+
+impl Waits {
+    pub fn is_victim(&self, txn: TxnId) -> bool {
+        self.victims.contains(&txn)
+    }
+
+    fn spans(&self, edge: &Edge) -> Vec<Range<Instant>> {
+        let standing = self.standing.values().filter_map(|table| table.get(edge));
+        let ended = self.ended.get(edge).into_iter().flatten().cloned();
+        ended.chain(standing.map(|&(since, _)| since..Instant::MAX)).collect()
+    }
+}
+
+impl Truth {
+    /// These are now all the waits of one lock table.
+    pub fn set_waits(&mut self, process: ProcessId, host: HostId, server: &str, all: Vec<Blocked>) {
+        let instant = self.tick();
+        let mut before = self.waits.standing.remove(&process).unwrap_or_default();
+        for Blocked { waiter, key, blockers } in all {
+            for blocker in blockers {
+                let edge = Edge { waiter, blocker, host, server: server.into(), key: key.clone() };
+                let since = before.remove(&edge).unwrap_or((instant, self.now));
+                self.waits.standing.entry(process).or_default().insert(edge, since);
+            }
+        }
+        for (edge, (since, _)) in before {
+            self.waits.ended.entry(edge).or_default().push(since..instant);
+        }
+    }
+
+    /// There must have been one instant at which every wait of the cycle stood, and none of its
+    /// members was aborted. The first is the victim.
+    pub fn judge_victim(&mut self, cycle: &[Wait]) {
+        let Some(victim) = cycle.first().map(|wait| wait.waiter) else { return };
+        if !self.waits.victims.insert(victim) {
+            return;
+        }
+        let doomed = |wait: &Wait| self.attempts.get(&wait.waiter).and_then(|it| it.doomed);
+        let all_active = 0..cycle.iter().filter_map(doomed).min().unwrap_or(Instant::MAX);
+        let mut whole = Vec::from([all_active]);
+        for (wait, next) in cycle.iter().zip(cycle.iter().cycle().skip(1)) {
+            let Wait { waiter, host, server, key } = wait.clone();
+            let stood = self.waits.spans(&Edge { waiter, blocker: next.waiter, host, server, key });
+            let overlaps = whole.iter().flat_map(|one| {
+                stood.iter().map(|other| one.start.max(other.start)..one.end.min(other.end))
+            });
+            whole = overlaps.filter(|span| !span.is_empty()).collect();
+        }
+        require!(self, !whole.is_empty(), Victims, "{victim} died for no real cycle: {cycle:?}");
+    }
+
+    /// No cycle may have stood for too long among the hosts that have been `sound` since `since`.
+    pub fn judge_cycles(&self, since: Time, sound: impl Fn(HostId) -> bool) {
+        let old = self.waits.standing.values().flatten().filter(|(edge, (_, stands_since))| {
+            self.now.since(since.max(*stands_since)) > CYCLE_LIFE_MAX
+                && sound(edge.host)
+                && sound(edge.waiter.birth)
+        });
+        let edges = old.map(|(edge, _)| (edge.waiter, edge.blocker));
+        let graph = DiGraphMap::<TxnId, (), FxBuildHasher>::from_edges(edges);
+        if let Some(knot) = tarjan_scc(&graph).into_iter().find(|knot| knot.len() > 1) {
+            require!(self, false, BrokenInTime, "{knot:?} still wait for each other");
+        }
+    }
+}

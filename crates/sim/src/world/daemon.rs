@@ -1,0 +1,242 @@
+//! Drives one [`Host`] as the real daemon does: inputs gather, a turn takes them, and its outputs
+//! go to the network, the disk and the sockets.
+
+use std::collections::BTreeMap;
+
+use amalgam_core::{Host, Input, Output, SessionId, Time, log::DiskRequest};
+use amalgam_wire::{Answer, HostId, local::Notice, peer::Message};
+
+use super::{
+    Event, MachineId, ProcessId, RunId, Soundness, World,
+    network::{Network, Passage},
+};
+use crate::{truth::require, world::trace};
+
+/// A host that asks this often in a row for a turn that is already due is burning its processor.
+const IDLE_TURNS_MAX: u32 = 100;
+
+/// One run of a daemon.
+pub struct Daemon {
+    pub host: Host,
+    pub paused_until: Time,
+    pub(super) run: RunId,
+    pub(super) sessions: BTreeMap<SessionId, ProcessId>,
+    /// The machine at the other end of the link to each host that it has talked to.
+    pub(super) peers: BTreeMap<HostId, MachineId>,
+    pub(super) disk_work: BTreeMap<u64, DiskRequest>,
+    inbox: Vec<Input>,
+    turn_at: Option<Time>,
+    idle_turns: u32,
+}
+
+impl Daemon {
+    pub(super) fn new(host: Host, run: RunId) -> Self {
+        Self {
+            host,
+            paused_until: Time(0),
+            run,
+            sessions: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            disk_work: BTreeMap::new(),
+            inbox: Vec::new(),
+            turn_at: None,
+            idle_turns: 0,
+        }
+    }
+}
+
+impl World {
+    pub(super) fn give(&mut self, id: MachineId, run: RunId, input: Input) {
+        if let Some(daemon) = self.machines[id].daemon.as_mut().filter(|it| it.run == run) {
+            daemon.inbox.push(input);
+            self.schedule_turn(id, self.now());
+        }
+    }
+
+    pub(super) fn schedule_turn(&mut self, id: MachineId, due: Time) {
+        let Some(daemon) = &mut self.machines[id].daemon else { return };
+        let at = due.max(daemon.paused_until).max(self.agenda.now()) + self.mix.speeds.turn;
+        if daemon.turn_at.is_none_or(|planned| at < planned) {
+            daemon.turn_at = Some(at);
+            self.agenda.at(at, Event::Turn(id));
+        }
+    }
+
+    pub(super) fn take_turn(&mut self, id: MachineId) {
+        let now = self.now();
+        let machine = &mut self.machines[id];
+        let (host, clock) = (machine.host, machine.clock);
+        let Some(daemon) = machine.daemon.as_mut().filter(|it| it.turn_at == Some(now)) else {
+            return;
+        };
+        daemon.turn_at = None;
+        if now < daemon.paused_until {
+            return self.schedule_turn(id, now);
+        }
+        let (reading, was_idle) = (clock.read(now), daemon.inbox.is_empty());
+        daemon.inbox.drain(..).for_each(|input| daemon.host.handle(reading, input));
+        daemon.host.flush(reading);
+        let wake_at = daemon.host.wake_at();
+        let spins = was_idle && wake_at.is_some_and(|at| at <= reading);
+        daemon.idle_turns = if spins { daemon.idle_turns + 1 } else { 0 };
+        require!(self.truth, daemon.idle_turns < IDLE_TURNS_MAX, Conduct, "host {host} spins");
+        if machine.soundness == Soundness::Rebuilding && daemon.host.replicas().is_caught_up() {
+            machine.soundness = Soundness::Sound;
+            self.count("sim_disks_rebuilt", 1);
+        }
+        self.carry_out_turn(id);
+        if let Some(at) = wake_at {
+            self.schedule_turn(id, clock.when(at));
+        }
+    }
+
+    /// A fault may strike between any two outputs.
+    fn carry_out_turn(&mut self, id: MachineId) {
+        let mut addressees = Vec::new();
+        while let Some(output) = self.next_output(id) {
+            self.observe(id, &output);
+            let sprung = self.spring_trap(id, &output);
+            match output {
+                Output::Notice(session, notice) => self.notify(id, session, notice),
+                Output::Close(session) => self.expel(id, session),
+                Output::Message(to, message) => {
+                    addressees.push(to);
+                    self.send(id, to, message);
+                }
+                Output::Disk(request) => self.start_disk_work(id, request),
+                Output::Stop(fatal) => self.stop(id, fatal),
+            }
+            if let Some(action) = sprung {
+                self.act(action);
+            }
+        }
+        addressees.sort_unstable();
+        addressees.dedup();
+        if !addressees.is_empty() {
+            self.count("sim_packets", addressees.len() as u64);
+        }
+    }
+
+    /// What a paused daemon had yet to do waits for its next turn.
+    fn next_output(&mut self, id: MachineId) -> Option<Output> {
+        let now = self.now();
+        let daemon = self.machines[id].daemon.as_mut()?;
+        if now < daemon.paused_until {
+            self.schedule_turn(id, now);
+            return None;
+        }
+        daemon.host.outbox().poll()
+    }
+
+    /// Tells the truth what only a host's outputs show.
+    fn observe(&mut self, id: MachineId, output: &Output) {
+        let host = self.machines[id].host;
+        match output {
+            Output::Message(_, Message::Abort(it)) if it.txn.birth == host => {
+                self.truth.doom(it.txn);
+                self.truth.judge_victim(&it.abort.cycle);
+            }
+            Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
+                self.truth.doom(end.txn);
+            }
+            Output::Notice(_, Notice::Returned(returned)) => {
+                if let Some(Answer::Aborted(abort)) = &returned.result.answer {
+                    self.truth.judge_victim(&abort.cycle);
+                }
+            }
+            Output::Notice(_, Notice::Attached(_) | Notice::Begun(_)) if id != host as usize => {
+                let older = self.machines[..id].iter_mut().filter(|older| older.host == host);
+                older.for_each(|older| older.displaced = true);
+            }
+            _ => {}
+        }
+    }
+
+    fn send(&mut self, id: MachineId, to: HostId, message: Message) {
+        let (now, from) = (self.now(), self.machines[id].host);
+        let machine = self.route(id, to);
+        match self.network.carry(now, from, to, &mut self.dice) {
+            Passage::Arrives { at, repeated } => {
+                trace!(self, id, "sends h{to} {message:?}");
+                self.agenda.at(at, Event::Arrive { from: id, to: machine, message, repeated });
+            }
+            Passage::Lost { noticed } => {
+                trace!(self, id, "loses for h{to} {message:?}");
+                self.count("sim_messages_lost", 1);
+                if noticed {
+                    self.lose_link(id, to);
+                }
+            }
+        }
+    }
+
+    /// A link that leads to an old copy of a host is mostly kept.
+    fn route(&mut self, id: MachineId, to: HostId) -> MachineId {
+        let current = self.current[to as usize];
+        let Some(daemon) = &mut self.machines[id].daemon else { return current };
+        let linked = *daemon.peers.entry(to).or_insert(current);
+        let is_alive = self.machines[linked].daemon.is_some();
+        if linked != current && is_alive && self.dice.chance(800) { linked } else { current }
+    }
+
+    pub(super) fn arrive(&mut self, from: MachineId, to: MachineId, message: Message, twice: bool) {
+        let (now, sender) = (self.now(), self.machines[from].host);
+        let machine = &mut self.machines[to];
+        let Some(daemon) = &mut machine.daemon else {
+            let (host, refuses) = (machine.host, machine.dark_until <= now);
+            return if refuses {
+                self.lose_link(from, host)
+            };
+        };
+        let run = daemon.run;
+        daemon.peers.insert(sender, from);
+        if twice {
+            let again = Event::Input(to, run, Input::Message(sender, message.clone()));
+            self.agenda.after(Network::lateness(&mut self.dice), again);
+        }
+        self.deliver(to, run, Input::Message(sender, message));
+    }
+
+    /// Gives a daemon an input that belongs in the trace.
+    pub(super) fn deliver(&mut self, id: MachineId, run: RunId, input: Input) {
+        match &input {
+            Input::Message(from, message) => trace!(self, id, "hears h{from} {message:?}"),
+            Input::LinkLost(peer) => trace!(self, id, "loses its link to h{peer}"),
+            _ => {}
+        }
+        self.give(id, run, input);
+    }
+
+    fn lose_link(&mut self, id: MachineId, peer: HostId) {
+        if let Some(daemon) = &self.machines[id].daemon {
+            let event = Event::Input(id, daemon.run, Input::LinkLost(peer));
+            self.agenda.after(self.network.delay(&mut self.dice), event);
+        }
+    }
+
+    fn start_disk_work(&mut self, id: MachineId, request: DiskRequest) {
+        let (now, number) = (self.now(), self.next_id());
+        let machine = &mut self.machines[id];
+        let Some(daemon) = &mut machine.daemon else { return };
+        let (slowness, slow_until) = machine.slowness;
+        let mut takes = self.mix.speeds.fsync;
+        if request.is_background() {
+            takes = takes * self.dice.spread(1, 32) / 8;
+        }
+        if now < slow_until {
+            takes += self.dice.about(slowness).min(slow_until.since(now));
+        }
+        daemon.disk_work.insert(number, request);
+        self.agenda.after(takes, Event::Disk(id, daemon.run, number));
+    }
+
+    /// The work is done at the last moment, so that nothing is durable sooner than it has to be.
+    pub(super) fn finish_disk_work(&mut self, id: MachineId, run: RunId, number: u64) {
+        let machine = &mut self.machines[id];
+        if let Some(request) = machine.daemon.as_mut().and_then(|it| it.disk_work.remove(&number)) {
+            let reply = request.execute(&mut machine.disk);
+            trace!(self, id, "disk {reply:?}");
+            self.give(id, run, Input::Disk(reply));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! One copy of a host: a disk, a clock, and a daemon that starts and stops.
+
+use std::time::Duration;
+
+use amalgam_core::{Config, Fatal, Host, Input, Time, log::MemoryStorage};
+use amalgam_wire::HostId;
+
+use super::{Event, MachineId, ProcessId, World, clock::Clock, daemon::Daemon};
+use crate::{actors::Role, dice::ms, faults::Action, truth::require, world::trace};
+
+/// Where honest clocks start.
+const EPOCH: Time = Time(1 << 50);
+
+pub struct Machine {
+    pub host: HostId,
+    pub disk: MemoryStorage,
+    pub soundness: Soundness,
+    /// Some operation of its disk has been made to fail, or to find no room.
+    pub disk_harmed: bool,
+    /// What each fsync takes longer, and until when.
+    pub slowness: (Duration, Time),
+    pub clock: Clock,
+    pub daemon: Option<Daemon>,
+    pub processes: Vec<ProcessId>,
+    /// Its daemon is not started before then.
+    pub down_until: Time,
+    /// Without power it does not even refuse connections.
+    pub dark_until: Time,
+    /// A newer copy of the host has opened.
+    pub displaced: bool,
+}
+
+/// Whether a disk holds all that its host has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Soundness {
+    Sound,
+    /// It is wiped, old or damaged, and no daemon has started from it since.
+    Spoilt,
+    Rebuilding,
+}
+
+impl World {
+    pub(super) fn found_host(&mut self, host: HostId) {
+        let mut disk = MemoryStorage::new();
+        Host::init(&self.config_of(host), &mut disk).expect("a new disk has no faults");
+        self.current.push(host as MachineId);
+        let servers = self.mix.workload.services.iter().map(|&service| Role::Server(service));
+        self.add_machine(host, disk, servers.collect());
+    }
+
+    /// Starts a machine, which from now on is the host.
+    pub fn add_machine(&mut self, host: HostId, disk: MemoryStorage, roles: Vec<Role>) {
+        let id = self.machines.len();
+        self.current[host as usize] = id;
+        self.machines.push(Machine {
+            host,
+            disk,
+            soundness: Soundness::Sound,
+            disk_harmed: false,
+            slowness: (Duration::ZERO, Time(0)),
+            clock: Clock::new(EPOCH, 1000),
+            daemon: None,
+            processes: Vec::new(),
+            down_until: Time(0),
+            dark_until: Time(0),
+            displaced: false,
+        });
+        self.agenda.after(Duration::ZERO, Event::Fault(Action::StartDaemon(id)));
+        roles.into_iter().for_each(|role| self.add_process(id, role));
+    }
+
+    pub fn start_daemon(&mut self, id: MachineId) {
+        let (now, run) = (self.now(), self.next_id());
+        let config = self.config_of(self.machines[id].host);
+        let machine = &mut self.machines[id];
+        if machine.daemon.is_some() || now < machine.down_until {
+            return;
+        }
+        if self.mix.weather.wild_clocks {
+            let origin = Time(self.dice.any() >> self.dice.between(13, 63));
+            let origin = if self.dice.chance(500) { origin } else { EPOCH };
+            machine.clock = Clock::new(origin, self.dice.between(950, 1050));
+            self.truth.clock_leapt_at = Some(now);
+        }
+        if machine.soundness == Soundness::Spoilt {
+            machine.soundness = Soundness::Rebuilding;
+        }
+        match Host::recover(config, &mut machine.disk, machine.clock.read(now), self.dice.any()) {
+            Ok(host) => {
+                machine.daemon = Some(Daemon::new(host, run));
+                trace!(self, id, "starts");
+                self.schedule_turn(id, now);
+            }
+            Err(fatal) => {
+                self.count("sim_stops_in_recovery", 1);
+                self.stop(id, fatal);
+            }
+        }
+    }
+
+    /// The daemon stops of its own accord, and its supervisor starts it again.
+    pub(super) fn stop(&mut self, id: MachineId, fatal: Fatal) {
+        trace!(self, id, "stops: {fatal}");
+        let machine = &self.machines[id];
+        let is_old = self.current[machine.host as usize] != id;
+        let (justified, event) = match fatal {
+            Fatal::Disk(_) => (machine.disk_harmed, "sim_stops_for_disk_failure"),
+            Fatal::Damaged(_) => (machine.soundness != Soundness::Sound, "sim_stops_for_damage"),
+            Fatal::Replaced => (is_old, "sim_stops_of_old_copies"),
+            Fatal::Unusable(_) => (false, "sim_stops_for_unusable_disk"),
+        };
+        require!(self.truth, justified, Conduct, "host {} stopped: {fatal}", machine.host);
+        self.count(event, 1);
+        self.kill_daemon(id);
+        if self.dice.chance(300) {
+            self.machines[id].disk.power_loss(self.dice.any());
+        }
+        let delay = self.dice.span(ms(5), ms(100));
+        self.agenda.after(delay, Event::Fault(Action::StartDaemon(id)));
+    }
+
+    /// SIGKILL. What the daemon was doing to its disk may be done, half done or not begun.
+    pub fn kill_daemon(&mut self, id: MachineId) {
+        let now = self.now();
+        let machine = &mut self.machines[id];
+        let (host, is_dark) = (machine.host, now < machine.dark_until);
+        if self.current[host as usize] != id {
+            // Started again, an old copy would be a second old disk, and a second host of one name.
+            machine.down_until = Time(u64::MAX);
+        }
+        let Some(mut daemon) = machine.daemon.take() else { return };
+        for request in std::mem::take(&mut daemon.disk_work).into_values() {
+            if self.dice.chance(700) {
+                machine.disk.fail_after(Some(self.dice.below(3).into()));
+                request.execute(&mut machine.disk);
+                machine.disk.fail_after(None);
+            }
+        }
+        daemon.host.outbox().counters().for_each(|(event, amount)| self.count(event, amount));
+        for (session, process) in daemon.sessions {
+            self.close(process, session);
+        }
+        for peer in daemon.peers.into_values().filter(|_| !is_dark) {
+            let Machine { host: other, daemon, .. } = &self.machines[peer];
+            if let Some(daemon) = daemon.as_ref().filter(|_| self.network.joins(now, host, *other))
+            {
+                let event = Event::Input(peer, daemon.run, Input::LinkLost(host));
+                self.agenda.after(self.network.delay(&mut self.dice), event);
+            }
+        }
+    }
+
+    pub fn leap_clock(&mut self, id: MachineId, ahead: Duration) {
+        self.machines[id].clock.leap(ahead);
+        self.truth.clock_leapt_at = Some(self.now());
+        self.schedule_turn(id, self.now());
+    }
+
+    fn config_of(&self, host: HostId) -> Config {
+        Config { host, ..self.mix.config.clone() }
+    }
+}

@@ -1,0 +1,178 @@
+//! Machines, the network between them and the processes on them, moved by one agenda.
+
+mod agenda;
+mod clock;
+mod daemon;
+mod machine;
+mod network;
+mod process;
+
+use std::{collections::BTreeMap, fmt};
+
+use amalgam_core::{Input, SessionId, Time};
+use amalgam_wire::{HostId, peer::Message};
+
+use self::{agenda::Agenda, network::Network, process::Stimulus};
+pub use self::{
+    machine::{Machine, Soundness},
+    network::{Cut, Manner, Noise},
+    process::Process,
+};
+use crate::{
+    actors::{Deed, Jobs},
+    dice::Dice,
+    faults::{Action, Nemesis},
+    mix::Mix,
+    truth::Truth,
+};
+
+/// An index into the machines. A host has several if it was replaced.
+pub type MachineId = usize;
+/// An index into the processes. It stays the same when one dies and is started again.
+pub type ProcessId = usize;
+/// One run of a daemon.
+type RunId = u64;
+
+/// Takes the lines of a trace.
+pub type Tracer = Box<dyn FnMut(fmt::Arguments) + Send>;
+/// How often each thing happened.
+pub type Counters = BTreeMap<&'static str, u64>;
+
+/// Writes a line of the trace, if there is one.
+macro_rules! trace {
+    ($world:expr, $machine:expr, $($line:tt)*) => {
+        if $world.tracer.is_some() {
+            $world.write_trace($machine, format!($($line)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+pub enum Event {
+    /// It may find any run of the daemon, or none.
+    Arrive {
+        from: MachineId,
+        to: MachineId,
+        message: Message,
+        repeated: bool,
+    },
+    Input(MachineId, RunId, Input),
+    Turn(MachineId),
+    Disk(MachineId, RunId, u64),
+    Dial(ProcessId),
+    Stir(ProcessId, SessionId, Stimulus),
+    Resume(ProcessId),
+    Fault(Action),
+}
+
+pub struct World {
+    pub mix: Mix,
+    pub dice: Dice,
+    pub agenda: Agenda<Event>,
+    pub network: Network,
+    pub machines: Vec<Machine>,
+    /// The newest machine of each host.
+    pub current: Vec<MachineId>,
+    pub processes: Vec<Process>,
+    pub jobs: Jobs,
+    /// Until then, owners begin transactions.
+    pub work_until: Time,
+    pub nemesis: Nemesis,
+    pub truth: Truth,
+    pub tracer: Option<Tracer>,
+    counters: Counters,
+    /// Runs, sessions and disk requests are numbered from here.
+    last_id: u64,
+    deeds: Vec<Deed>,
+}
+
+impl World {
+    /// A new cluster, whose daemons and servers are starting.
+    pub fn new(mix: Mix, dice: Dice, tracer: Option<Tracer>) -> Self {
+        let mut truth = Truth::default();
+        truth.retention = mix.config.outcome_retention;
+        truth.crowded = mix.config.transactions_max < 100;
+        let mut world = Self {
+            network: Network::new(mix.speeds.latency, mix.speeds.jitter),
+            mix,
+            dice,
+            agenda: Agenda::new(),
+            machines: Vec::new(),
+            current: Vec::new(),
+            processes: Vec::new(),
+            jobs: Jobs::default(),
+            work_until: Time(0),
+            nemesis: Nemesis::default(),
+            truth,
+            tracer,
+            counters: Counters::new(),
+            last_id: 0,
+            deeds: Vec::new(),
+        };
+        (0..world.mix.hosts()).for_each(|host| world.found_host(host));
+        world
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    /// Lets time pass, unless a promise is broken first.
+    pub fn run_until(&mut self, limit: Time) {
+        while self.truth.violation().is_none() {
+            let event = self.agenda.next(limit);
+            self.truth.now = self.now();
+            let Some(event) = event else { return };
+            self.handle(event);
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Arrive { from, to, message, repeated } => {
+                self.arrive(from, to, message, repeated);
+            }
+            Event::Input(machine, run, input) => self.deliver(machine, run, input),
+            Event::Turn(machine) => self.take_turn(machine),
+            Event::Disk(machine, run, request) => self.finish_disk_work(machine, run, request),
+            Event::Dial(process) => self.dial(process),
+            Event::Stir(process, session, stimulus) => self.stir(process, session, stimulus),
+            Event::Resume(process) => self.resume(process),
+            Event::Fault(action) => self.act(action),
+        }
+    }
+
+    pub fn machine_of(&self, host: HostId) -> &Machine {
+        &self.machines[self.current[host as usize]]
+    }
+
+    pub fn count(&mut self, event: &'static str, amount: u64) {
+        *self.counters.entry(event).or_default() += amount;
+    }
+
+    /// What the simulator and every run of every daemon have counted so far.
+    pub fn counters(&mut self) -> Counters {
+        let mut counters = self.counters.clone();
+        for daemon in self.machines.iter_mut().filter_map(|machine| machine.daemon.as_mut()) {
+            for (event, amount) in daemon.host.outbox().counters() {
+                *counters.entry(event).or_default() += amount;
+            }
+        }
+        counters
+    }
+
+    pub fn write_trace(&mut self, machine: MachineId, line: String) {
+        const LINE_CHARS_MAX: usize = 400;
+        let (ms, us) = (self.now().0 / 1000, self.now().0 % 1000);
+        let host = self.machines[machine].host;
+        let copy = if self.current.get(host as usize) == Some(&machine) { "" } else { " (old)" };
+        if let Some(tracer) = &mut self.tracer {
+            tracer(format_args!("{ms:>6}.{us:03} h{host}{copy} {line:.LINE_CHARS_MAX$}"));
+        }
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}

@@ -1,0 +1,118 @@
+//! What becomes of a message between two hosts.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use amalgam_core::Time;
+use amalgam_wire::HostId;
+use rustc_hash::FxHashMap;
+
+use crate::dice::{Dice, Permille, ms, us};
+
+/// Trouble that strikes single messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Noise {
+    pub lost: Permille,
+    /// Held up, so that others overtake it.
+    pub late: Permille,
+    pub repeated: Permille,
+    /// How many losses the sender is told of.
+    pub noticed: Permille,
+}
+
+/// Stops messages in one direction.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub senders: BTreeSet<HostId>,
+    pub receivers: BTreeSet<HostId>,
+    pub until: Time,
+    /// If set, the cut opens and closes, and stays so for this long each time.
+    pub flap: Option<Duration>,
+    pub manner: Manner,
+}
+
+/// What a cut does to a message.
+#[derive(Clone, Copy, Debug)]
+pub enum Manner {
+    Swallow,
+    /// The sender hears that the link is lost.
+    Refuse,
+    /// It arrives when the cut ends, as TCP would have it.
+    Hold,
+}
+
+/// The fate of one message.
+pub enum Passage {
+    Arrives { at: Time, repeated: bool },
+    Lost { noticed: bool },
+}
+
+pub struct Network {
+    latency: Duration,
+    jitter: Duration,
+    pub noise: Noise,
+    pub cuts: Vec<Cut>,
+    /// A link keeps its order, unless noise or a cut holds a message up.
+    last_arrivals: FxHashMap<(HostId, HostId), Time>,
+}
+
+impl Cut {
+    fn stops(&self, now: Time, from: HostId, to: HostId) -> bool {
+        let open = |flap: Duration| (now.0 / flap.as_micros() as u64) % 2 == 1;
+        now < self.until
+            && !self.flap.is_some_and(open)
+            && self.senders.contains(&from)
+            && self.receivers.contains(&to)
+    }
+}
+
+impl Network {
+    pub fn new(latency: Duration, jitter: Duration) -> Self {
+        let last_arrivals = FxHashMap::default();
+        Self { latency, jitter, noise: Noise::default(), cuts: Vec::new(), last_arrivals }
+    }
+
+    /// Whether messages pass both ways.
+    pub fn joins(&self, now: Time, one: HostId, other: HostId) -> bool {
+        !self.cuts.iter().any(|cut| cut.stops(now, one, other) || cut.stops(now, other, one))
+    }
+
+    /// Whether the host is on the smaller side of a cut.
+    pub fn harms(&self, now: Time, host: HostId) -> bool {
+        self.cuts.iter().filter(|cut| now < cut.until).any(|Cut { senders, receivers, .. }| {
+            (senders.len() <= receivers.len() && senders.contains(&host))
+                || (receivers.len() <= senders.len() && receivers.contains(&host))
+        })
+    }
+
+    pub fn delay(&self, dice: &mut Dice) -> Duration {
+        self.latency + dice.about(self.jitter)
+    }
+
+    pub fn carry(&mut self, now: Time, from: HostId, to: HostId, dice: &mut Dice) -> Passage {
+        let mut sent = now;
+        if let Some(cut) = self.cuts.iter().find(|cut| cut.stops(now, from, to)) {
+            match cut.manner {
+                Manner::Swallow => return Passage::Lost { noticed: false },
+                Manner::Refuse => return Passage::Lost { noticed: true },
+                Manner::Hold => sent = cut.until,
+            }
+        }
+        if dice.chance(self.noise.lost) {
+            return Passage::Lost { noticed: dice.chance(self.noise.noticed) };
+        }
+        let mut at = sent + self.delay(dice);
+        if dice.chance(self.noise.late) {
+            at = at + Self::lateness(dice);
+        } else if sent == now {
+            let last = self.last_arrivals.entry((from, to)).or_default();
+            at = at.max(*last);
+            *last = at;
+        }
+        Passage::Arrives { at, repeated: dice.chance(self.noise.repeated) }
+    }
+
+    /// How long after its time a late or repeated message comes.
+    pub fn lateness(dice: &mut Dice) -> Duration {
+        dice.span(us(100), ms(2000))
+    }
+}
