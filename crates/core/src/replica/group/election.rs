@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{Ballot, Canvass, Probe};
+use amalgam_wire::replica::{Ballot, Canvass, Position, Probe};
 use rand::Rng;
 
 use super::{Group, RETRY, backoff};
@@ -22,8 +22,12 @@ const PATIENCE: Duration = Duration::from_millis(150);
 /// How long a doubt lasts unless it is repeated.
 const DOUBT: Duration = Duration::from_secs(1);
 
-/// How long a trial has the right of way over those from higher seats.
-const RIGHT_OF_WAY: Duration = Duration::from_millis(20);
+/// How long a trial goes before those from higher seats, and before those not yet begun.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(10);
+
+/// How soon a first trial is repeated at most: a late message from the old leader is enough to spoil
+/// it. The wait doubles, up to 320 ms.
+const FIRST_TRIAL: Duration = Duration::from_millis(10);
 
 /// How long a candidate whom nobody has refused waits for votes, each of which costs an fsync.
 const CANDIDACY: Duration = Duration::from_secs(2);
@@ -39,6 +43,8 @@ pub struct Election {
     trusted_until: Time,
     doubt: Option<Doubt>,
     campaign_at: Time,
+    /// It has approved of another's trial.
+    yields_until: Time,
     /// Since it last knew of a leader.
     attempts: u32,
     began_at: Time,
@@ -127,36 +133,24 @@ impl Group {
         let now = turn.now;
         self.election.doubt.take_if(|doubt| doubt.until <= now);
         if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
-            doubt.probe_at = now + backoff(self.election.attempts);
+            doubt.probe_at = now + backoff(self.election.attempts / 2);
             if self.gate.is_none() && self.election.presumed != self.seat {
                 self.send(self.election.presumed, Probe {}, turn);
             }
         }
-        if self.wants_to_lead() && self.election.campaign_at <= now {
+        if self.campaign_at().is_some_and(|due| due <= now) {
             self.campaign(turn);
         }
     }
 
     pub(super) fn election_wake_at(&self) -> Option<Time> {
         let probe_at = self.election.doubt.as_ref().map(|doubt| doubt.probe_at);
-        let campaign_at = self.wants_to_lead().then_some(self.election.campaign_at);
-        probe_at.into_iter().chain(campaign_at).min()
+        probe_at.into_iter().chain(self.campaign_at()).min()
     }
 
     pub(super) fn handle_canvass(&mut self, from: Seat, canvass: Canvass, turn: &mut Turn) {
-        if canvass.trial {
-            if from != WARD && self.trusts_leader(turn.now) {
-                return;
-            }
-            if canvass.last < self.node.last() {
-                self.tell_holding(from, turn);
-            } else if self.node.role() == Role::TrialCandidate {
-                let is_fresh = turn.now.since(self.election.began_at) < RIGHT_OF_WAY;
-                if is_fresh && self.seat < from && canvass.last == self.node.last() {
-                    return;
-                }
-                self.node.stand_down(self.node.term());
-            }
+        if canvass.trial && !self.hears_trial(from, canvass.last, turn) {
+            return;
         }
         self.node.receive(from, canvass.into());
         if !canvass.trial && self.node.has_voted_for(from) {
@@ -170,11 +164,31 @@ impl Group {
         self.node.receive(from, ballot.into());
     }
 
-    fn wants_to_lead(&self) -> bool {
-        (self.seat == WARD || self.election.doubt.is_some())
-            && self.leader.is_none()
-            && self.gate.is_none()
-            && self.pull.is_none()
+    fn campaign_at(&self) -> Option<Time> {
+        let wants_to_lead = self.seat == WARD || self.election.doubt.is_some();
+        let is_free = self.leader.is_none() && self.gate.is_none() && self.pull.is_none();
+        (wants_to_lead && is_free)
+            .then(|| self.election.campaign_at.max(self.election.yields_until))
+    }
+
+    /// Whether another's trial deserves an answer, and makes way for it if it could win.
+    fn hears_trial(&mut self, from: Seat, last: Position, turn: &mut Turn) -> bool {
+        if from != WARD && self.trusts_leader(turn.now) {
+            return false;
+        }
+        if last < self.node.last() {
+            self.tell_holding(from, turn);
+            return true;
+        }
+        if self.node.role() == Role::TrialCandidate {
+            let is_fresh = turn.now.since(self.election.began_at) < RIGHT_OF_WAY;
+            if is_fresh && self.seat < from && last == self.node.last() {
+                return false;
+            }
+            self.node.stand_down(self.node.term());
+        }
+        self.election.yields_until = turn.now + RIGHT_OF_WAY;
+        true
     }
 
     fn trusts_leader(&self, now: Time) -> bool {
@@ -196,10 +210,11 @@ impl Group {
             self.others().for_each(|seat| self.send(seat, canvass, turn));
         } else if !turn.disk.is_durable(self.post.term_frame) {
             // Its vote in this term may still be on its way.
-            election.campaign_at = now + RETRY / 5;
+            election.campaign_at = now + FIRST_TRIAL;
         } else {
+            let wait = FIRST_TRIAL * (1 << election.attempts.min(5));
+            let wait = wait.mul_f32(turn.rng.random_range(0.5..1.0));
             election.attempts = election.attempts.saturating_add(1);
-            let wait = backoff(election.attempts / 2).mul_f32(turn.rng.random_range(0.5..1.0));
             (election.campaign_at, election.began_at) = (now + wait, now);
             election.is_refused = false;
             self.node.campaign();

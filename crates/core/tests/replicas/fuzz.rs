@@ -1,0 +1,210 @@
+//! Random work under random faults, within the fault model. [`crate::ward`] checks safety all the
+//! time; at the end the faults stop, and every group must finish its work, agree and fall silent.
+//!
+//! `AMALGAM_SEEDS=100..5000` chooses other seeds.
+
+use std::{collections::BTreeMap, ops::Range, panic};
+
+use amalgam_core::{Time, log::MemoryStorage, replica::Standing};
+use amalgam_wire::HostId;
+use rand::{Rng, seq::IteratorRandom};
+
+use crate::world::{Process, Run, SEGMENT_BYTES, Weather, World, ms};
+
+const STEPS: u32 = 3000;
+
+const RARE_PATHS: [&str; 12] = [
+    "appends_shed",
+    "batches_proposed_again",
+    "cleanings",
+    "gate_copies",
+    "pulls",
+    "pulls_abandoned",
+    "pulls_overtaken",
+    "rebuilds",
+    "records_moved",
+    "snapshots_installed",
+    "stale_incarnations_refused",
+    "takeovers",
+];
+
+struct Fuzzer {
+    world: World,
+    backups: BTreeMap<HostId, MemoryStorage>,
+    /// The one host whose disk is bad, or of which an old copy runs.
+    victim: Option<HostId>,
+    restarts: Vec<(Time, HostId)>,
+}
+
+impl Fuzzer {
+    fn run(seed: u64) -> World {
+        let (hosts, replicas) =
+            [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)][seed as usize % 8];
+        let world = World::new(seed, hosts, replicas);
+        let mut fuzzer = Self { world, backups: BTreeMap::new(), victim: None, restarts: vec![] };
+        let fault_rate = [0.003, 0.02, 0.1][seed as usize % 3];
+        for _ in 0..STEPS {
+            fuzzer.work();
+            if fuzzer.world.rng.random_bool(fault_rate) {
+                fuzzer.fault();
+            }
+            let gap = ms(fuzzer.world.rng.random_range(0..6));
+            fuzzer.world.pass(gap);
+            fuzzer.restart_due();
+        }
+        fuzzer.heal();
+        fuzzer.world
+    }
+
+    fn work(&mut self) {
+        let world = &mut self.world;
+        let now = world.now;
+        let awake = world.processes.iter().filter(|(_, process)| process.paused_until <= now);
+        let Some((&run, _)) = awake.choose(&mut world.rng) else { return };
+        let (choice, len) = (world.rng.random_range(0..100), world.rng.random_range(1..32usize));
+        let group = world.rng.random_range(0..world.placement.hosts());
+        world.turn(run, |Process { replicas, ward, out, .. }, truth| match choice {
+            0..8 => replicas.doubt(now, group, out),
+            _ if ward.term.is_none() => {}
+            8..10 => ward.audit(replicas),
+            10..20 => ward.confirm(replicas, truth),
+            20 => ward.write(replicas, truth, 2, len),
+            21..35 => ward.write(replicas, truth, 0, len * len),
+            _ => {
+                ward.write(replicas, truth, choice % 2, len * 8);
+                ward.decide(replicas, truth);
+                ward.force(replicas);
+            }
+        });
+    }
+
+    fn fault(&mut self) {
+        let world = &mut self.world;
+        let hosts = world.placement.hosts();
+        let (host, other) = (world.rng.random_range(0..hosts), world.rng.random_range(0..hosts));
+        let (run, weather, rng) = (world.runs[host as usize], &mut world.weather, &mut world.rng);
+        let duration = ms(1 << rng.random_range(0..11));
+        match rng.random_range(0..20) {
+            0..3 => *weather = Weather::default(),
+            3 => (weather.loss, weather.echoes) = (rng.random_range(0.0..0.3), 0.05),
+            4 => weather.jitter_us = 1 << rng.random_range(8..17),
+            5 => weather.cuts.extend([(host, other)]),
+            6 => weather.cuts.extend([(host, other), (other, host)]),
+            7 => weather.cuts.extend((0..hosts).flat_map(|any| [(host, any), (any, host)])),
+            8 => weather.slow_disks.extend([(host, duration)]),
+            9 => world.pause(run, duration),
+            10..13 => self.crash(host),
+            13 if rng.random_bool(0.3) => (0..hosts).for_each(|host| self.crash(host)),
+            13..16 => {
+                let process = world.processes.get(&run);
+                self.backups.extend(process.map(|process| (host, process.storage.clone())));
+            }
+            _ if hosts > 1 => self.spoil(host, run),
+            _ => {}
+        }
+    }
+
+    fn crash(&mut self, host: HostId) {
+        let world = &mut self.world;
+        world.kill(world.runs[host as usize]);
+        self.restarts.push((world.now + ms(1 << world.rng.random_range(0..11)), host));
+    }
+
+    /// Gives a host a bad disk, perhaps while its old run lives on, unless another has one.
+    fn spoil(&mut self, host: HostId, run: Run) {
+        self.kill_old_copies();
+        let world = &mut self.world;
+        let is_healed = |victim: HostId| {
+            let process = world.processes.get(&world.runs[victim as usize]);
+            process.is_some_and(|process| process.replicas.is_caught_up())
+        };
+        if self.victim.is_some_and(|victim| victim != host && !is_healed(victim)) {
+            return;
+        }
+        self.victim = Some(host);
+        let mut storage = self.backups.get(&host).cloned().unwrap_or_default();
+        storage.power_loss(world.rng.random());
+        match world.rng.random_range(0..4) {
+            0 => storage = MemoryStorage::new(),
+            1 => storage.flip_random_bit(world.rng.random()),
+            _ => {}
+        }
+        let is_past_gate = world.processes.get(&run).is_some_and(|old| old.replicas.is_caught_up());
+        if is_past_gate && world.rng.random_bool(0.4) {
+            let duration = ms(1 << world.rng.random_range(0..11));
+            world.pause(run, duration);
+        } else {
+            world.kill(run);
+        }
+        world.start_from(host, storage);
+    }
+
+    fn kill_old_copies(&mut self) {
+        let runs: Vec<_> = self.world.processes.keys().copied().collect();
+        for run in runs {
+            if !self.world.runs.contains(&run) {
+                self.world.kill(run);
+            }
+        }
+    }
+
+    fn restart_due(&mut self) {
+        let now = self.world.now;
+        for (_, host) in self.restarts.extract_if(.., |&mut (at, _)| at <= now) {
+            self.world.start(host);
+        }
+    }
+
+    fn heal(&mut self) {
+        self.kill_old_copies();
+        let world = &mut self.world;
+        let hosts = 0..world.placement.hosts();
+        world.weather = Weather::default();
+        hosts.clone().for_each(|host| world.start(host));
+        world.pass(ms(5000));
+        for host in hosts.clone() {
+            let Process { replicas, ward, .. } = world.process(host);
+            assert_eq!(replicas.standing(), Standing::Open, "host {host}");
+            assert!(!ward.is_waiting() && replicas.backlog_bytes() == 0, "host {host}");
+            world.turn(world.runs[host as usize], |process, _| {
+                process.ward.audit(&mut process.replicas);
+            });
+        }
+        world.pass(ms(1000));
+        for host in hosts {
+            let Process { replicas, ward, storage, .. } = world.process(host);
+            assert_eq!((replicas.wake_at(), ward.is_waiting()), (None, false), "host {host}");
+            assert!(storage.used_bytes() < 50 * u64::from(SEGMENT_BYTES), "host {host}");
+            for &guardian in world.placement.guardians(host) {
+                assert_eq!(world.process(guardian).replicas.ledger(host), replicas.ledger(host));
+            }
+        }
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = std::env::var("AMALGAM_SEEDS") else { return 0..120 };
+    let (first, end) = seeds.split_once("..").expect("a range, such as 100..5000");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn nothing_forced_is_lost_and_every_group_recovers() {
+    let mut counts = BTreeMap::from(RARE_PATHS.map(|path| (path, 0)));
+    let mut failed = Vec::new();
+    for seed in seeds() {
+        match panic::catch_unwind(|| Fuzzer::run(seed)) {
+            Ok(world) => counts.iter_mut().for_each(|(path, count)| *count += world.count(path)),
+            Err(_) => failed.push(seed),
+        }
+    }
+    println!("{counts:?}");
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    assert!(counts.values().all(|&count| count > 0), "a rare path was not reached");
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let [first, second] = [1, 1].map(Fuzzer::run);
+    assert_eq!(first.messages_sent, second.messages_sent);
+}

@@ -1,0 +1,6 @@
+//! The replica groups alone, on a network and disks in memory.
+
+mod fuzz;
+mod stories;
+mod ward;
+mod world;

@@ -1,0 +1,272 @@
+//! One situation each, in simulated time: a message takes 0.25 ms and an fsync up to 2 ms.
+
+use std::time::Duration;
+
+use amalgam_core::{
+    Fatal, Time,
+    log::MemoryStorage,
+    replica::{Replicas, Standing},
+};
+use amalgam_wire::{HostId, Outcome, TxnId};
+
+use crate::world::{Process, SEGMENT_BYTES, World, ms};
+
+/// Host 0 is the ward that the stories are about, and the others guard it.
+fn open(seed: u64, replicas: u32) -> World {
+    let mut world = World::new(seed, replicas, replicas);
+    world.pass(ms(500));
+    world
+}
+
+impl World {
+    fn start_force(&mut self, records: usize) -> TxnId {
+        self.turn(self.runs[0], |Process { replicas, ward, .. }, truth| {
+            (0..records).for_each(|_| ward.write(replicas, truth, 1, 200));
+            let txn = ward.decide(replicas, truth);
+            ward.force(replicas);
+            txn
+        })
+    }
+
+    fn finish_force(&mut self) -> Option<Duration> {
+        self.pass_until(ms(5000), |world| !world.process(0).ward.is_waiting())
+    }
+
+    fn force(&mut self, records: usize) -> Duration {
+        self.start_force(records);
+        self.finish_force().unwrap()
+    }
+
+    fn cut_off(&mut self, host: HostId) {
+        self.weather.cuts.extend((0..4).flat_map(|other| [(host, other), (other, host)]));
+    }
+
+    fn reopen(&mut self) -> Option<Duration> {
+        self.pass_until(ms(5000), |world| world.process(0).ward.is_open)
+    }
+
+    /// Doubts host 0 until all these guardians know what became of a transaction.
+    fn resolve(&mut self, guardians: &[HostId], txn: TxnId) -> (Outcome, Duration) {
+        let outcome =
+            |world: &Self, host| world.process(host).replicas.ledger(0).unwrap().outcome(txn);
+        let is_known =
+            |world: &Self| guardians.iter().all(|&host| outcome(world, host) != Outcome::Undecided);
+        let start = self.now;
+        for _ in 0..50 {
+            let now = self.now;
+            for &host in guardians {
+                self.turn(self.runs[host as usize], |process, _| {
+                    process.replicas.doubt(now, 0, &mut process.out);
+                });
+            }
+            if self.pass_until(ms(100), is_known).is_some() {
+                return (outcome(self, guardians[0]), self.now.since(start));
+            }
+        }
+        panic!("{txn} is undecided after 5 s");
+    }
+}
+
+#[test]
+fn a_force_costs_one_message_each_way_for_each_guardian_and_then_all_is_quiet() {
+    let mut world = open(0, 4);
+    let before = world.messages_sent;
+    for _ in 0..10 {
+        world.force(1);
+        world.pass(ms(10));
+    }
+    assert_eq!(world.messages_sent - before, 10 * 6);
+    let fsyncs = world.count("fsyncs");
+    world.turn(world.runs[0], |process, truth| process.ward.confirm(&mut process.replicas, truth));
+    assert_eq!(world.finish_force(), Some(Duration::from_micros(500)));
+    world.pass(ms(200));
+    assert_eq!(world.count("fsyncs"), fsyncs, "neither a confirmation nor a commit is written");
+    assert!(world.processes.values().all(|process| process.replicas.wake_at().is_none()));
+}
+
+#[test]
+fn one_slow_disk_delays_no_force_not_even_the_wards() {
+    for host in 0..4 {
+        let mut world = open(0, 4);
+        world.weather.slow_disks.insert(host, ms(500));
+        assert!((0..50).all(|_| world.force(1) < ms(5)), "host {host}");
+    }
+}
+
+#[test]
+fn a_doubt_does_not_depose_a_ward_that_is_in_charge_however_slow_the_disks() {
+    let mut world = open(0, 4);
+    world.weather.slow_disks.extend((0..4).map(|host| (host, ms(900))));
+    let txn = world.start_force(1);
+    world.pass(ms(600));
+    assert_eq!(world.process(0).replicas.standing(), Standing::Open);
+    assert_eq!(world.resolve(&[1, 2, 3], txn).0, Outcome::Committed);
+    assert_eq!(world.count("takeovers"), 0);
+}
+
+#[test]
+fn guardians_take_over_at_once_from_a_dead_ward_whichever_has_the_best_log() {
+    for seed in 0..60 {
+        let mut world = open(seed, 4);
+        world.weather.jitter_us = 200;
+        world
+            .weather
+            .cuts
+            .extend((1..4).filter(|host| seed >> host & 1 == 1).map(|host| (0, host)));
+        let txn = world.start_force(1);
+        world.kill(world.runs[0]);
+        world.weather.cuts.clear();
+        let (_, took) = world.resolve(&[1, 2, 3], txn);
+        assert!(took < ms(20), "seed {seed}: {took:?}");
+        assert_eq!(world.count("takeovers"), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_silent_ward_loses_its_decision_but_not_its_records() {
+    let mut world = open(0, 4);
+    world.cut_off(0);
+    let txn = world.start_force(3);
+    let (outcome, took) = world.resolve(&[1, 2, 3], txn);
+    assert!(outcome == Outcome::Aborted && took < ms(170), "{outcome:?} after {took:?}");
+    world.pass(ms(300));
+    assert_eq!(world.process(0).replicas.standing(), Standing::NoMajority);
+
+    world.weather.cuts.clear();
+    assert!(world.finish_force().unwrap() < ms(500));
+    let ledger = world.process(0).replicas.ledger(0).unwrap();
+    assert_eq!((ledger.outcome(txn), ledger.stream("hoarding").unwrap().next), (outcome, 3));
+}
+
+#[test]
+fn a_ward_that_can_only_speak_or_only_hear_is_taken_over() {
+    for cut in [|host| (0, host), |host| (host, 0)] {
+        let mut world = open(0, 4);
+        world.weather.cuts.extend((1..4).map(cut));
+        let txn = world.start_force(1);
+        assert!(world.resolve(&[1, 2, 3], txn).1 < ms(170));
+        world.pass(ms(1000));
+        assert_eq!(world.count("takeovers"), 1);
+    }
+}
+
+#[test]
+fn a_takeover_needs_few_fsyncs_when_each_takes_half_a_second() {
+    for seed in 0..20 {
+        let mut world = open(seed, 4);
+        world.weather.jitter_us = 200;
+        world.weather.slow_disks.extend((1..4).map(|host| (host, ms(500))));
+        let txn = world.start_force(1);
+        world.kill(world.runs[0]);
+        let (_, took) = world.resolve(&[1, 2, 3], txn);
+        assert!(took < ms(2100), "seed {seed}: {took:?}");
+    }
+}
+
+#[test]
+fn a_group_goes_on_with_one_replica_dead_and_another_just_restarted() {
+    let mut world = open(0, 4);
+    let txn = world.start_force(1);
+    world.finish_force();
+    world.kill(world.runs[0]);
+    world.kill(world.runs[1]);
+    world.start(1);
+    let (outcome, took) = world.resolve(&[1, 2, 3], txn);
+    assert!(outcome == Outcome::Committed && took < ms(100), "{outcome:?} after {took:?}");
+}
+
+#[test]
+fn a_ward_catches_up_by_itself_when_the_guardian_that_took_over_is_gone() {
+    let mut world = open(0, 4);
+    world.cut_off(0);
+    let txn = world.start_force(1);
+    world.resolve(&[1, 2, 3], txn);
+    world.kill(world.runs[1]);
+    world.weather.cuts.clear();
+    assert!(world.finish_force().unwrap() < ms(200));
+}
+
+#[test]
+fn a_fleet_that_lost_power_comes_back_with_any_number_of_replicas() {
+    for replicas in 1..=4 {
+        let mut world = open(0, replicas);
+        world.force(5);
+        world.runs.clone().into_iter().for_each(|run| world.kill(run));
+        (0..replicas).for_each(|host| world.start(host));
+        assert!(world.reopen().unwrap() < ms(50), "{replicas} replicas");
+    }
+}
+
+#[test]
+fn an_old_disk_waits_for_the_one_replica_that_knows_better() {
+    let mut world = open(0, 4);
+    let backup = world.process(0).storage.clone();
+    world.cut_off(3);
+    world.force(100);
+    world.kill(world.runs[0]);
+    world.weather.cuts.clear();
+    world.cut_off(1);
+    world.cut_off(2);
+    world.start_from(0, backup);
+    assert_eq!(world.reopen(), None);
+    assert_eq!(world.process(0).replicas.standing(), Standing::AtGate);
+
+    world.weather.cuts.clear();
+    world.cut_off(1);
+    world.reopen().unwrap();
+    assert_eq!(world.process(0).replicas.ledger(0).unwrap().stream("hoarding").unwrap().next, 100);
+}
+
+#[test]
+fn empty_disks_do_not_vouch_for_each_other() {
+    let mut world = open(0, 4);
+    world.force(10);
+    for host in 0..3 {
+        world.kill(world.runs[host as usize]);
+        world.start_from(host, MemoryStorage::new());
+    }
+    world.pass(ms(100));
+    world.kill(world.runs[1]);
+    world.start(1);
+    assert_eq!(world.reopen(), None);
+    assert_eq!(world.process(0).replicas.standing(), Standing::Rebuilding);
+}
+
+#[test]
+fn an_old_copy_that_wakes_up_is_not_confirmed_and_stops() {
+    let mut world = open(0, 4);
+    let old = world.runs[0];
+    world.pause(old, ms(2000));
+    world.start_from(0, MemoryStorage::new());
+    world.reopen().unwrap();
+    world.turn(old, |process, truth| process.ward.confirm(&mut process.replicas, truth));
+    world.pass(ms(4000));
+    assert!(!world.processes.contains_key(&old));
+    assert_eq!(world.process(0).replicas.standing(), Standing::Open);
+}
+
+#[test]
+fn the_log_stops_growing_although_a_guardian_is_dead() {
+    let mut world = open(0, 4);
+    world.kill(world.runs[3]);
+    for _ in 0..2000 {
+        world.force(1);
+        assert!(world.process(0).storage.used_bytes() <= 20 * u64::from(SEGMENT_BYTES));
+    }
+    world.start(3);
+    world.pass(ms(500));
+    assert_eq!(world.process(3).replicas.ledger(0), world.process(0).replicas.ledger(0));
+}
+
+#[test]
+fn a_disk_that_is_not_this_hosts_is_refused() {
+    let world = open(0, 4);
+    let mut storage = world.process(1).storage.clone();
+    let recover = |world: &World, storage: &mut MemoryStorage| {
+        Replicas::recover(&world.config(0), storage, Time(0), 0).map(drop)
+    };
+    assert!(matches!(recover(&world, &mut storage), Err(Fatal::Unusable(_))));
+    assert!(matches!(Replicas::init(&world.config(1), &mut storage), Err(Fatal::Unusable(_))));
+    let alone = open(0, 1);
+    assert!(matches!(recover(&alone, &mut MemoryStorage::new()), Err(Fatal::Unusable(_))));
+}

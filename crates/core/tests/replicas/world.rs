@@ -1,0 +1,248 @@
+//! Processes, disks and a network under one seed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use amalgam_core::{
+    Config, Fatal, Outbox, Output, Placement, Time,
+    log::{DiskRequest, MemoryStorage},
+    replica::Replicas,
+};
+use amalgam_wire::{HostId, peer::Message, replica::GroupMessage};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+
+use crate::ward::{Truth, Ward};
+
+pub const SEGMENT_BYTES: u32 = 8 << 10;
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Runs are numbered in the order in which they start.
+pub type Run = usize;
+
+pub struct Process {
+    pub host: HostId,
+    pub replicas: Replicas,
+    pub ward: Ward,
+    pub storage: MemoryStorage,
+    pub out: Outbox,
+    pub paused_until: Time,
+}
+
+enum Input {
+    Message(HostId, GroupMessage),
+    LinkLost(HostId),
+    Disk(DiskRequest),
+}
+
+#[derive(Default)]
+pub struct Weather {
+    pub loss: f64,
+    /// The share of messages that come twice, the second time up to a second late.
+    pub echoes: f64,
+    pub jitter_us: u64,
+    /// From the first host to the second.
+    pub cuts: BTreeSet<(HostId, HostId)>,
+    pub slow_disks: BTreeMap<HostId, Duration>,
+}
+
+pub struct World {
+    pub now: Time,
+    pub rng: SmallRng,
+    pub placement: Placement,
+    pub weather: Weather,
+    pub processes: BTreeMap<Run, Process>,
+    /// The current run of each host.
+    pub runs: Vec<Run>,
+    /// The disks of hosts that are down.
+    pub shelf: BTreeMap<HostId, MemoryStorage>,
+    pub truth: Truth,
+    pub messages_sent: u64,
+    last_run: Run,
+    queue: BTreeMap<(Time, u64), (Run, Input)>,
+    queued: u64,
+    past_counts: BTreeMap<&'static str, u64>,
+}
+
+impl World {
+    pub fn new(seed: u64, hosts: u32, replicas: u32) -> Self {
+        let mut world = Self {
+            now: Time(1_800_000_000_000_000),
+            rng: SmallRng::seed_from_u64(seed),
+            placement: Placement::ring(hosts, replicas),
+            weather: Weather::default(),
+            processes: BTreeMap::new(),
+            runs: vec![0; hosts as usize],
+            shelf: BTreeMap::new(),
+            truth: Truth::default(),
+            messages_sent: 0,
+            last_run: 0,
+            queue: BTreeMap::new(),
+            queued: 0,
+            past_counts: BTreeMap::new(),
+        };
+        for host in 0..hosts {
+            let mut storage = MemoryStorage::new();
+            Replicas::init(&world.config(host), &mut storage).unwrap();
+            world.start_from(host, storage);
+        }
+        world
+    }
+
+    pub fn config(&self, host: HostId) -> Config {
+        Config { segment_bytes: SEGMENT_BYTES, ..Config::new(host, self.placement.clone()) }
+    }
+
+    pub fn process(&self, host: HostId) -> &Process {
+        &self.processes[&self.runs[host as usize]]
+    }
+
+    /// Over all runs so far.
+    pub fn count(&self, event: &str) -> u64 {
+        let present = self.processes.values().flat_map(|process| process.out.counters());
+        let present = present.filter(|&(name, _)| name == event).map(|(_, count)| count);
+        present.chain(self.past_counts.get(event).copied()).sum()
+    }
+
+    pub fn start(&mut self, host: HostId) {
+        if let Some(storage) = self.shelf.remove(&host) {
+            self.start_from(host, storage);
+        }
+    }
+
+    /// A run that is still there becomes an old copy.
+    pub fn start_from(&mut self, host: HostId, mut storage: MemoryStorage) {
+        let seed = self.rng.random();
+        let replicas = Replicas::recover(&self.config(host), &mut storage, self.now, seed).unwrap();
+        self.last_run += 1;
+        let (run, out, paused_until) = (self.last_run, Outbox::default(), self.now);
+        let ward = Ward::new(host, run);
+        self.processes.insert(run, Process { host, replicas, ward, storage, out, paused_until });
+        self.runs[host as usize] = run;
+        self.shelf.remove(&host);
+    }
+
+    /// With a loss of power.
+    pub fn kill(&mut self, run: Run) {
+        let Some(Process { host, mut storage, out, .. }) = self.processes.remove(&run) else {
+            return;
+        };
+        for (name, count) in out.counters() {
+            *self.past_counts.entry(name).or_default() += count;
+        }
+        if self.runs[host as usize] == run {
+            storage.power_loss(self.rng.random());
+            self.shelf.insert(host, storage);
+        }
+    }
+
+    pub fn pause(&mut self, run: Run, duration: Duration) {
+        if let Some(process) = self.processes.get_mut(&run) {
+            process.paused_until = self.now + duration;
+        }
+    }
+
+    /// One turn of a process, which starts with `input`.
+    pub fn turn<T>(&mut self, run: Run, input: impl FnOnce(&mut Process, &mut Truth) -> T) -> T {
+        let process = self.processes.get_mut(&run).unwrap();
+        let result = input(process, &mut self.truth);
+        process.replicas.flush(self.now, &mut process.out);
+        while let Some(event) = process.replicas.poll_event() {
+            process.ward.handle(event, &mut process.replicas, &mut self.truth);
+        }
+        let host = process.host;
+        while let Some(output) = self.processes.get_mut(&run).and_then(|process| process.out.poll())
+        {
+            match output {
+                Output::Message(to, Message::Replica(message)) => self.send(run, host, to, message),
+                Output::Disk(request) => {
+                    let usual = Duration::from_micros(self.rng.random_range(200..2000));
+                    let delay = self.weather.slow_disks.get(&host).copied().unwrap_or(usual);
+                    self.enqueue(self.now + delay, run, Input::Disk(request));
+                }
+                Output::Stop(Fatal::Replaced) => {
+                    let copies = self.processes.values().filter(|process| process.host == host);
+                    assert!(copies.count() > 1 || self.runs[host as usize] != run, "not replaced");
+                    self.kill(run);
+                }
+                other => panic!("host {host}: {other:?}"),
+            }
+        }
+        result
+    }
+
+    pub fn pass(&mut self, duration: Duration) {
+        self.pass_until(duration, |_| false);
+    }
+
+    /// How long it took, if it came true in time.
+    pub fn pass_until(
+        &mut self,
+        limit: Duration,
+        done: impl Fn(&Self) -> bool,
+    ) -> Option<Duration> {
+        let (start, mut turns_at_once) = (self.now, 0);
+        while !done(self) {
+            let wakes = self.processes.iter().filter_map(|(&run, process)| {
+                Some((process.replicas.wake_at()?.max(process.paused_until), Some(run)))
+            });
+            let input = self.queue.first_key_value().map(|(&(at, _), _)| (at, None));
+            let Some((at, waking)) =
+                wakes.chain(input).min().filter(|&(at, _)| at <= start + limit)
+            else {
+                self.now = start + limit;
+                return None;
+            };
+            turns_at_once = if at > self.now { 0 } else { turns_at_once + 1 };
+            assert!(turns_at_once < 100_000, "time stands still");
+            self.now = self.now.max(at);
+            match waking {
+                Some(run) => self.turn(run, |_, _| {}),
+                None => self.deliver(),
+            }
+        }
+        Some(self.now.since(start))
+    }
+
+    fn deliver(&mut self) {
+        let (_, (run, input)) = self.queue.pop_first().unwrap();
+        let Some(process) = self.processes.get(&run) else { return };
+        let now = self.now;
+        if process.paused_until > now {
+            return self.enqueue(process.paused_until, run, input);
+        }
+        self.turn(run, |Process { replicas, storage, out, .. }, _| match input {
+            Input::Message(from, message) => replicas.handle_message(now, from, message, out),
+            Input::LinkLost(peer) => replicas.handle_link_lost(now, peer, out),
+            Input::Disk(request) => replicas.handle_disk(now, request.execute(storage), out),
+        });
+    }
+
+    /// To any copy of the host.
+    fn send(&mut self, sender: Run, from: HostId, to: HostId, message: GroupMessage) {
+        self.messages_sent += 1;
+        if self.weather.cuts.contains(&(from, to)) || self.rng.random_bool(self.weather.loss) {
+            return;
+        }
+        let at = self.now
+            + Duration::from_micros(250 + self.rng.random_range(0..=self.weather.jitter_us));
+        let copies = self.processes.iter().filter(|(_, process)| process.host == to);
+        let Some((&run, _)) = copies.choose(&mut self.rng) else {
+            return self.enqueue(at, sender, Input::LinkLost(to));
+        };
+        if self.rng.random_bool(self.weather.echoes) {
+            let late = at + ms(self.rng.random_range(0..1000));
+            self.enqueue(late, run, Input::Message(from, message.clone()));
+        }
+        self.enqueue(at, run, Input::Message(from, message));
+    }
+
+    fn enqueue(&mut self, at: Time, run: Run, input: Input) {
+        self.queued += 1;
+        self.queue.insert((at, self.queued), (run, input));
+    }
+}
