@@ -1,0 +1,153 @@
+//! The confirmation of a deadlock, racing with waits that come and go and with other aborts.
+//!
+//! Transaction `i` may hold lock `i` and wait for the next lock in a ring. Every root and every
+//! lock table is on a host of its own, so each is read at a different instant. The search sees
+//! only the detectors' copies of the waits, which may be of any age.
+
+use stateright::{Model, Property};
+
+const RING: usize = 3;
+const WAITS_MAX: u8 = 2;
+const NO_PHANTOM: &str = "a victim was in a real cycle";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    AskTables,
+    AskRoots,
+    /// And not the detector's copy of it.
+    AskTheTableItself,
+    /// A later wait between the same two transactions is another edge.
+    CompareIds,
+    /// No question is asked until the whole cycle has been seen.
+    SearchFirst,
+}
+
+#[derive(Debug)]
+struct Confirmation {
+    without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Member {
+    /// At its root. Its locks and waits go some time later.
+    aborted: bool,
+    holds: bool,
+    waits_begun: u8,
+    /// The id of its wait: in the lock table, in the detector's copy, and as the search saw it.
+    wait: Option<u8>,
+    reported: Option<u8>,
+    seen: Option<u8>,
+    edge_confirmed: bool,
+    root_confirmed: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+struct Ring {
+    members: [Member; RING],
+    cycle_was_real: bool,
+    victim_aborted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Lock,
+    Wait,
+    StopWaiting,
+    Abort,
+    Unlock,
+    Report,
+    Search,
+    ConfirmEdge,
+    ConfirmRoot,
+    AbortAsVictim,
+}
+
+impl Confirmation {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn is_confirmed(&self, member: &Member) -> bool {
+        member.seen.is_some()
+            && (member.edge_confirmed || !self.keeps(Rule::AskTables))
+            && (member.root_confirmed || !self.keeps(Rule::AskRoots))
+    }
+}
+
+impl Model for Confirmation {
+    type State = Ring;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<Ring> {
+        vec![Ring::default()]
+    }
+
+    fn actions(&self, _: &Ring, actions: &mut Vec<(usize, Step)>) {
+        use Step::*;
+        let steps =
+            [Lock, Wait, StopWaiting, Abort, Unlock, Report, Search, ConfirmEdge, ConfirmRoot];
+        actions.extend((0..RING).flat_map(|member| steps.map(|step| (member, step))));
+        actions.push((0, AbortAsVictim));
+    }
+
+    fn next_state(&self, old: &Ring, (index, step): (usize, Step)) -> Option<Ring> {
+        let mut ring = old.clone();
+        let next_is_held = old.members[(index + 1) % RING].holds;
+        let all_seen = old.members.iter().all(|member| member.seen.is_some());
+        let may_confirm = all_seen || !self.keeps(Rule::SearchFirst);
+        let me = &mut ring.members[index];
+        match step {
+            Step::Lock if !me.aborted => me.holds = true,
+            // The call may have been on its way when the root aborted.
+            Step::Wait if next_is_held && me.wait.is_none() && me.waits_begun < WAITS_MAX => {
+                me.wait = Some(me.waits_begun);
+                me.waits_begun += 1;
+            }
+            Step::StopWaiting => me.wait = None,
+            Step::Abort => me.aborted = true,
+            Step::Unlock if me.aborted => {
+                me.holds = false;
+                ring.members[(index + RING - 1) % RING].wait = None;
+            }
+            Step::Report => me.reported = me.wait,
+            Step::Search if me.seen.is_none() => me.seen = me.reported,
+            Step::ConfirmEdge if may_confirm && me.seen.is_some() => {
+                let now = if self.keeps(Rule::AskTheTableItself) { me.wait } else { me.reported };
+                me.edge_confirmed |=
+                    now == me.seen || !self.keeps(Rule::CompareIds) && now.is_some();
+            }
+            Step::ConfirmRoot if may_confirm && !me.aborted => me.root_confirmed = true,
+            Step::AbortAsVictim if !me.aborted => {
+                ring.victim_aborted = old.members.iter().all(|member| self.is_confirmed(member));
+                me.aborted = ring.victim_aborted;
+            }
+            _ => return None,
+        }
+        if self.keeps(Rule::AskTheTableItself) && ring.members[index].seen.is_some() {
+            // Nobody reads the copy again, and dropping it saves most of the states.
+            ring.members[index].reported = None;
+        }
+        ring.cycle_was_real |= ring.members.iter().all(|it| it.wait.is_some() && !it.aborted);
+        Some(ring)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_PHANTOM, |_, it: &Ring| it.cycle_was_real || !it.victim_aborted),
+            Property::sometimes("there is a victim", |_, it: &Ring| it.victim_aborted),
+        ]
+    }
+}
+
+#[test]
+fn no_victim_is_innocent() {
+    assert_eq!(crate::broken_property(Confirmation { without: None }), None);
+}
+
+#[test]
+fn every_rule_is_needed() {
+    use Rule::*;
+    for rule in [AskTables, AskRoots, AskTheTableItself, CompareIds, SearchFirst] {
+        assert_eq!(crate::broken_property(Confirmation { without: Some(rule) }), Some(NO_PHANTOM));
+    }
+}

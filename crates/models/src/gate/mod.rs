@@ -1,0 +1,242 @@
+//! The restart gate of four replicas: what may happen to them, and what must hold.
+
+mod protocol;
+
+use stateright::{Model, Property};
+
+use self::protocol::{
+    Fault::{self, *},
+    Group, HOSTS, OLD_COPY, Replica, Role, Step,
+};
+use crate::broken_property;
+
+const NOTHING_LOST: &str = "committed logs agree";
+const DURABLE: &str = "a majority holds what is committed, or is at the gate to fetch it";
+const ONE_LEADER: &str = "a term has one leader";
+const PROGRESS: &str = "any three replicas can commit";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    /// A replica that starts neither votes nor acknowledges until it has passed the gate.
+    Gate,
+    HearTwo,
+    /// A peer that knows a higher incarnation makes the asker start again above it.
+    HigherIncarnation,
+    /// No two runs have the same.
+    UniqueIncarnation,
+    /// A replica that hears of a higher incarnation of itself goes through the gate again.
+    StartOverWhenOutranked,
+    /// What an incarnation said counts for nothing with those who know of a newer one.
+    Void,
+    /// The same goes for its answers at the gate.
+    VoidAnswers,
+    /// Those answers bring back what the asker once knew of the others' incarnations.
+    LearnIncarnations,
+    SpendVote,
+    /// The copy includes what its holder does not know to be committed.
+    CopyUncommitted,
+    /// From the holder, without waiting for a leader.
+    CopyDirectly,
+    AnswerAtGate,
+    /// The answer of a replica that knows itself to be empty does not count.
+    IgnoreEmpty,
+    /// Of the fault model: at most one replica at a time has forgotten, unless all of them know it.
+    OneForgetter,
+    /// Of the fault model: a replaced copy counts as that one for as long as it runs.
+    OldCopyIsForgetter,
+}
+
+#[derive(Clone, Debug)]
+struct Gate {
+    without: Option<Rule>,
+    /// The faults of a run, in order. Each may strike any replica at any moment.
+    faults: Vec<Fault>,
+    campaigns_max: u8,
+    check_progress: bool,
+}
+
+impl Gate {
+    fn new(faults: &[Fault], campaigns_max: u8) -> Self {
+        Self { without: None, faults: faults.to_vec(), campaigns_max, check_progress: false }
+    }
+
+    fn without(self, rule: Rule) -> Self {
+        Self { without: Some(rule), ..self }
+    }
+
+    fn with_progress(self) -> Self {
+        Self { check_progress: true, ..self }
+    }
+
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn tolerates(&self, group: &Group, victim: usize, fault: Fault) -> bool {
+        let old_copy_runs = group.replicas[OLD_COPY].role != Role::Stopped;
+        let mut others = (0..HOSTS).filter(|&it| it != victim).map(|it| &group.replicas[it]);
+        let clash = others.any(|it| it.forgot && !(it.disk.empty && fault == Wipe))
+            || old_copy_runs && self.keeps(Rule::OldCopyIsForgetter);
+        fault == Restart || !clash || !self.keeps(Rule::OneForgetter)
+    }
+
+    /// Whether the three others commit a new entry, if `dead` stays away and nothing more fails.
+    fn can_commit_without(&self, group: &Group, dead: usize) -> bool {
+        let live: Vec<_> = (0..HOSTS).filter(|&host| host != dead).collect();
+        let others = |me| live.iter().copied().filter(move |&host| host != me);
+        let mut group = group.clone();
+        for _round in 0..4 {
+            for &me in &live {
+                let peers: Vec<_> = others(me).collect();
+                for step in [Step::Ask(peers[0]), Step::Ask(peers[1])] {
+                    group.step(self, me, step);
+                }
+                if group.replicas[me].role == Role::Leader {
+                    self.exchange(&mut group, me, peers);
+                }
+            }
+        }
+        let best = *live.iter().max_by_key(|&&it| group.replicas[it].disk.log).expect("three live");
+        let term = group.replicas.iter().map(|it| it.disk.term).max().expect("four replicas");
+        while group.replicas[best].disk.term <= term {
+            if group.step(self, best, Step::Campaign).is_none() {
+                return false;
+            }
+        }
+        self.exchange(&mut group, best, others(best).collect());
+        self.exchange(&mut group, best, others(best).collect());
+        group.committed >> (term + 1) == 1
+    }
+
+    fn exchange(&self, group: &mut Group, me: usize, peers: Vec<usize>) {
+        group.promises.clear();
+        for peer in peers {
+            group.step(self, peer, Step::Receive(group.replicas[me].request()));
+        }
+        if let (Some(&first), Some(&second)) = (group.promises.first(), group.promises.last()) {
+            group.step(self, me, Step::Count(first, second));
+        }
+    }
+}
+
+impl Model for Gate {
+    type State = Group;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<Group> {
+        vec![Group::new()]
+    }
+
+    fn actions(&self, group: &Group, actions: &mut Vec<(usize, Step)>) {
+        for (me, replica) in group.replicas.iter().enumerate() {
+            let mut offer = |step| actions.push((me, step));
+            match replica.role {
+                Role::Stopped => continue,
+                Role::AtGate | Role::Follower => {}
+                Role::Candidate | Role::Leader => {
+                    for second in &group.promises {
+                        group
+                            .promises
+                            .range(..second)
+                            .for_each(|&it| offer(Step::Count(it, *second)));
+                    }
+                }
+            }
+            (0..=OLD_COPY).for_each(|peer| offer(Step::Ask(peer)));
+            group.requests.iter().for_each(|&request| offer(Step::Receive(request)));
+            if group.campaigns < self.campaigns_max {
+                offer(Step::Campaign);
+            }
+            match self.faults.get(group.faults as usize) {
+                _ if me == OLD_COPY => offer(Step::Stop),
+                Some(&fault) if self.tolerates(group, me, fault) => offer(Step::Suffer(fault)),
+                _ => {}
+            }
+        }
+    }
+
+    fn next_state(&self, group: &Group, (me, step): (usize, Step)) -> Option<Group> {
+        let mut group = group.clone();
+        group.step(self, me, step).map(|()| group)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_LOST, |_, group: &Group| !group.diverged),
+            Property::always(DURABLE, |_, group: &Group| {
+                let holds =
+                    |it: &&Replica| it.forgot || it.disk.log & group.committed == group.committed;
+                group.replicas[..HOSTS].iter().filter(holds).count() > HOSTS / 2
+            }),
+            Property::always(ONE_LEADER, |_, group: &Group| !group.two_leaders),
+            Property::always(PROGRESS, |gate: &Gate, group| {
+                !gate.check_progress || (0..HOSTS).all(|dead| gate.can_commit_without(group, dead))
+            }),
+        ]
+    }
+}
+
+fn holds(faults: &[Fault], campaigns_max: u8) {
+    assert_eq!(broken_property(Gate::new(faults, campaigns_max)), None);
+}
+
+#[test]
+fn it_is_safe_through_two_elections() {
+    holds(&[RollBack], 2);
+}
+
+#[test]
+fn it_is_safe_when_replicas_forget_one_after_another() {
+    holds(&[RollBack, RollBack], 1);
+    holds(&[RollBack, RollBack, RollBack], 0);
+}
+
+#[test]
+fn it_is_safe_when_a_replica_forgets_while_another_is_at_the_gate() {
+    holds(&[Restart, RollBack, RollBack], 0);
+}
+
+#[test]
+fn it_is_safe_with_two_empty_disks_or_an_old_copy() {
+    holds(&[Wipe, Wipe], 0);
+    holds(&[Replace, RollBack], 0);
+}
+
+#[test]
+fn any_three_replicas_can_always_go_on() {
+    let one = [RollBack, Wipe, Replace].map(|fault| Gate::new(&[fault], 1));
+    let two = [Restart, RollBack, Wipe].map(|fault| Gate::new(&[Restart, fault], 0));
+    for gate in one.into_iter().chain(two).chain([Gate::new(&[RollBack, RollBack], 0)]) {
+        assert_eq!(broken_property(gate.with_progress()), None);
+    }
+}
+
+#[test]
+fn every_rule_for_safety_is_needed() {
+    let cases: [(Rule, &[Fault]); 11] = [
+        (Rule::Gate, &[RollBack]),
+        (Rule::HearTwo, &[RollBack]),
+        (Rule::Void, &[RollBack]),
+        (Rule::CopyUncommitted, &[RollBack]),
+        (Rule::UniqueIncarnation, &[RollBack, RollBack]),
+        (Rule::HigherIncarnation, &[RollBack, RollBack, RollBack]),
+        (Rule::LearnIncarnations, &[RollBack, RollBack, RollBack]),
+        (Rule::VoidAnswers, &[Restart, RollBack, RollBack]),
+        (Rule::IgnoreEmpty, &[Wipe, Wipe]),
+        (Rule::OneForgetter, &[RollBack, RollBack]),
+        (Rule::OldCopyIsForgetter, &[Replace, RollBack]),
+    ];
+    for (rule, faults) in cases {
+        assert_eq!(broken_property(Gate::new(faults, 0).without(rule)), Some(DURABLE), "{rule:?}");
+    }
+    let gate = Gate::new(&[RollBack, RollBack], 1).without(Rule::SpendVote);
+    assert_eq!(broken_property(gate), Some(ONE_LEADER));
+}
+
+#[test]
+fn every_rule_for_progress_is_needed() {
+    for rule in [Rule::CopyDirectly, Rule::AnswerAtGate, Rule::StartOverWhenOutranked] {
+        let gate = Gate::new(&[Restart, RollBack], 0).with_progress().without(rule);
+        assert_eq!(broken_property(gate), Some(PROGRESS), "{rule:?}");
+    }
+}

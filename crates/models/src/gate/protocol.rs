@@ -1,0 +1,317 @@
+//! Raft with the restart gate, one step at a time.
+//!
+//! Each leader writes one entry, so a log is a set of terms, and the better of two logs is the
+//! greater number. Requests stay in flight for ever. Replies are counted at the last
+//! possible moment, all at once, which is when the counter knows least about who has restarted.
+
+use std::collections::BTreeSet;
+
+use super::{Gate, Rule};
+
+pub const HOSTS: usize = 4;
+/// Where a replaced copy of some host goes on running.
+pub const OLD_COPY: usize = HOSTS;
+
+/// A bit for each term that has an entry.
+type Log = u16;
+/// The newest known incarnation of each host.
+type Incarnations = [u8; HOSTS];
+
+/// An incarnation is a count of starts, followed by a number below this that no other run has.
+const RUNS: u8 = 4;
+
+fn above(incarnation: u8, random: u8) -> u8 {
+    (incarnation / RUNS + 1) * RUNS + random
+}
+
+fn merged(first: Incarnations, second: Incarnations) -> Incarnations {
+    std::array::from_fn(|host| first[host].max(second[host]))
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Disk {
+    pub term: u8,
+    vote_spent: bool,
+    pub log: Log,
+    known: Incarnations,
+    pub empty: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    #[default]
+    Stopped,
+    AtGate,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Replica {
+    pub host: u8,
+    pub role: Role,
+    pub disk: Disk,
+    /// It has lost something, whether it can tell or not, and is not yet through the gate.
+    pub forgot: bool,
+    /// The first of the two that it needs, and whose it is.
+    answer: Option<(u8, Disk)>,
+}
+
+/// A candidate's request for a vote, or a leader's to store its log.
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Request {
+    role: Role,
+    from: u8,
+    term: u8,
+    log: Log,
+    known: Incarnations,
+}
+
+/// Who asks, as what, and in which term.
+type Round = (u8, Role, u8);
+
+impl Request {
+    fn round(&self) -> Round {
+        (self.from, self.role, self.term)
+    }
+}
+
+/// A vote or an acknowledgement. It may reach a later run of the host that asked.
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Promise {
+    to: Round,
+    from: u8,
+    known: Incarnations,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Restart,
+    RollBack,
+    Wipe,
+    /// A backup is started while the host still runs.
+    Replace,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Campaign,
+    Receive(Request),
+    Count(Promise, Promise),
+    Suffer(Fault),
+    Ask(usize),
+    Stop,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+pub struct Group {
+    pub replicas: [Replica; HOSTS + 1],
+    pub requests: BTreeSet<Request>,
+    pub promises: BTreeSet<Promise>,
+    pub campaigns: u8,
+    pub faults: u8,
+    /// What only the model knows: the terms that had a leader, and the longest committed log.
+    led: Log,
+    pub committed: Log,
+    pub two_leaders: bool,
+    pub diverged: bool,
+}
+
+impl Group {
+    /// Host 0 campaigns in term 1, and the votes of hosts 1 and 2 are on their way.
+    pub fn new() -> Self {
+        let mut group = Self::default();
+        for (host, replica) in (0..).zip(&mut group.replicas[..HOSTS]) {
+            let disk = Disk { term: (host < 3).into(), vote_spent: host < 3, ..Disk::default() };
+            *replica = Replica { host, role: Role::Follower, disk, ..Replica::default() };
+        }
+        group.replicas[0].role = Role::Candidate;
+        let vote = |from| Promise { to: (0, Role::Candidate, 1), from, known: [0; HOSTS] };
+        group.promises.extend([vote(1), vote(2)]);
+        group
+    }
+
+    /// `None` if the replica would not take this step.
+    pub fn step(&mut self, rules: &Gate, me: usize, step: Step) -> Option<()> {
+        match (self.replicas[me].role, step) {
+            (Role::Stopped, _) => return None,
+            (_, Step::Ask(peer)) => self.ask(rules, me, peer)?,
+            (Role::AtGate, Step::Campaign) => return None,
+            (_, Step::Campaign) => self.campaign(me),
+            (_, Step::Receive(request)) => self.receive(rules, me, request)?,
+            (_, Step::Count(first, second)) => self.count(rules, me, [first, second])?,
+            (_, Step::Suffer(fault)) => self.suffer(rules, me, fault),
+            (_, Step::Stop) => self.replicas[me] = Replica::default(),
+        }
+        let replicas = &self.replicas;
+        self.promises.retain(|promise| replicas.iter().any(|it| it.may_yet_count(promise.to)));
+        self.requests.retain(|request| {
+            request.role == Role::Leader
+                || replicas.iter().any(|it| it.may_yet_count(request.round()))
+        });
+        Some(())
+    }
+
+    fn campaign(&mut self, me: usize) {
+        let disk = &mut self.replicas[me].disk;
+        (disk.term, disk.vote_spent) = (disk.term + 1, true);
+        self.campaigns += 1;
+        self.take_role(me, Role::Candidate);
+    }
+
+    fn lead(&mut self, me: usize) {
+        let disk = &mut self.replicas[me].disk;
+        disk.log |= 1 << disk.term;
+        self.two_leaders |= self.led & 1 << disk.term != 0;
+        self.led |= 1 << disk.term;
+        self.take_role(me, Role::Leader);
+    }
+
+    fn take_role(&mut self, me: usize, role: Role) {
+        self.replicas[me].role = role;
+        self.requests.insert(self.replicas[me].request());
+    }
+
+    fn receive(&mut self, rules: &Gate, me: usize, request: Request) -> Option<()> {
+        let Replica { host, role, disk, .. } = &mut self.replicas[me];
+        let sender = request.from as usize;
+        let outdated = request.known[sender] < disk.known[sender];
+        if request.from == *host || request.term < disk.term || outdated && rules.keeps(Rule::Void)
+        {
+            return None;
+        }
+        if *role == Role::AtGate {
+            let waits_for_leader = !rules.keeps(Rule::CopyDirectly) && request.role == Role::Leader;
+            return waits_for_leader.then(|| disk.log = disk.log.max(request.log));
+        }
+        let own = disk.known[*host as usize];
+        disk.known = merged(disk.known, request.known);
+        (disk.known[*host as usize] == own).then_some(())?;
+        if request.term > disk.term {
+            (disk.term, disk.vote_spent, *role) = (request.term, false, Role::Follower);
+        }
+        if request.role == Role::Leader {
+            (disk.log, *role) = (request.log, Role::Follower);
+        } else if disk.vote_spent || request.log < disk.log {
+            return None;
+        }
+        disk.vote_spent |= request.role == Role::Candidate;
+        let promise = Promise { to: request.round(), from: *host, known: disk.known };
+        let author = |it: &Promise| (it.to, it.from, it.known[it.from as usize]);
+        if self.promises.iter().all(|earlier| author(earlier) != author(&promise)) {
+            self.promises.insert(promise);
+        }
+        Some(())
+    }
+
+    /// With the counter's own, two promises make a majority.
+    fn count(&mut self, rules: &Gate, me: usize, promises: [Promise; 2]) -> Option<()> {
+        let Replica { host, role, disk, .. } = &mut self.replicas[me];
+        let mine = promises.iter().all(|promise| promise.to == (*host, *role, disk.term));
+        let known = promises.iter().map(|promise| promise.known).fold(disk.known, merged);
+        let is_current = |host: u8, said: Incarnations| said[host as usize] == known[host as usize];
+        let current = promises.iter().all(|it| is_current(it.from, it.known));
+        if !mine || promises[0].from == promises[1].from || !current && rules.keeps(Rule::Void) {
+            return None;
+        }
+        is_current(*host, disk.known).then_some(())?;
+        disk.known = known;
+        if *role == Role::Candidate {
+            self.lead(me);
+        } else {
+            let (short, long) = (disk.log.min(self.committed), disk.log.max(self.committed));
+            self.diverged |= short & long != short;
+            (self.committed, *role) = (long, Role::Follower);
+        }
+        Some(())
+    }
+
+    fn suffer(&mut self, rules: &Gate, me: usize, fault: Fault) {
+        let old = self.replicas[me];
+        if fault == Fault::Replace {
+            self.replicas[OLD_COPY] = old;
+        }
+        let mut disk = match fault {
+            Fault::Restart => old.disk,
+            _ => Disk { empty: fault == Fault::Wipe, ..Disk::default() },
+        };
+        // Later runs draw lower numbers, which is the harder case.
+        let random = if rules.keeps(Rule::UniqueIncarnation) { RUNS - 1 - self.faults } else { 0 };
+        disk.known[old.host as usize] = above(disk.known[old.host as usize], random);
+        let role = if rules.keeps(Rule::Gate) { Role::AtGate } else { Role::Follower };
+        let forgot = role == Role::AtGate && (old.forgot || fault != Fault::Restart);
+        self.replicas[me] = Replica { host: old.host, role, disk, forgot, ..Replica::default() };
+        self.faults += 1;
+    }
+
+    /// The peer notes the incarnation and answers, or says that the number is too low.
+    fn ask(&mut self, rules: &Gate, me: usize, peer: usize) -> Option<()> {
+        let [asker, peer] = self.replicas.get_disjoint_mut([me, peer]).ok()?;
+        let silent = peer.role == Role::AtGate && !rules.keeps(Rule::AnswerAtGate);
+        if peer.role == Role::Stopped || peer.host == asker.host || silent {
+            return None;
+        }
+        let at_gate = asker.role == Role::AtGate;
+        let mine = &mut asker.disk.known[asker.host as usize];
+        let noted = &mut peer.disk.known[asker.host as usize];
+        if *noted > *mine && rules.keeps(Rule::HigherIncarnation) {
+            // Past the gate too: an earlier run may have got a higher one noted by a single peer.
+            (at_gate || me != OLD_COPY && rules.keeps(Rule::StartOverWhenOutranked))
+                .then_some(())?;
+            (*mine, asker.answer, asker.role) = (above(*noted, *mine % RUNS), None, Role::AtGate);
+            return Some(());
+        }
+        at_gate.then_some(())?;
+        *noted = (*noted).max(*mine);
+        if !peer.disk.empty || !rules.keeps(Rule::IgnoreEmpty) {
+            let second = (peer.host, peer.disk);
+            if let Some(first) = asker.answer.replace(second) {
+                asker.pass(rules, [first, second], self.committed);
+            }
+        }
+        Some(())
+    }
+}
+
+impl Replica {
+    fn pass(&mut self, rules: &Gate, answers: [(u8, Disk); 2], committed: Log) {
+        let Self { host, disk, .. } = *self;
+        let [(first_host, first), (second_host, second)] = answers;
+        let mut known = merged(disk.known, merged(first.known, second.known));
+        known[host as usize] = disk.known[host as usize];
+        let current =
+            answers.iter().all(|(host, it)| it.known[*host as usize] == known[*host as usize]);
+        let best = first.log.max(second.log);
+        if first_host == second_host && rules.keeps(Rule::HearTwo)
+            || !current && rules.keeps(Rule::VoidAnswers)
+            || best > disk.log && !rules.keeps(Rule::CopyDirectly)
+        {
+            return;
+        }
+        let disk = Disk {
+            term: disk.term.max(first.term).max(second.term),
+            vote_spent: rules.keeps(Rule::SpendVote) || disk.vote_spent,
+            log: disk.log.max(if rules.keeps(Rule::CopyUncommitted) {
+                best
+            } else {
+                best & committed
+            }),
+            known: if rules.keeps(Rule::LearnIncarnations) { known } else { disk.known },
+            empty: false,
+        };
+        *self = Self { host, role: Role::Follower, disk, ..Self::default() };
+    }
+
+    pub fn request(&self) -> Request {
+        let Disk { term, log, known, .. } = self.disk;
+        Request { role: self.role, from: self.host, term, log, known }
+    }
+
+    fn may_yet_count(&self, (host, role, term): Round) -> bool {
+        let may_campaign_again = role == Role::Candidate && self.disk.term < term;
+        self.role != Role::Stopped
+            && self.host == host
+            && (may_campaign_again || (self.role, self.disk.term) == (role, term))
+    }
+}
