@@ -1,0 +1,183 @@
+//! What bulk data does to small commits, and how fast a host with 1 GB of state comes back.
+//!
+//! `cargo bench --bench bulk` needs 15 GB under TMPDIR, which should be a real disk.
+
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
+
+use amalgam::{
+    Bytes, Host, HostId,
+    store::{self, Access, Durability},
+};
+use amalgam_lab::{
+    cluster::{LocalCluster, Spec},
+    faults::Fault,
+};
+use anyhow::{Result, ensure};
+use freight::files;
+use futures::future::try_join_all;
+use tokio::time::{interval, sleep};
+
+const HOSTS: u32 = 5;
+/// The host with the state. The small commits are born on the next, which is one of its guardians.
+const LADEN: HostId = 0;
+const SMALL_GAP: Duration = Duration::from_millis(2);
+const FILES: usize = 10;
+const FILE_BYTES: usize = 100_000_000;
+const ROWS: u32 = 5_000_000;
+const ROW_BYTES: usize = 200;
+const ROWS_PER_CALL: u32 = 1000;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    // `cargo test --all-targets` runs this too, without the flag.
+    if std::env::args().any(|argument| argument == "--bench") {
+        large_files().await?;
+        small_rows().await?;
+    }
+    Ok(())
+}
+
+struct Bench {
+    cluster: LocalCluster,
+    host: Host,
+    _directory: tempfile::TempDir,
+}
+
+async fn large_files() -> Result<()> {
+    println!("1 GB in {FILES} files");
+    let bench = Bench::start().await?;
+    let idle = async {
+        sleep(Duration::from_secs(5)).await;
+        Ok(())
+    };
+    bench.measure("nothing", LADEN, idle).await?;
+    let content = &vec![7; FILE_BYTES];
+    let uploads = async {
+        for name in &(0..FILES).map(|file| file.to_string()).collect::<Vec<_>>() {
+            let upload = |txn| async move { files::upload(&txn, LADEN, name, content).await };
+            bench.host.transact(upload).await?;
+        }
+        Ok(())
+    };
+    bench.measure("the uploads", LADEN, uploads).await?;
+    bench.crash_and_wipe("files", &format!("read {} 1000", FILES - 1)).await
+}
+
+async fn small_rows() -> Result<()> {
+    println!("1 GB in {ROWS} rows");
+    let bench = Bench::start().await?;
+    let socket = bench.cluster.socket(LADEN);
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        anyhow::Ok(runtime.block_on(store::serve(socket, "rows", Durability::Recoverable, rows))?)
+    });
+    while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
+    let fill = async {
+        for first in (0..ROWS).step_by(ROWS_PER_CALL as usize) {
+            let fill = |txn: amalgam::Caller| async move {
+                txn.call(LADEN, "rows", first.to_string()).await
+            };
+            bench.host.transact(fill).await?;
+        }
+        Ok(())
+    };
+    bench.measure("filling", LADEN, fill).await?;
+    bench.crash_and_wipe("rows", "last").await
+}
+
+/// Writes a run of rows, scattered over the keys, or reads the last.
+async fn rows(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
+    let key = |row: u32| u64::from(row).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
+    let Ok(first) = String::from_utf8_lossy(&request).parse::<u32>() else {
+        return Ok(txn.get(key(ROWS - 1)).await?.unwrap_or_default());
+    };
+    for row in first..first + ROWS_PER_CALL {
+        txn.put(key(row), [7; ROW_BYTES - 8]).await?;
+    }
+    Ok(Bytes::new())
+}
+
+impl Bench {
+    async fn start() -> Result<Self> {
+        let directory = tempfile::tempdir()?;
+        let spec = Spec::new(env!("CARGO_BIN_EXE_amalgam"), directory.path(), HOSTS)
+            .service("files", ["freight", "files"])
+            .service("inventory", ["freight", "inventory"]);
+        let cluster = LocalCluster::start(spec)?;
+        let long = Duration::from_secs(300);
+        let host = Host::connect(cluster.socket(LADEN + 1)).await?;
+        Ok(Self {
+            cluster,
+            host: host.with_timeout(long).with_patience(long),
+            _directory: directory,
+        })
+    }
+
+    /// Times each fault until this request is answered with data.
+    async fn crash_and_wipe(&self, service: &str, request: &str) -> Result<()> {
+        for (name, fault) in [("a restart", Fault::Kill), ("a rebuild", Fault::Wipe)] {
+            self.wait_until_quiet().await?;
+            let applied = self.cluster.apply(fault, &[LADEN])?;
+            let comeback = async {
+                self.cluster.heal(applied)?;
+                let read = |txn: amalgam::Caller| async move {
+                    txn.call(LADEN, service, request.to_owned()).await
+                };
+                ensure!(!self.host.transact(read).await?.is_empty(), "the data is gone");
+                Ok(())
+            };
+            self.measure(name, LADEN + 2, comeback).await?;
+        }
+        self.cluster.check()
+    }
+
+    /// Lets a checkpoint that is under way finish.
+    async fn wait_until_quiet(&self) -> Result<()> {
+        let written = || anyhow::Ok(self.cluster.status(LADEN)?.counters.get("records").copied());
+        loop {
+            let before = written()?;
+            sleep(Duration::from_secs(1)).await;
+            if written()? == before {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Times `work`, and small commits to `target` meanwhile, each from when it was due.
+    async fn measure(
+        &self,
+        name: &str,
+        target: HostId,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (start, mut work) = (Instant::now(), pin!(work));
+        let (mut ticks, mut commits) = (interval(SMALL_GAP), Vec::new());
+        loop {
+            let due = tokio::select! {
+                done = &mut work => break done?,
+                due = ticks.tick() => due,
+            };
+            let (host, request) = (self.host.clone(), format!("add {} 1", commits.len() % 1000));
+            commits.push(tokio::spawn(async move {
+                let request = &request;
+                let add = |txn: amalgam::Caller| async move {
+                    txn.call(target, "inventory", request.clone()).await
+                };
+                host.transact(add).await.map(|_| due.elapsed())
+            }));
+        }
+        let seconds = start.elapsed().as_secs_f64();
+        let mut waits = try_join_all(commits).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+        waits.sort();
+        let ms = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_secs_f64() * 1e3;
+        let [p50, p99, max] = [50, 99, 100].map(ms);
+        println!(
+            "  {name:<12}{seconds:>5.1} s; small commits on host {target}: \
+             p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms"
+        );
+        Ok(())
+    }
+}

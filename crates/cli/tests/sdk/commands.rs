@@ -1,0 +1,85 @@
+//! `amalgam demo` and `amalgam shell`.
+
+use std::{fs, path::Path, process::Output};
+
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::fleet::{Fleet, amalgam, eventually};
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
+}
+
+/// The processes that have inherited this as their TMPDIR.
+fn processes_under(directory: &Path) -> usize {
+    let mark = format!("TMPDIR={}\0", directory.display());
+    let environment = |process: fs::DirEntry| fs::read(process.path().join("environ")).ok();
+    let environments = fs::read_dir("/proc").unwrap().flatten().filter_map(environment);
+    environments.filter(|environment| String::from_utf8_lossy(environment).contains(&mark)).count()
+}
+
+async fn expect_nothing_left(directory: &Path) {
+    eventually(async || processes_under(directory) == 0).await;
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn the_demo_balances_its_books_and_breaks_its_deadlock() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = amalgam(&["demo"]).env("TMPDIR", directory.path()).output().await.unwrap();
+    let said = text(&output);
+    assert!(output.status.success(), "{said}");
+    let count = |word| said.matches(word).count();
+    assert_eq!(["SIGKILL", "✓", "waits for \"tea\""].map(count), [1, 5, 5], "{said}");
+    expect_nothing_left(directory.path()).await;
+}
+
+#[tokio::test]
+async fn an_interrupted_demo_leaves_nothing_behind() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut demo = amalgam(&["demo"]).env("TMPDIR", directory.path()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("shipped") {}
+    assert!(processes_under(directory.path()) > 30);
+    kill(Pid::from_raw(demo.id().unwrap() as i32), Signal::SIGINT).unwrap();
+    assert_eq!(demo.wait().await.unwrap().code(), Some(130));
+    expect_nothing_left(directory.path()).await;
+}
+
+#[tokio::test]
+async fn the_shell_runs_a_script_up_to_its_first_failure() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let run = async |script: &str| {
+        fs::write(fleet.path("script"), script).unwrap();
+        let mut shell = amalgam(&["shell", "--host", "3", "--dir"]);
+        shell.arg(fleet.cluster.directory()).arg(fleet.path("script")).output().await.unwrap()
+    };
+    let output = run("# Stock up, and move some.
+        call 1 inventory add tea 10
+        begin
+        call 1 inventory take tea 3
+        call 2 inventory add tea 3
+        commit")
+    .await;
+    let said = text(&output);
+    let ["10", begun, "7", "3", "committed"] = said.lines().collect::<Vec<_>>()[..] else {
+        panic!("{said}")
+    };
+    assert!(output.status.success());
+    let id = begun.strip_prefix("begun 3.").unwrap();
+    assert_eq!(text(&run(&format!("outcome 3.{id}\nservices")).await), "committed\ninventory\n");
+
+    let output =
+        run("begin\ncall 2 inventory add tea 8\ncall 1 inventory take tea 8\ncommit").await;
+    let said = text(&output);
+    assert!(
+        !output.status.success() && said.contains("line 3") && said.contains("7 of tea"),
+        "{said}"
+    );
+    assert!(!run("begin\ncall 2 inventory add tea 8").await.status.success());
+    assert_eq!(fleet.call(2, "inventory", "count tea").await, "3");
+}

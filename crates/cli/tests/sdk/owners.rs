@@ -1,0 +1,97 @@
+//! An owner's handles, used well and badly.
+
+use std::time::Duration;
+
+use amalgam::{Error, Outcome, PAYLOAD_BYTES_MAX, Reason, store::Durability};
+use amalgam_lab::faults::Fault;
+use futures::{FutureExt, future::try_join_all};
+
+use crate::fleet::Fleet;
+
+#[tokio::test]
+async fn many_tasks_share_a_connection_and_no_update_is_lost() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    // Opposite orders, so that they deadlock.
+    let tasks = (0..40).map(|task| {
+        let host = fleet.hosts[0].clone();
+        tokio::spawn(async move {
+            host.transact(|txn| async move {
+                txn.call(1 + task % 2, "inventory", "add tea 1").await?;
+                txn.call(2 - task % 2, "inventory", "add tea 1").await
+            })
+            .await
+        })
+    });
+    try_join_all(tasks).await.unwrap().into_iter().for_each(|reply| _ = reply.unwrap());
+    for host in [1, 2] {
+        assert_eq!(fleet.call(host, "inventory", "count tea").await, "40");
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_call_spoils_nothing_but_half_a_call_aborts() {
+    let fleet = Fleet::start(&[]).await;
+    fleet.add_store(1, "disk", Durability::Recoverable).await;
+    let txn = fleet.hosts[0].begin().await.unwrap();
+    txn.call(1, "disk", "put a 1").await.unwrap();
+    assert!(matches!(txn.call(1, "disk", "reject").await, Err(Error::Rejected(_))));
+    assert!(matches!(txn.call(1, "nobody", "").await, Err(Error::Rejected(_))));
+    assert!(matches!(txn.call(9, "disk", "").await, Err(Error::Refused(_))));
+    let huge = vec![0; 9 * PAYLOAD_BYTES_MAX];
+    assert!(matches!(txn.call(1, "disk", huge).await, Err(Error::Refused(_))));
+    let id = txn.id();
+    txn.commit().await.unwrap();
+    assert_eq!(fleet.hosts[3].outcome(id).await, Ok(Outcome::Committed));
+
+    let txn = fleet.hosts[0].begin().await.unwrap();
+    let error = txn.call(1, "disk", "put a 2 reject").await.unwrap_err();
+    assert_eq!((error.reason(), txn.commit().await), (Some(Reason::Vetoed), Err(error)));
+    assert_eq!(fleet.call(1, "disk", "get a").await, "1");
+}
+
+#[tokio::test]
+async fn dropped_futures_strand_nothing() {
+    let fleet = Fleet::start(&[]).await;
+    fleet.add_store(1, "disk", Durability::Recoverable).await;
+    assert!(fleet.hosts[0].begin().now_or_never().is_none());
+    let txn = fleet.hosts[0].begin().await.unwrap();
+    assert!(txn.call(1, "disk", "put a 1").now_or_never().is_none());
+    txn.commit().await.unwrap();
+    assert_eq!(fleet.call(1, "disk", "get a").await, "1");
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn a_deadline_ends_a_wait_for_a_lock() {
+    let fleet = Fleet::start(&[]).await;
+    fleet.add_store(1, "disk", Durability::Recoverable).await;
+    let holder = fleet.hosts[0].begin().await.unwrap();
+    holder.call(1, "disk", "put a 1").await.unwrap();
+    let hasty = fleet.hosts[2].with_timeout(Duration::from_millis(100)).begin().await.unwrap();
+    let error = hasty.call(1, "disk", "put b 2 put a 2").await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Timeout));
+    holder.commit().await.unwrap();
+    assert_eq!(fleet.call(1, "disk", "get a").await, "1");
+    assert_eq!(fleet.call(1, "disk", "get b").await, "");
+}
+
+#[tokio::test]
+async fn requests_fail_while_the_daemon_is_away_and_work_when_it_is_back() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let host = &fleet.hosts[0];
+    let txn = host.begin().await.unwrap();
+    txn.call(1, "inventory", "add tea 1").await.unwrap();
+    let killed = fleet.cluster.apply(Fault::KillManager, &[0]).unwrap();
+    crate::fleet::eventually(async || host.status().await.is_err()).await;
+    assert_eq!(host.begin().await.err().unwrap().reason(), Some(Reason::Failure));
+    assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Failure));
+    fleet.cluster.heal(killed).unwrap();
+    assert_eq!(fleet.call(1, "inventory", "count tea").await, "0");
+}
+
+#[tokio::test]
+async fn a_second_server_of_one_name_is_told_so() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let Err(error) = freight::serve(&fleet.cluster.socket(1), "inventory").await;
+    assert!(matches!(error, Error::Refused(why) if why.contains("already")));
+}
