@@ -290,7 +290,7 @@ impl Machine {
             for (key, value) in part.writes {
                 match value {
                     Some(value) => self.values.insert(key, value),
-                    None => self.values.remove(&key),
+                    None => self.values.swap_remove(&key),
                 };
             }
         }

@@ -25,6 +25,7 @@ use std::{
 
 use amalgam_wire::local::{Invoke, Notice};
 use bytes::Bytes;
+use indexmap::IndexMap;
 
 use self::access::Shared;
 pub use self::{
@@ -38,7 +39,8 @@ use crate::{
     server::{Alarm, Handlers, keep_connected},
 };
 
-type Values = BTreeMap<Bytes, Bytes>;
+/// Its order depends on what was inserted and removed, never on a hash.
+type Values = IndexMap<Bytes, Bytes>;
 
 /// `None` deletes.
 type Writes = BTreeMap<Bytes, Option<Bytes>>;

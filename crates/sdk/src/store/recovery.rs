@@ -4,7 +4,7 @@
 //! writer holds its lock from before its redo until its end. A chunk may be older than redo that
 //! precedes it in the log, so it only fills in keys that no committed redo has touched.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashSet};
 
 use amalgam_wire::{
     Lsn, TxnId,
@@ -22,7 +22,7 @@ pub(super) struct Recovery {
     /// Fetched, and not yet replayed.
     pub backlog: Vec<LogRecord>,
     pub checkpoint_wanted: bool,
-    deleted: BTreeSet<Bytes>,
+    deleted: HashSet<Bytes>,
 }
 
 #[derive(Default)]
@@ -39,7 +39,7 @@ impl Recovery {
             next: attached.next,
             backlog: Vec::new(),
             checkpoint_wanted: false,
-            deleted: BTreeSet::new(),
+            deleted: HashSet::new(),
         }
     }
 
@@ -75,7 +75,7 @@ impl Recovery {
         if let Some(value) = value {
             self.values.insert(key, value);
         } else {
-            self.values.remove(&key);
+            self.values.swap_remove(&key);
             self.deleted.insert(key);
         }
     }

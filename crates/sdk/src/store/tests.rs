@@ -211,7 +211,7 @@ fn a_large_transaction_waits_for_the_disk_and_a_small_one_does_not() {
 #[test]
 fn a_stale_chunk_does_not_bring_back_a_deleted_key() {
     let mut rig = Rig::new(Durability::Recoverable);
-    for (txn, key) in [(1, "a"), (2, "b"), (3, "c")] {
+    for (txn, key) in [(1, "c"), (2, "b"), (3, "a")] {
         rig.commit(txn, &put(key, 1, LARGE));
     }
     rig.tell(CheckpointWanted {});

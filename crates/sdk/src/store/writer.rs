@@ -4,23 +4,19 @@
 //! and the chunks of a checkpoint, takes turns: one batch, one force, and then the next.
 //!
 //! **Checkpoints** stop nothing. One picks a *base* at or below all undecided redo, copies the
-//! committed values in key order while they go on changing, and moves the tail to the base. Every
-//! change that a chunk misses thus has its redo above the base, and on replay redo wins.
+//! committed values while they go on changing, and moves the tail to the base. Every change
+//! that a chunk misses thus has its redo above the base, and on replay redo wins.
 //!
 //! A chunk of an earlier checkpoint promises that only for its own, lower base. If it outlived that
 //! redo it could bring back a deleted key. So a checkpoint waits until its base can be above all
 //! earlier chunks.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    ops::Bound,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use amalgam_wire::{
     Lsn, TxnId,
     local::{Force, MoveTail, Request, Write},
 };
-use bytes::Bytes;
 
 use super::{Values, batch::Batch};
 
@@ -48,8 +44,9 @@ enum Checkpoint {
     Idle,
     /// Until no undecided redo lies below `floor`.
     Waiting { floor: Lsn },
-    /// Has copied the keys before `from`.
-    Copying { base: Lsn, from: Bound<Bytes> },
+    /// Has yet to copy the first `left` values. It goes backwards, because a delete moves the last
+    /// value into the gap: that may get copied twice, but is never missed.
+    Copying { base: Lsn, left: usize },
     /// Until its last chunk is forced.
     Copied { base: Lsn },
 }
@@ -117,19 +114,18 @@ impl Writer {
 
     /// Takes the checkpoint's turn.
     pub fn write_chunk(&mut self, values: &Values, out: &mut VecDeque<Request>) {
-        let Checkpoint::Copying { base, from } = &self.checkpoint else { return };
-        let mut rest = values.range::<Bytes, _>((from.as_ref(), Bound::Unbounded));
+        let Checkpoint::Copying { base, left } = self.checkpoint else { return };
         let mut chunk = Batch::default();
-        let last = rest.find(|(key, value)| {
+        let last = values[..left.min(values.len())].iter().rposition(|(key, value)| {
             chunk.push((key, Some(value)));
             chunk.is_full()
         });
         self.checkpoint = match last {
-            Some((key, _)) => {
+            Some(left @ 1..) => {
                 self.turns.push_back(Turn::Checkpoint);
-                Checkpoint::Copying { base: *base, from: Bound::Excluded(key.clone()) }
+                Checkpoint::Copying { base, left }
             }
-            None => Checkpoint::Copied { base: *base },
+            _ => Checkpoint::Copied { base },
         };
         if !chunk.is_empty() {
             self.write(None, &mut chunk, out);
@@ -141,7 +137,7 @@ impl Writer {
         let Checkpoint::Waiting { floor } = self.checkpoint else { return };
         let base = self.undecided.first().copied().unwrap_or(self.next);
         if base >= floor {
-            self.checkpoint = Checkpoint::Copying { base, from: Bound::Unbounded };
+            self.checkpoint = Checkpoint::Copying { base, left: usize::MAX };
             self.want_turn(Turn::Checkpoint);
         }
     }
