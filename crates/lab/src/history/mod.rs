@@ -43,7 +43,10 @@ impl History {
         );
         ours.clock_error_us = ours.clock_error_us.max(theirs.clock_error_us);
         self.attempts.extend(other.attempts);
+        // Each machine reads the cells that its own attempts wrote, so the hot ones come twice.
         self.finals.extend(other.finals);
+        self.finals.sort_by(|a, b| a.cell.cmp(&b.cell));
+        self.finals.dedup();
         for fault in other.faults {
             if !self.faults.contains(&fault) {
                 self.faults.push(fault);
