@@ -28,3 +28,9 @@ idle host answers at once, and a busy one has longer turns, and so larger batche
 - **Forces have a thread of their own.** Making a segment or reading records for a guardian happens on another.
 - **No orderly shutdown.** A kill has to be safe anyway, and a second way to stop would be a second thing to test.
 - **It listens only after recovery.** A refused connection tells a peer at once what a silent one would tell it late.
+- **The table of open files is grown before any thread starts.** With a second thread, the calls that took a test program
+  past 256, 512 and 1,024 open files stalled for 20, 32 and 24 ms. A daemon would have paid that on meeting a new peer.
+
+## Idle
+One host of 400, with 30 services attached and links to all 399 peers: 12.5 MB resident, of which 7.1 MB is the program
+itself, and no CPU at all in 5 s, since no timer runs.

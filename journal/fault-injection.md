@@ -35,3 +35,15 @@ group when the pipe closes.
 ## Ports
 Asking the kernel for a free port and letting go of it races with every outgoing connection, above all while a host is
 down. Each cluster draws its own loopback address, and uses ports below the ephemeral range.
+
+## How long it takes
+Hosts of 30 services on 32 cores that were busy with other work (load 35 to 65), one run each:
+
+| | lands in | all processes are started again in |
+| --- | --- | --- |
+| kill, wipe or rollback of 1 host | 0.3 to 2 ms | 17 to 34 ms (70 to 120 ms when we started them one by one) |
+| kill of 8 hosts | 17 ms | 0.3 s |
+| power loss of 40 hosts | 38 ms | 1.6 s |
+| a cut, told to 40 hosts | 8 ms | |
+
+Daemons are killed and started first. A snapshot was done within 3 ms of its time. 400 hosts of 30 services start in 14 s.

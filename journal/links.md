@@ -37,3 +37,8 @@ thread, three runs, on a busy machine:
 We had assumed that both defaults were the fast curves; only the profile showed otherwise. There is no session resumption:
 a peer that dials again has usually restarted and lost its tickets. An idle link holds no buffer of ours, and takes 10 KB
 at each end, so 400 take 4 MB.
+
+## How soon traffic resumes
+A caller retried every 2 ms across cuts of 0.1 to 3 s, both ways and one way, from either side: 20 cases. The first answer
+came 14 to 390 ms after the cut healed, with a median of 92 ms. That is what is left of a doomed dial, plus the core's pause
+between pings to a host that is down. A cut that lands in the middle of a handshake can cost up to 2 s (reasoned).

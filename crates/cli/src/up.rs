@@ -83,7 +83,8 @@ fn detach() -> Result<ExitCode> {
 }
 
 fn own_cluster(args: Up) -> Result<ExitCode> {
-    let _claim = claim(&args.dir)?;
+    // Only the end of this process releases the lock, so `down` returns when nothing is left.
+    std::mem::forget(claim(&args.dir)?);
     let cluster = LocalCluster::start(spec(&args)?)?;
     let stop = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     stop.thread_block()?;

@@ -2,12 +2,16 @@
 //! once to each socket that the core had something for. So the busier a host is, the more each
 //! system call carries, and nothing ever waits for a batch to fill.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{convert::Infallible, fs::File, io, time::Duration};
 
 use amalgam_core::{Fatal, Host, Output, SessionId, log::Storage};
 use anyhow::{Context, Result};
 use mio::{Events, event::Event};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::{
+    fcntl::{FcntlArg, fcntl},
+    sys::resource::{Resource, getrlimit, setrlimit},
+    unistd::close,
+};
 
 use crate::{
     Files, HostConfig, Tap,
@@ -17,6 +21,8 @@ use crate::{
     poller::{Source, Turn},
     sessions::Sessions,
 };
+
+const FILES_EXPECTED: u64 = 4096;
 
 /// Is a host's daemon until it cannot go on. There is no orderly way to stop: a kill is one.
 pub fn run(config: HostConfig) -> Result<Infallible> {
@@ -31,9 +37,8 @@ pub fn run_with<S: Storage + Clone + Send + 'static>(
 ) -> Result<Infallible> {
     let log = config.log.display();
     let files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
-    let _lock = disk::lock(&config.log)?;
-    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)?;
+    let lock = disk::lock(&config.log)?;
+    make_room_for_files(&lock)?;
 
     let mut daemon = Daemon::start(config, wrap(files), tap)?;
     let mut events = Events::with_capacity(1024);
@@ -41,6 +46,14 @@ pub fn run_with<S: Storage + Clone + Send + 'static>(
         daemon.turn(&events)?;
         daemon.wait(&mut events)?;
     }
+}
+
+/// Lifts the limit on open files, and grows the kernel's table of them now. Once there are threads,
+/// each doubling of that table stalls the caller for tens of milliseconds.
+fn make_room_for_files(any: &File) -> nix::Result<()> {
+    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, limit, limit)?;
+    close(fcntl(any, FcntlArg::F_DUPFD_CLOEXEC(limit.min(FILES_EXPECTED) as i32 - 1))?)
 }
 
 struct Daemon {

@@ -5,8 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_daemon::Cluster;
-use amalgam_lab::faults::Fault;
+use amalgam_daemon::{Cluster, setup::Layout};
+use amalgam_lab::{
+    cluster::{Hosts, LocalCluster, Spec},
+    faults::Fault,
+};
 use amalgam_wire::{HostId, Outcome, local::Commit};
 use anyhow::{Context, ensure};
 
@@ -66,6 +69,33 @@ fn the_others_carry_on_past_a_silent_host_and_it_rejoins() {
         cluster.deposit(3, &[0, 3]);
         assert_eq!(ALL.map(|host| cluster.balance(host)), [2 * round, round, round, round]);
     }
+}
+
+#[test]
+fn an_old_copy_that_wakes_up_commits_nothing_and_stops() {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(3, &[3]);
+    let pause = cluster.apply(Fault::Pause, &[3]).unwrap();
+
+    // The new copy has an empty disk. The old one still holds the port, so nobody can dial it.
+    let elsewhere = tempfile::tempdir().unwrap();
+    let (old, new) = (cluster.layout().host(3), Layout(elsewhere.path().to_owned()));
+    fs::create_dir(new.host(3)).unwrap();
+    for file in ["cluster.toml", "authority.pem", "host.pem", "host.key"] {
+        fs::copy(old.join(file), new.host(3).join(file)).unwrap();
+    }
+    fs::copy(old.join("cluster.toml"), new.cluster_file()).unwrap();
+    let config = fs::read_to_string(old.join("amalgam.toml")).unwrap();
+    fs::write(new.config(3), format!("listen = \"127.0.0.1:0\"\n{config}")).unwrap();
+    let spec = Spec { hosts: Hosts::Existing(vec![3]), ..Spec::new(BINARY, &new.0, 0) };
+    let successor = LocalCluster::start(spec.service("billing", ["freight", "billing"])).unwrap();
+    cluster.deposit(0, &[3]);
+
+    cluster.heal(pause).unwrap();
+    assert!(cluster.try_deposit(3, &[3]).is_err());
+    assert_says(cluster.wait_for_exit(), "replaced by a newer copy");
+    assert_eq!(eventually(|| cluster.begin(0)?.call(3, "billing", "balance acme")), "2");
+    successor.check().unwrap();
 }
 
 #[test]

@@ -6,10 +6,13 @@ mod reaper;
 mod spec;
 
 use std::{
-    fs,
+    fs, iter,
     path::{Path, PathBuf},
     process::Command,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -54,7 +57,7 @@ impl LocalHost {
         self.process(0)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = MutexGuard<'_, Process>> {
+    fn all(&self) -> impl Iterator<Item = MutexGuard<'_, Process>> {
         (0..self.processes.len()).map(|index| self.process(index))
     }
 }
@@ -193,18 +196,18 @@ fn prepare(spec: &Spec, layout: &Layout) -> Result<Vec<HostId>> {
     }
 }
 
-/// Does `work` for every item, on a few threads.
+/// Does `work` for every item, roughly in order, on this thread and a few more.
 pub(crate) fn in_parallel<T: Sync>(
     items: &[T],
     work: impl Fn(&T) -> Result<()> + Sync,
 ) -> Result<()> {
-    if let [item] = items {
-        return work(item);
-    }
+    let taken = AtomicUsize::new(0);
+    let take_turns =
+        || iter::from_fn(|| items.get(taken.fetch_add(1, Ordering::Relaxed))).try_for_each(&work);
     thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(THREADS_MAX).max(1));
-        let threads: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&work))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+        let others: Vec<_> =
+            (1..items.len().min(THREADS_MAX)).map(|_| scope.spawn(take_turns)).collect();
+        take_turns()?;
+        others.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
     })
 }

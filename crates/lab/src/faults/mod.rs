@@ -23,7 +23,10 @@ pub(crate) use rig::Controller;
 pub use rig::run_rigged_daemon;
 pub use snapshot::Snapshot;
 
-use crate::cluster::{LocalCluster, LocalHost, in_parallel};
+use crate::cluster::{LocalCluster, LocalHost, Process, in_parallel};
+
+/// Fewer are sent sooner than a thread starts.
+const SIGNALS_PER_THREAD: usize = 32;
 
 /// Something that goes wrong on some hosts, until it is healed.
 #[derive(Debug)]
@@ -72,11 +75,11 @@ pub struct Applied {
     effect: Effect,
 }
 
+/// A range picks from each host's processes.
 #[derive(Debug)]
 enum Effect {
-    /// These of each host's processes.
     Killed(Range<usize>),
-    Paused,
+    Paused(Range<usize>),
     Imposed(Condition),
 }
 
@@ -87,14 +90,8 @@ impl LocalCluster {
         ensure!(self.rigged || !fault.needs_rig(), "{fault:?} needs a rigged cluster");
         let effect = self.effect(&fault, hosts)?;
         match &effect {
-            Effect::Killed(which) => self.each(hosts, |host| {
-                which.clone().for_each(|index| host.process(index).kill());
-                Ok(())
-            }),
-            Effect::Paused => self.each(hosts, |host| {
-                host.all().for_each(|mut process| process.pause());
-                Ok(())
-            }),
+            Effect::Killed(which) => self.signal(hosts, which, Process::kill),
+            Effect::Paused(which) => self.signal(hosts, which, Process::pause),
             Effect::Imposed(condition) => {
                 self.tell_rigs(hosts, condition, |rig| rig.impose(condition))
             }
@@ -110,13 +107,12 @@ impl LocalCluster {
     pub fn heal(&self, applied: Applied) -> Result<()> {
         let hosts = &applied.hosts;
         match &applied.effect {
-            Effect::Killed(which) => self.each(hosts, |host| {
-                which.clone().try_for_each(|index| host.process(index).revive())
-            }),
-            Effect::Paused => self.each(hosts, |host| {
-                host.all().for_each(|mut process| process.resume());
-                Ok(())
-            }),
+            Effect::Killed(which) => {
+                in_parallel(&self.processes(hosts, which), |&(host, index)| {
+                    host.process(index).revive()
+                })
+            }
+            Effect::Paused(which) => self.signal(hosts, which, Process::resume),
             Effect::Imposed(condition) => {
                 self.tell_rigs(hosts, condition, |rig| rig.lift(condition))
             }
@@ -134,7 +130,7 @@ impl LocalCluster {
                 ensure!(index + 1 < processes, "there is no service {index}");
                 Effect::Killed(index + 1..index + 2)
             }
-            Fault::Pause => Effect::Paused,
+            Fault::Pause => Effect::Paused(0..processes),
             Fault::Cut { one_way } => {
                 Effect::Imposed(Condition::Cut(Cut { hosts: hosts.to_vec(), one_way }))
             }
@@ -144,9 +140,26 @@ impl LocalCluster {
         })
     }
 
+    /// The daemons come first, since they are what the other hosts notice.
+    fn processes(&self, hosts: &[HostId], which: &Range<usize>) -> Vec<(&LocalHost, usize)> {
+        let local = self.local(hosts);
+        which.clone().flat_map(|index| local.iter().map(move |&host| (host, index))).collect()
+    }
+
+    fn signal(&self, hosts: &[HostId], which: &Range<usize>, send: fn(&mut Process)) -> Result<()> {
+        let processes = self.processes(hosts, which);
+        in_parallel(&processes.chunks(SIGNALS_PER_THREAD).collect::<Vec<_>>(), |batch| {
+            batch.iter().for_each(|&(host, index)| send(&mut host.process(index)));
+            Ok(())
+        })
+    }
+
+    fn local(&self, hosts: &[HostId]) -> Vec<&LocalHost> {
+        self.hosts.iter().filter(|host| hosts.contains(&host.id)).collect()
+    }
+
     fn each(&self, hosts: &[HostId], work: impl Fn(&LocalHost) -> Result<()> + Sync) -> Result<()> {
-        let local: Vec<_> = self.hosts.iter().filter(|host| hosts.contains(&host.id)).collect();
-        in_parallel(&local, |host| work(host))
+        in_parallel(&self.local(hosts), |host| work(host))
     }
 
     /// Returns once every running daemon that `condition` concerns has acted on the change.

@@ -81,9 +81,13 @@ pub fn run_rigged_daemon(config: &Path) -> Result<Infallible> {
     let line = BufReader::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let mut rig = Rig { line, disk: disk.clone(), network: network.clone() };
     rig.obey()?;
-    thread::spawn(move || while rig.obey().is_ok() {});
     let log = config.log.clone();
-    amalgam_daemon::run_with(config, |files| FaultyDisk::new(files, &log, disk), Box::new(network))
+    let wrap = |files| {
+        // Not earlier, since the daemon starts faster while it has one thread.
+        thread::spawn(move || while rig.obey().is_ok() {});
+        FaultyDisk::new(files, &log, disk)
+    };
+    amalgam_daemon::run_with(config, wrap, Box::new(network))
 }
 
 /// The daemon's end.
