@@ -46,6 +46,8 @@ pub struct Workload {
     pub hosts_called: u32,
     pub keys: u8,
     pub stages_max: u32,
+    /// In proportion to the segments, which here are far smaller than a daemon allows.
+    pub record_bytes_max: u32,
     pub value_bytes_max: u32,
     pub writes: Permille,
     pub parallel: Permille,
@@ -100,8 +102,8 @@ impl Mix {
 fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
     let replicas = dice.pick(&[1, 3, 3, 4, 4, 4, 4, 4, 4, 4]);
     let mut config = Config::new(0, Placement::ring(hosts, replicas));
-    config.segment_bytes = dice.pick(&[8 << 10, 16 << 10, 64 << 10]);
-    config.checkpoint_bytes = dice.spread(64, 16 << 10).into();
+    config.segment_bytes = dice.pick(&[2 << 10, 2 << 10, 4 << 10, 4 << 10, 8 << 10, 64 << 10]);
+    config.checkpoint_bytes = dice.spread(64, config.segment_bytes).into();
     config.force_pace = dice.pick(&[Duration::ZERO, Duration::ZERO, us(500), ms(5)]);
     if dice.chance(100) {
         config.transactions_max = dice.between(1, 3) as usize;
@@ -131,16 +133,18 @@ impl Workload {
         let mut services = vec![Service::Stock];
         services.extend(Service::OPTIONAL.into_iter().filter(|_| dice.chance(400)));
         let owners = dice.between(2, 10) + hosts / 8;
-        let transactions_each = dice.between(5, 30);
+        let transactions_each = dice.spread(8, 100);
+        let keys = dice.pick(&[1, 1, 2, 4, 8]);
+        let record_bytes_max = config.segment_bytes / 4;
         Self {
             services,
             owners,
             rest: storm / transactions_each,
             hosts_called: if dice.chance(300) { dice.spread(1, hosts) } else { hosts },
-            keys: dice.pick(&[1, 1, 2, 4, 8]),
+            keys,
             stages_max: dice.between(1, 5),
-            // A record must fit a segment, which here is far smaller than a daemon allows.
-            value_bytes_max: dice.spread(16, config.segment_bytes / 64),
+            record_bytes_max,
+            value_bytes_max: record_bytes_max / u32::from(keys) / dice.pick(&[1, 1, 4]),
             writes: dice.pick(&[200, 500, 800, 1000]),
             parallel: dice.sometimes(700),
             nested: dice.sometimes(600),
@@ -180,7 +184,7 @@ impl Weather {
             storm,
             noise,
             kinds,
-            gap: storm / dice.spread(2, 30 + config.placement.hosts() / 4),
+            gap: storm / dice.spread(4, 100 + config.placement.hosts() / 4),
             aimed: dice.pick(&[0, 500, 900]),
             wild_clocks: dice.chance(300),
             reckless: reckless && replicated,

@@ -98,7 +98,7 @@ impl World {
 
         self.announce("audit");
         let before = self.truth.begun().len();
-        if !self.mix.weather.reckless {
+        if !self.nemesis.may_stall {
             self.truth.healthy_since.get_or_insert(self.now());
         }
         for host in 0..self.mix.hosts() {
@@ -120,7 +120,7 @@ impl World {
         let stock = workload.services[0];
         let writes = [Job::plain(host, stock, AUDIT_KEY, true)];
         let asked = self.truth.begun().iter().skip(host as usize).step_by(hosts as usize);
-        let questions = asked.copied().filter(|_| !self.mix.weather.reckless).collect();
+        let questions = asked.copied().filter(|_| !self.nemesis.may_stall).collect();
         Errand { script: self.jobs.errand(reads.chain(writes)), questions }
     }
 
@@ -132,7 +132,7 @@ impl World {
             self.judge_timeliness();
             let Some(unrest) = self.unrest() else { return };
             if self.now() >= limit || self.truth.violation().is_some() {
-                let may_stall = self.mix.weather.reckless;
+                let may_stall = self.nemesis.may_stall;
                 return require!(self.truth, may_stall, Rest, "after {within:?}, {unrest}");
             }
         }
@@ -165,7 +165,7 @@ impl World {
     }
 
     fn judge_timeliness(&self) {
-        if self.mix.weather.reckless {
+        if self.nemesis.may_stall {
             return;
         }
         let (now, steady_since) = (self.now(), self.nemesis.struck_at);

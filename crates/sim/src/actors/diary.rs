@@ -76,7 +76,7 @@ impl Diary {
     fn write(&mut self, cx: &mut Context) {
         if cx.working {
             for _ in 0..cx.dice.between(0, 3) {
-                let words = cx.dice.spread(4, cx.workload.value_bytes_max).div_ceil(8);
+                let words = cx.dice.spread(4, cx.workload.record_bytes_max).div_ceil(8);
                 let data = Bytes::from(cx.dice.any().to_le_bytes().repeat(words as usize));
                 cx.send(Write { lsn: self.next(), txn: None, data: data.clone() });
                 self.unforced.push_back(data);

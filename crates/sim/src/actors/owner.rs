@@ -75,7 +75,7 @@ impl Owner {
             commit_asked_at: None,
         });
         let begun = cx.truth.begun();
-        if !begun.is_empty() && cx.dice.chance(cx.workload.questions) {
+        if !self.insistent && !begun.is_empty() && cx.dice.chance(cx.workload.questions) {
             let txn = begun[begun.len() - cx.dice.spread(1, begun.len() as u32) as usize];
             self.ask(txn, cx);
         }

@@ -65,7 +65,11 @@ pub struct Script {
 
 /// Every job of the run.
 #[derive(Default)]
-pub struct Jobs(Vec<Rc<Job>>);
+pub struct Jobs {
+    all: Vec<Rc<Job>>,
+    /// What the script that is being drawn may still write, since all may end up in one record.
+    room_bytes: u32,
+}
 
 impl Job {
     /// Reads a cell, or writes it, and does nothing else.
@@ -77,8 +81,8 @@ impl Job {
 
 impl Jobs {
     pub fn add(&mut self, job: Job) -> JobId {
-        self.0.push(Rc::new(job));
-        self.0.len() as JobId - 1
+        self.all.push(Rc::new(job));
+        self.all.len() as JobId - 1
     }
 
     /// A script that makes these calls at once, and commits.
@@ -88,16 +92,17 @@ impl Jobs {
     }
 
     pub fn call(&self, id: JobId, tag: u64, txn: TxnId, within: Option<u64>) -> Call {
-        let Job { host, service, .. } = *self.0[id as usize];
+        let Job { host, service, .. } = *self.all[id as usize];
         Call { tag, txn, host, service: service.name().into(), payload: encode(&[id]), within }
     }
 
     pub fn named_by(&self, payload: &[u8]) -> Rc<Job> {
         let id = decode(payload).next().expect("a payload arrives as it was sent");
-        self.0[id as usize].clone()
+        self.all[id as usize].clone()
     }
 
     pub fn draw_script(&mut self, workload: &Workload, dice: &mut Dice) -> Script {
+        self.room_bytes = workload.record_bytes_max;
         let stages = dice.between(1, workload.stages_max);
         let stages = (0..stages).map(|_| self.draw_stage(workload, dice, 1)).collect();
         let short = dice.chance(workload.short_deadlines);
@@ -123,7 +128,9 @@ impl Jobs {
         };
         let mut job = Job::plain(host, service, dice.below(workload.keys.into()) as u8, false);
         if dice.chance(workload.writes) {
-            job.write_bytes = Some(dice.spread(4, workload.value_bytes_max));
+            let bytes = dice.between(4, workload.value_bytes_max).min(self.room_bytes);
+            self.room_bytes -= bytes;
+            job.write_bytes = Some(bytes.max(4));
         }
         if dice.chance(workload.slow) {
             job.dawdle = dice.span(us(500), ms(100));
@@ -144,8 +151,8 @@ impl Jobs {
 
     /// Often it comes back to a lock that the transaction holds, as only then may it use a store.
     fn draw_late_job(&mut self, caller: &Job, workload: &Workload, dice: &mut Dice) -> JobId {
-        let earlier = self.0.last().filter(|_| dice.chance(500)).map_or(caller, |job| job);
-        let again = Job { nested: Vec::new(), quirk: None, ..earlier.clone() };
+        let earlier = self.all.last().filter(|_| dice.chance(500)).map_or(caller, |job| job);
+        let again = Job::plain(earlier.host, earlier.service, earlier.key, dice.chance(500));
         if dice.chance(600) { self.add(again) } else { self.draw_job(workload, dice, DEPTH_MAX) }
     }
 }

@@ -39,10 +39,11 @@ impl World {
     /// Makes a host forget what it has acknowledged, if its groups can bear that now.
     pub(super) fn spoil_disk(&mut self, kind: Kind, id: MachineId, until: Time) {
         let host = self.machines[id].host;
-        let bearable = self.mix.weather.reckless || self.are_partners_sound(host);
-        if !bearable || self.current[host as usize] != id {
+        let bearable = self.are_partners_sound(host);
+        if !(bearable || self.mix.weather.reckless) || self.current[host as usize] != id {
             return trace!(self, id, "FAULT withheld");
         }
+        self.nemesis.may_stall |= !bearable;
         let disk = match kind {
             Kind::FlipBit => return self.flip_bit(id, until),
             Kind::Replace => return self.replace(id, until),

@@ -89,6 +89,8 @@ pub enum Action {
 pub struct Nemesis {
     /// When a fault last struck.
     pub struck_at: Time,
+    /// Some group has had two wiped disks at once, and owes safety alone.
+    pub may_stall: bool,
     /// The end of the season.
     horizon: Time,
     /// Faults last until the horizon, and are not mended sooner.

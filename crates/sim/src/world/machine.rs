@@ -15,6 +15,8 @@ pub struct Machine {
     pub host: HostId,
     pub disk: MemoryStorage,
     pub soundness: Soundness,
+    /// It has started from a spoilt disk, and so may not know all of its host's incarnations.
+    has_forgotten: bool,
     /// Some operation of its disk has been made to fail, or to find no room.
     pub disk_harmed: bool,
     /// What each fsync takes longer, and until when.
@@ -56,6 +58,7 @@ impl World {
             host,
             disk,
             soundness: Soundness::Sound,
+            has_forgotten: false,
             disk_harmed: false,
             slowness: (Duration::ZERO, Time(0)),
             clock: Clock::new(EPOCH, 1000),
@@ -83,7 +86,7 @@ impl World {
             self.truth.clock_leapt_at = Some(now);
         }
         if machine.soundness == Soundness::Spoilt {
-            machine.soundness = Soundness::Rebuilding;
+            (machine.soundness, machine.has_forgotten) = (Soundness::Rebuilding, true);
         }
         match Host::recover(config, &mut machine.disk, machine.clock.read(now), self.dice.any()) {
             Ok(host) => {
@@ -106,11 +109,17 @@ impl World {
         let (justified, event) = match fatal {
             Fatal::Disk(_) => (machine.disk_harmed, "sim_stops_for_disk_failure"),
             Fatal::Damaged(_) => (machine.soundness != Soundness::Sound, "sim_stops_for_damage"),
-            Fatal::Replaced => (is_old, "sim_stops_of_old_copies"),
+            Fatal::Replaced if is_old => (true, "sim_stops_of_old_copies"),
+            // A forgotten run with a faster clock told one peer its incarnation, and died at the
+            // gate. Nothing tells that from a newer copy which is at the gate now.
+            Fatal::Replaced => {
+                (machine.has_forgotten && self.mix.weather.wild_clocks, "sim_stops_for_ghosts")
+            }
             Fatal::Unusable(_) => (false, "sim_stops_for_unusable_disk"),
         };
         require!(self.truth, justified, Conduct, "host {} stopped: {fatal}", machine.host);
         self.count(event, 1);
+        self.nemesis.struck_at = self.now();
         self.kill_daemon(id);
         if self.dice.chance(300) {
             self.machines[id].disk.power_loss(self.dice.any());
