@@ -91,7 +91,7 @@ impl Host {
             }
             Input::Disconnected(session) => self.handle_disconnected(session),
             Input::Message(from, message) if is_peer(from) => {
-                cx.peers.heard(now, from);
+                cx.peers.heard(now, from, &message);
                 self.handle_message(from, message);
             }
             Input::LinkLost(peer) if is_peer(peer) => {

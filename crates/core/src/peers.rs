@@ -5,11 +5,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use amalgam_wire::{HostId, peer::Ping};
+use amalgam_wire::{
+    HostId,
+    peer::{Message, Ping},
+};
 
 use crate::{Config, Outbox, Time};
 
-/// A peer that was heard this recently needs no ping.
+/// A peer that has answered this recently needs no ping.
 const FRESH: Duration = Duration::from_millis(80);
 const PING_INTERVAL: Duration = Duration::from_millis(50);
 const PING_INTERVAL_DOWN: Duration = Duration::from_millis(200);
@@ -29,7 +32,7 @@ pub(crate) enum Health {
 
 #[derive(Clone, Default)]
 struct Peer {
-    heard_at: Option<Time>,
+    answered_at: Option<Time>,
     wanted_at: Time,
     ping_at: Time,
     unanswered: u32,
@@ -54,9 +57,16 @@ impl Peers {
         }
     }
 
-    pub fn heard(&mut self, now: Time, host: HostId) {
-        self.peers[host as usize] = Peer { heard_at: Some(now), ..Peer::default() };
-        self.suspects.remove(&host);
+    /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
+    pub fn heard(&mut self, now: Time, host: HostId, message: &Message) {
+        let peer = &mut self.peers[host as usize];
+        if matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_)) {
+            *peer = Peer { answered_at: Some(now), ..Peer::default() };
+            self.suspects.remove(&host);
+        } else {
+            peer.link_lost = false;
+            peer.ping_at = peer.ping_at.min(now + PING_INTERVAL);
+        }
     }
 
     pub fn link_lost(&mut self, now: Time, host: HostId) {
@@ -76,7 +86,7 @@ impl Peers {
     pub fn watch(&mut self, now: Time, host: HostId) -> Health {
         let peer = &mut self.peers[host as usize];
         peer.wanted_at = now;
-        if host != self.this_host && peer.heard_at.is_none_or(|at| now.since(at) >= FRESH) {
+        if host != self.this_host && peer.answered_at.is_none_or(|at| now.since(at) >= FRESH) {
             self.suspects.insert(host);
         }
         self.health(host)
@@ -104,7 +114,7 @@ impl Peers {
 
     fn health(&self, host: HostId) -> Health {
         let peer = &self.peers[host as usize];
-        let factor = if peer.heard_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
+        let factor = if peer.answered_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
         if peer.link_lost || peer.unanswered > self.pings_max * factor {
             Health::Down
         } else if peer.unanswered > 1 {

@@ -16,7 +16,7 @@ use crate::{
     dice::{Dice, ms},
     mix::Mix,
     truth::{Violation, require},
-    world::{Counters, Process, Tracer, World},
+    world::{Counters, Process, Soundness, Tracer, World},
 };
 
 const DECISION_TIME_MAX: Duration = ms(5000);
@@ -193,11 +193,12 @@ impl World {
     /// Whether `host` is in touch with a majority of a group, and they with each other.
     fn reaches_majority(&self, host: HostId, ward: HostId) -> bool {
         let group = [self.mix.config.placement.guardians(ward), &[ward]].concat();
-        // A group of three cannot pass a replica through its gate while another is away.
+        // In a group of three, the gate needs the word of both others.
+        let is_sound = |host| self.machine_of(host).soundness == Soundness::Sound;
         let may_vote = |&replica: &HostId| {
             let daemon = self.machine_of(replica).daemon.as_ref();
             group.len() != 3
-                || group.iter().all(|&other| self.are_in_touch(replica, other))
+                || group.iter().all(|&other| self.are_in_touch(replica, other) && is_sound(other))
                 || daemon.is_some_and(|daemon| daemon.host.replicas().is_caught_up())
         };
         let near = group.iter().copied().filter(|&replica| self.are_in_touch(host, replica));

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use amalgam_core::Input;
-use amalgam_wire::{Outcome, Reason, Style, TxnId, Vote, local, peer::Message};
+use amalgam_wire::{
+    Outcome, Reason, Style, TxnId, Vote, local,
+    peer::{Message, Ping},
+};
 
 use crate::stage::{Process, Stage, hears};
 
@@ -179,6 +182,20 @@ fn calls_to_a_silent_host_fail_soon_then_at_once_until_it_is_back() {
     assert!(!stage.ended(server));
     let txn = stage.begin(owner);
     stage.call(txn, &[owner, server]);
+}
+
+#[test]
+fn a_call_fails_soon_if_its_host_talks_but_does_not_hear() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(5, "s"));
+    let txn = stage.begin(owner);
+    stage.lose(|from, to, _| from == 0 && to == 5);
+    stage.send_call(owner, None, txn, server);
+    for _ in 0..20 {
+        stage.input(0, Input::Message(5, Ping {}.into()));
+        stage.pass_ms(50);
+    }
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Owner {
 
     fn handle_begun(&mut self, begun: Begun, cx: &mut Context) {
         let current = self.current.as_mut().expect("it asked to begin");
-        cx.truth.begin(begun.txn, current.begun_at, current.script.timeout);
+        cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
         current.begun = Some(begun);
         if let Ending::Cancel(delay) | Ending::Die(delay) = current.script.ending {
             cx.after(delay, current.tag);

@@ -34,6 +34,8 @@ pub struct Attempt {
     pub(super) accesses: Vec<AccessId>,
     begun_at: Time,
     timeout: Duration,
+    /// It was born on an old copy of a host, in a term that may have closed long before.
+    stillborn: bool,
     /// When its owner asked to commit, cancelled, or was lost.
     released_at: Option<Time>,
     commit_asked: bool,
@@ -54,8 +56,9 @@ impl Attempt {
 
 impl Truth {
     /// An owner that asked at `begun_at` has been given an id.
-    pub fn begin(&mut self, txn: TxnId, begun_at: Time, timeout: Duration) {
-        let attempt = Attempt { begun: self.tick(), begun_at, timeout, ..Attempt::default() };
+    pub fn begin(&mut self, txn: TxnId, begun_at: Time, timeout: Duration, stillborn: bool) {
+        let attempt =
+            Attempt { begun: self.tick(), begun_at, timeout, stillborn, ..Attempt::default() };
         let earlier = self.attempts.insert(txn, attempt);
         require!(self, earlier.is_none(), Atomicity, "the id {txn} was issued twice");
         self.begun.push(txn);
@@ -149,7 +152,9 @@ impl Truth {
                 self.judge_denial(txn);
             }
             Outcome::Forgotten => {
-                let old = self.may_have_passed(self.attempts[&txn].begun_at, self.retention);
+                let attempt = &self.attempts[&txn];
+                let old =
+                    attempt.stillborn || self.may_have_passed(attempt.begun_at, self.retention);
                 require!(self, old, Answers, "host {asker} heard too soon that {txn} is forgotten");
             }
         }
