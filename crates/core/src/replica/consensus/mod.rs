@@ -262,6 +262,13 @@ impl Node {
         codec::is_plausible(tail, self.term()) && self.last() < end_of(tail)
     }
 
+    /// Whether adopting `tail` would replace entries of this log.
+    pub fn conflicts_with(&self, tail: &Append) -> bool {
+        (tail.after.index + 1..).zip(&tail.entries).any(|(index, entry)| {
+            self.raft.store().position(index).is_some_and(|own| own.term != entry.term)
+        })
+    }
+
     /// Whether this log has reached a committed position.
     pub fn has(&self, position: Position) -> bool {
         position.index <= self.committed()

@@ -57,6 +57,10 @@ struct Doubt {
 }
 
 impl Election {
+    pub fn has_heard_leader(&self, term: u64) -> bool {
+        self.led_term == term
+    }
+
     pub fn note_heard(&mut self, from: Seat) {
         if from == self.presumed {
             self.lost_at = None;

@@ -7,7 +7,8 @@
 //!
 //! Taking a better log breaks no promise. One that ends in the same term contains ours. One that
 //! ends in a later term stems from that term's leader, which had all that can ever be committed of
-//! earlier terms.
+//! earlier terms, unless a still later leader commits them. That leader may count entries of ours as
+//! matching its own and tell us to apply them, so a puller that gives up any leaves its term.
 
 use std::{ops::Range, time::Duration};
 
@@ -195,7 +196,14 @@ impl Group {
             self.report_advance(turn);
             turn.out.count("snapshots_installed");
         }
-        self.node.stand_down(self.node.term());
+        let term = self.node.term();
+        let unmatches = self.election.has_heard_leader(term)
+            && consensus::end_of(&tail).term < term
+            && self.node.conflicts_with(&tail);
+        if unmatches {
+            turn.out.count("leaders_left_for_a_copy");
+        }
+        self.node.stand_down(term + u64::from(unmatches));
         if !self.node.adopt(tail) {
             let why = format!("the replicas of host {}'s log disagree", self.store.group);
             return turn.out.push(Output::Stop(Fatal::Damaged(why)));
