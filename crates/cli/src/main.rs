@@ -4,6 +4,7 @@ mod bench;
 mod cells;
 mod chaos;
 mod check;
+mod compare;
 mod daemon;
 mod demo;
 mod findings;
@@ -49,6 +50,8 @@ enum Command {
     Replay(replay::Args),
     /// Measure the standard mix on a new local cluster, and check every answer
     Bench(bench::Args),
+    /// Run the same traffic on Amalgam and on PostgreSQL with two-phase commit, and print ratios
+    Compare(compare::Args),
     /// Run the standard mix under random faults, and check every answer
     Chaos(chaos::Args),
     /// Measure what the loss of a birth host costs the others
@@ -80,6 +83,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Daemon(args) => daemon::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Compare(args) => compare::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Takeover(args) => takeover::run(args),
         Command::Merge(args) => merge::run(args),

@@ -9,6 +9,7 @@ pub mod cluster;
 pub mod cpu;
 pub mod faults;
 pub mod history;
+pub mod peer;
 pub mod replay;
 pub mod report;
 pub mod takeover;

@@ -22,7 +22,7 @@ use amalgam_wire::{HostId, local::Status};
 use anyhow::{Context, Result, bail, ensure};
 pub use process::Exit;
 pub(crate) use process::Process;
-use reaper::Reaper;
+pub(crate) use reaper::Reaper;
 pub use spec::{Hosts, Service, Spec};
 
 /// Generous, since it only ends a start that has gone wrong.
