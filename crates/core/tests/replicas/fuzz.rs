@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range, panic};
 
-use amalgam_core::{Time, log::MemoryStorage, replica::Standing};
+use amalgam_core::{Time, log::MemoryStorage, replica::{Replicas, Standing}};
 use amalgam_wire::HostId;
 use rand::{Rng, seq::IteratorRandom};
 
@@ -34,6 +34,9 @@ struct Fuzzer {
     /// The one host whose disk is bad, or of which an old copy runs.
     victim: Option<HostId>,
     restarts: Vec<(Time, HostId)>,
+    flips_bits: bool,
+    /// It writes nothing for now, so others' writes push its frames out of the log.
+    idler: HostId,
 }
 
 impl Fuzzer {
@@ -41,7 +44,8 @@ impl Fuzzer {
         let (hosts, replicas) =
             [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)][seed as usize % 8];
         let world = World::new(seed, hosts, replicas);
-        let mut fuzzer = Self { world, backups: BTreeMap::new(), victim: None, restarts: vec![] };
+        let (backups, restarts, flips_bits) = (BTreeMap::new(), Vec::new(), seed % 5 < 2);
+let mut fuzzer = Self { world, backups, victim: None, restarts, flips_bits, idler: hosts };
         let fault_rate = [0.003, 0.02, 0.1][seed as usize % 3];
         for _ in 0..STEPS {
             fuzzer.work();
@@ -51,6 +55,9 @@ impl Fuzzer {
             let gap = ms(fuzzer.world.rng.random_range(0..6));
             fuzzer.world.pass(gap);
             fuzzer.restart_due();
+            if !fuzzer.flips_bits && fuzzer.world.rng.random_bool(0.02) {
+                fuzzer.rehearse_restart();
+            }
         }
         fuzzer.heal();
         fuzzer.world
@@ -63,9 +70,12 @@ impl Fuzzer {
         let Some((&run, _)) = awake.choose(&mut world.rng) else { return };
         let (choice, len) = (world.rng.random_range(0..100), world.rng.random_range(1..32usize));
         let group = world.rng.random_range(0..world.placement.hosts());
-        world.turn(run, |Process { replicas, ward, out, .. }, truth| match choice {
+        if world.rng.random_bool(0.005) {
+            self.idler = world.rng.random_range(0..=world.placement.hosts());
+        }
+        world.turn(run, |Process { host, replicas, ward, out, .. }, truth| match choice {
             0..8 => replicas.doubt(now, group, out),
-            _ if ward.term.is_none() => {}
+            _ if ward.term.is_none() || *host == self.idler => {}
             8..10 => ward.audit(replicas),
             10..20 => ward.confirm(replicas, truth),
             20 => ward.write(replicas, truth, 2, len),
@@ -126,7 +136,7 @@ impl Fuzzer {
         storage.power_loss(world.rng.random());
         match world.rng.random_range(0..4) {
             0 => storage = MemoryStorage::new(),
-            1 => storage.flip_random_bit(world.rng.random()),
+            1 if self.flips_bits => storage.flip_random_bit(world.rng.random()),
             _ => {}
         }
         let is_past_gate = world.processes.get(&run).is_some_and(|old| old.replicas.is_caught_up());
@@ -137,6 +147,17 @@ impl Fuzzer {
             world.kill(run);
         }
         world.start_from(host, storage);
+    }
+
+    /// The guardians would make up for a sound disk that recovery took for damaged, and hide it.
+    fn rehearse_restart(&mut self) {
+        let world = &mut self.world;
+        let sound = world.processes.values().filter(|process| process.replicas.is_caught_up());
+        let Some(process) = sound.choose(&mut world.rng) else { return };
+        let mut storage = process.storage.clone();
+        storage.power_loss(world.rng.random());
+        let replicas = Replicas::recover(&world.config(process.host), &mut storage, world.now, 0);
+        assert_eq!(replicas.unwrap().standing(), Standing::AtGate);
     }
 
     fn kill_old_copies(&mut self) {
