@@ -5,7 +5,11 @@
 
 use std::{collections::BTreeMap, ops::Range, panic};
 
-use amalgam_core::{Time, log::MemoryStorage, replica::{Replicas, Standing}};
+use amalgam_core::{
+    Time,
+    log::MemoryStorage,
+    replica::{Replicas, Standing},
+};
 use amalgam_wire::HostId;
 use rand::{Rng, seq::IteratorRandom};
 
@@ -45,7 +49,7 @@ impl Fuzzer {
             [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)][seed as usize % 8];
         let world = World::new(seed, hosts, replicas);
         let (backups, restarts, flips_bits) = (BTreeMap::new(), Vec::new(), seed % 5 < 2);
-let mut fuzzer = Self { world, backups, victim: None, restarts, flips_bits, idler: hosts };
+        let mut fuzzer = Self { world, backups, victim: None, restarts, flips_bits, idler: hosts };
         let fault_rate = [0.003, 0.02, 0.1][seed as usize % 3];
         for _ in 0..STEPS {
             fuzzer.work();
@@ -79,7 +83,8 @@ let mut fuzzer = Self { world, backups, victim: None, restarts, flips_bits, idle
             8..10 => ward.audit(replicas),
             10..20 => ward.confirm(replicas, truth),
             20 => ward.write(replicas, truth, 2, len),
-            21..35 => ward.write(replicas, truth, 0, len * len),
+            21 => (0..30).for_each(|_| ward.write(replicas, truth, 0, len * len)),
+            22..35 => ward.write(replicas, truth, 0, len * len),
             _ => {
                 ward.write(replicas, truth, choice % 2, len * 8);
                 ward.decide(replicas, truth);

@@ -1,6 +1,7 @@
 //! The replica groups alone, on a network and disks in memory.
 
 mod fuzz;
+mod gate;
 mod scripted;
 mod stories;
 mod ward;

@@ -12,14 +12,14 @@ use amalgam_wire::{HostId, Outcome, TxnId};
 use crate::world::{Process, SEGMENT_BYTES, World, ms};
 
 /// Host 0 is the ward that the stories are about, and the others guard it.
-fn open(seed: u64, replicas: u32) -> World {
+pub fn open(seed: u64, replicas: u32) -> World {
     let mut world = World::new(seed, replicas, replicas);
     world.pass(ms(500));
     world
 }
 
 impl World {
-    fn start_force(&mut self, records: usize) -> TxnId {
+    pub fn start_force(&mut self, records: usize) -> TxnId {
         self.turn(self.runs[0], |Process { replicas, ward, .. }, truth| {
             (0..records).for_each(|_| ward.write(replicas, truth, 1, 200));
             let txn = ward.decide(replicas, truth);
@@ -28,25 +28,25 @@ impl World {
         })
     }
 
-    fn finish_force(&mut self) -> Option<Duration> {
+    pub fn finish_force(&mut self) -> Option<Duration> {
         self.pass_until(ms(5000), |world| !world.process(0).ward.is_waiting())
     }
 
-    fn force(&mut self, records: usize) -> Duration {
+    pub fn force(&mut self, records: usize) -> Duration {
         self.start_force(records);
         self.finish_force().unwrap()
     }
 
-    fn cut_off(&mut self, host: HostId) {
+    pub fn cut_off(&mut self, host: HostId) {
         self.weather.cuts.extend((0..4).flat_map(|other| [(host, other), (other, host)]));
     }
 
-    fn reopen(&mut self) -> Option<Duration> {
+    pub fn reopen(&mut self) -> Option<Duration> {
         self.pass_until(ms(5000), |world| world.process(0).ward.is_open)
     }
 
     /// Doubts host 0 until all these guardians know what became of a transaction.
-    fn resolve(&mut self, guardians: &[HostId], txn: TxnId) -> (Outcome, Duration) {
+    pub fn resolve(&mut self, guardians: &[HostId], txn: TxnId) -> (Outcome, Duration) {
         let outcome =
             |world: &Self, host| world.process(host).replicas.ledger(0).unwrap().outcome(txn);
         let is_known =
@@ -164,18 +164,6 @@ fn a_takeover_needs_few_fsyncs_when_each_takes_half_a_second() {
 }
 
 #[test]
-fn a_group_goes_on_with_one_replica_dead_and_another_just_restarted() {
-    let mut world = open(0, 4);
-    let txn = world.start_force(1);
-    world.finish_force();
-    world.kill(world.runs[0]);
-    world.kill(world.runs[1]);
-    world.start(1);
-    let (outcome, took) = world.resolve(&[1, 2, 3], txn);
-    assert!(outcome == Outcome::Committed && took < ms(100), "{outcome:?} after {took:?}");
-}
-
-#[test]
 fn a_ward_catches_up_by_itself_when_the_guardian_that_took_over_is_gone() {
     let mut world = open(0, 4);
     world.cut_off(0);
@@ -184,65 +172,6 @@ fn a_ward_catches_up_by_itself_when_the_guardian_that_took_over_is_gone() {
     world.kill(world.runs[1]);
     world.weather.cuts.clear();
     assert!(world.finish_force().unwrap() < ms(200));
-}
-
-#[test]
-fn a_fleet_that_lost_power_comes_back_with_any_number_of_replicas() {
-    for replicas in 1..=4 {
-        let mut world = open(0, replicas);
-        world.force(5);
-        world.runs.clone().into_iter().for_each(|run| world.kill(run));
-        (0..replicas).for_each(|host| world.start(host));
-        assert!(world.reopen().unwrap() < ms(50), "{replicas} replicas");
-    }
-}
-
-#[test]
-fn an_old_disk_waits_for_the_one_replica_that_knows_better() {
-    let mut world = open(0, 4);
-    let backup = world.process(0).storage.clone();
-    world.cut_off(3);
-    world.force(100);
-    world.kill(world.runs[0]);
-    world.weather.cuts.clear();
-    world.cut_off(1);
-    world.cut_off(2);
-    world.start_from(0, backup);
-    assert_eq!(world.reopen(), None);
-    assert_eq!(world.process(0).replicas.standing(), Standing::AtGate);
-
-    world.weather.cuts.clear();
-    world.cut_off(1);
-    world.reopen().unwrap();
-    assert_eq!(world.process(0).replicas.ledger(0).unwrap().stream("hoarding").unwrap().next, 100);
-}
-
-#[test]
-fn empty_disks_do_not_vouch_for_each_other() {
-    let mut world = open(0, 4);
-    world.force(10);
-    for host in 0..3 {
-        world.kill(world.runs[host as usize]);
-        world.start_from(host, MemoryStorage::new());
-    }
-    world.pass(ms(100));
-    world.kill(world.runs[1]);
-    world.start(1);
-    assert_eq!(world.reopen(), None);
-    assert_eq!(world.process(0).replicas.standing(), Standing::Rebuilding);
-}
-
-#[test]
-fn an_old_copy_that_wakes_up_is_not_confirmed_and_stops() {
-    let mut world = open(0, 4);
-    let old = world.runs[0];
-    world.pause(old, ms(2000));
-    world.start_from(0, MemoryStorage::new());
-    world.reopen().unwrap();
-    world.turn(old, |process, truth| process.ward.confirm(&mut process.replicas, truth));
-    world.pass(ms(4000));
-    assert!(!world.processes.contains_key(&old));
-    assert_eq!(world.process(0).replicas.standing(), Standing::Open);
 }
 
 #[test]

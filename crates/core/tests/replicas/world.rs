@@ -10,7 +10,11 @@ use amalgam_core::{
     log::{DiskRequest, MemoryStorage},
     replica::Replicas,
 };
-use amalgam_wire::{HostId, peer::Message, replica::GroupMessage};
+use amalgam_wire::{
+    HostId,
+    peer::Message,
+    replica::{Body, GroupMessage},
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::ward::{Truth, Ward};
@@ -48,6 +52,8 @@ pub struct Weather {
     /// From the first host to the second.
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub slow_disks: BTreeMap<HostId, Duration>,
+    /// Picks messages of host 0's group, by sender and receiver, for [`World::withheld`].
+    pub withholds: Option<fn(HostId, HostId, &Body) -> bool>,
 }
 
 pub struct World {
@@ -62,6 +68,7 @@ pub struct World {
     pub shelf: BTreeMap<HostId, MemoryStorage>,
     pub truth: Truth,
     pub messages_sent: u64,
+    pub withheld: Vec<GroupMessage>,
     last_run: Run,
     queue: BTreeMap<(Time, u64), (Run, Input)>,
     queued: u64,
@@ -80,6 +87,7 @@ impl World {
             shelf: BTreeMap::new(),
             truth: Truth::default(),
             messages_sent: 0,
+            withheld: Vec::new(),
             last_run: 0,
             queue: BTreeMap::new(),
             queued: 0,
@@ -175,6 +183,10 @@ impl World {
         result
     }
 
+    pub fn inject(&mut self, from: HostId, to: HostId, message: GroupMessage) {
+        self.enqueue(self.now, self.runs[to as usize], Input::Message(from, message));
+    }
+
     pub fn pass(&mut self, duration: Duration) {
         self.pass_until(duration, |_| false);
     }
@@ -225,6 +237,10 @@ impl World {
     /// To any copy of the host.
     fn send(&mut self, sender: Run, from: HostId, to: HostId, message: GroupMessage) {
         self.messages_sent += 1;
+        let body = message.body.as_ref().unwrap();
+        if message.group == 0 && self.weather.withholds.is_some_and(|picks| picks(from, to, body)) {
+            return self.withheld.push(message);
+        }
         if self.weather.cuts.contains(&(from, to)) || self.rng.random_bool(self.weather.loss) {
             return;
         }

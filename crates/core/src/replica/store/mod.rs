@@ -5,6 +5,8 @@
 
 mod index;
 mod recovery;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -37,8 +39,7 @@ pub struct Store {
     pub written: Option<Location>,
     unapplied: VecDeque<(Entry, Location)>,
     unapplied_bytes: usize,
-    /// Before this segment, recovery needs only records. Zero until this run has saved a snapshot,
-    /// because a crash may have cut the last one off from the entries that follow it.
+    /// Before this segment, recovery needs only records. Zero until this run has saved a snapshot.
     saved_in: u64,
     snapshot_bytes: usize,
 }
@@ -111,6 +112,11 @@ impl Store {
             return;
         }
         self.write_snapshot(&self.snapshot(), disk);
+        self.rewrite_unapplied(disk);
+    }
+
+    /// Recovery may start at any segment, so a snapshot is followed by all entries that it lacks.
+    fn rewrite_unapplied(&mut self, disk: &mut Disk) {
         for (index, entry) in (self.applied.index + 1..).zip(self.unapplied().collect::<Vec<_>>()) {
             self.write_entry(index, entry, disk);
         }

@@ -87,8 +87,10 @@ fn replay(
         Condition::Empty => Ok(None),
         Condition::Damaged(why) => Err(Fatal::Damaged(why)),
         Condition::Sound => {
-            let stores = replays.into_iter().map(Replay::finish).collect::<Result<_, _>>()?;
-            Ok(Some((Disk::new(log, last), stores)))
+            let mut disk = Disk::new(log, last);
+            let stores = replays.into_iter().map(|replay| replay.finish(&mut disk));
+            let stores = stores.collect::<Result<_, _>>()?;
+            Ok(Some((disk, stores)))
         }
     }
 }
@@ -172,7 +174,7 @@ impl Replay {
         Ok(())
     }
 
-    fn finish(self) -> Result<Store, Fatal> {
+    fn finish(self, disk: &mut Disk) -> Result<Store, Fatal> {
         let mut store = self.store;
         if !self.has_promises || !self.has_ledger || !store.index.gaps(&store.ledger).is_empty() {
             return Err(Fatal::Damaged(format!("part of host {}'s log is missing", store.group)));
@@ -181,6 +183,8 @@ impl Replay {
         for (entry, _) in &mut store.unapplied {
             entry.batch = Bytes::copy_from_slice(&entry.batch);
         }
+        // The crash may have come between a snapshot and these.
+        store.rewrite_unapplied(disk);
         Ok(store)
     }
 }
