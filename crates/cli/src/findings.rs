@@ -94,7 +94,7 @@ impl Outputs {
             history.save(path)?;
         }
         if let Some(path) = &self.report {
-            let written = fs::write(path, findings.report.html());
+            let written = fs::write(path, findings.report.html(findings.verdict.as_ref()));
             written.with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(if findings.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -2,15 +2,17 @@
 
 use super::chart::{Chart, Scale};
 use super::{Interval, Micros, NEVER, Report};
+use crate::check::Verdict;
 
 impl Report {
-    /// The whole page.
-    pub fn html(&self) -> String {
+    /// The whole page, with the checker's verdict if there is one.
+    pub fn html(&self, verdict: Option<&Verdict>) -> String {
         format!(
             include_str!("page.html"),
             style = include_str!("page.css"),
             name = escape(&self.name),
             summary = self.summary(),
+            verdict = verdict.map(verdict_section).unwrap_or_default(),
             cards = self.cards(),
             latency_chart = self.latency_chart(),
             throughput_chart = self.throughput_chart(),
@@ -72,6 +74,15 @@ impl Report {
             .map(|(label, value)| format!("<tr><th>{label}<td>{value}\n"))
             .collect()
     }
+}
+
+fn verdict_section(verdict: &Verdict) -> String {
+    let (class, words) = match verdict.is_clean() {
+        true => ("kept", "Every answer was checked, and no promise was broken"),
+        false => ("broken", "A promise was broken"),
+    };
+    let text = escape(&verdict.to_string());
+    format!(r#"<details class="{class}"><summary>{words}</summary><pre>{text}</pre></details>"#)
 }
 
 fn escape(text: &str) -> String {

@@ -61,7 +61,7 @@ fn what_never_commits_is_infinitely_late_unless_the_trace_asked_for_that() {
     let late = with(Reason::Overload);
     assert_eq!((late.latency.p50_us, late.latency.p99_us), (5000, NEVER));
     assert!(serde_json::to_value(&late).unwrap()["latency"]["p99_us"].is_null());
-    assert!(late.to_string().contains("never") && late.html().contains(">never</text>"));
+    assert!(late.to_string().contains("never") && late.html(None).contains(">never</text>"));
 }
 
 #[test]
@@ -104,14 +104,15 @@ fn bystanders_are_those_that_no_chain_of_locks_ties_to_the_fault() {
         for_us: None,
     });
     let report = Report::new(&history, &Facts::default());
-    let page = report.html();
+    let page = report.html(Some(&crate::check::check(&history)));
     let worst = report.worst_bystander_second.unwrap();
     assert_eq!((worst.second, worst.latency.p99_us), (2, 30_000));
     assert_eq!(page.matches(r#"<g class="fault">"#).count(), 2);
     assert!(page.contains("<h1>a &lt;b> test</h1>"));
+    assert!(page.contains("A promise was broken"), "these adds have no deltas");
 }
 
 #[test]
 fn an_empty_history_has_a_page() {
-    assert!(report([]).html().contains("0 transactions"));
+    assert!(report([]).html(None).contains("0 transactions"));
 }
