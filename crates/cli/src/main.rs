@@ -15,6 +15,7 @@ mod outcome;
 mod replay;
 mod shell;
 mod sim;
+mod sim_deadlock;
 mod status;
 mod takeover;
 mod up;
@@ -66,6 +67,8 @@ enum Command {
     Freight(freight::Args),
     /// Run the production logic through simulated faults, from seeds that replay exactly
     Sim(sim::Args),
+    /// Try the deadlock detector's promises in simulation; exits 1 if one is broken
+    SimDeadlock(sim_deadlock::Args),
     #[command(hide = true)]
     RiggedDaemon(daemon::Args),
 }
@@ -90,6 +93,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Cells(args) => cells::run(args),
         Command::Check(args) => check::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::SimDeadlock(args) => sim_deadlock::run(args),
         Command::RiggedDaemon(args) => daemon::run_rigged(args),
     }
 }

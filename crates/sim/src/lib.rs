@@ -9,6 +9,7 @@
 mod actors;
 mod campaign;
 mod cost;
+pub mod deadlock;
 mod dice;
 mod faults;
 mod mix;

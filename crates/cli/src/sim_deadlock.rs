@@ -1,0 +1,147 @@
+//! `amalgam sim-deadlock`: every promise of the deadlock detector, tried in simulation.
+
+use std::{
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use amalgam_sim::deadlock::{
+    Closing, Races,
+    cases::{self, Measured},
+    race,
+};
+use clap::ValueEnum;
+
+const BROKEN_WITHIN: Duration = Duration::from_secs(3);
+const CYCLE_P99_MAX: Duration = Duration::from_millis(250);
+const WAITS: usize = 20_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Which cases to run; all, if none is named
+    cases: Vec<Case>,
+    /// The same seed gives the same run, apart from CPU times
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Race with one seed after another until there have been this many victims
+    #[arg(long, default_value_t = 1_000_000)]
+    victims: u64,
+    /// How many races run at once
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Case {
+    /// Cycles of 2 to 8 hosts: amid 20,000 waits, and with lost messages and a silent host
+    Cycles,
+    /// Overlapping cycles that one abort would break
+    Flowers,
+    /// Up to 20,000 waits and no cycle, for a minute
+    Convoys,
+    /// One cycle of 1,000 on 400 hosts
+    Ring,
+    /// 20,000 random waits on 400 hosts
+    Knot,
+    /// Commits, aborts, restarts and a bad network race the detector
+    Races,
+    /// The same with forged confirmations, which must give false victims
+    Forged,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let chosen = if args.cases.is_empty() { Case::value_variants() } else { &args.cases };
+    let failures = chosen.iter().filter(|&&case| !passes(case, &args)).count();
+    Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn passes(case: Case, args: &Args) -> bool {
+    let seed = args.seed;
+    match case {
+        Case::Cycles => {
+            let amid = cases::cycles_amid_convoys(seed, 1000, WAITS);
+            let quick = amid.broken_within(0.99) <= CYCLE_P99_MAX;
+            let stormy = cases::cycles_in_bad_weather(seed, 1000);
+            show("1,000 cycles amid 20,000 waits", &amid, quick && amid.victims == 1000)
+                & show("1,000 cycles in bad weather", &stormy, stormy.victims == 1000)
+        }
+        Case::Flowers => {
+            all([Closing::OneRequest, Closing::ParallelRequests, Closing::Petals], |by| {
+                let flowers = cases::flowers(seed, 1000, by);
+                show(&format!("1,000 flowers, {by:?}"), &flowers, flowers.victims_each() <= 1.1)
+            })
+        }
+        Case::Convoys => all([(500, 4), (100, 10), (1, 1000)], |(queue, chain)| {
+            let minute = Duration::from_secs(60);
+            let [few, many] =
+                [WAITS / 4, WAITS].map(|n| cases::convoys(seed, n, queue, chain, minute));
+            let name = |waits| format!("{waits} waits, queues of {queue} in chains of {chain}");
+            let linear = many.letters <= few.letters * 5;
+            show(&name(WAITS / 4), &few, few.victims == 0)
+                & show(&name(WAITS), &many, many.victims == 0 && linear)
+        }),
+        Case::Ring => all([0, 3000], |spread_ms| {
+            let ring = cases::ring(seed, 1000, Duration::from_millis(spread_ms));
+            show(&format!("ring of 1,000, formed in {spread_ms} ms"), &ring, ring.victims == 1)
+        }),
+        Case::Knot => all([2, 4, 20], |degree| {
+            let knot = cases::knot(seed, WAITS, degree);
+            show(&format!("knot of 20,000 waits, {degree} for each member"), &knot, true)
+        }),
+        Case::Races => {
+            let races = races(args, args.victims, false);
+            let sound = races.false_victims == 0 && races.stranded == 0;
+            verdict("races", sound && races.longest_deadlock < BROKEN_WITHIN, format!("{races:?}"))
+        }
+        Case::Forged => {
+            let races = races(args, args.victims / 10, true);
+            verdict("races, forged", races.false_victims > 0, format!("{races:?}"))
+        }
+    }
+}
+
+/// Unlike [`Iterator::all`], goes on after a failure.
+fn all<T>(variants: impl IntoIterator<Item = T>, passes: impl Fn(T) -> bool) -> bool {
+    variants.into_iter().map(passes).filter(|passed| !passed).count() == 0
+}
+
+fn races(args: &Args, victims: u64, forged: bool) -> Races {
+    let (next_seed, total) = (AtomicU64::new(args.seed), Mutex::new(Races::default()));
+    let total = || total.lock().expect("no race panics while it holds the total");
+    let work = || {
+        while total().victims < victims {
+            let seed = next_seed.fetch_add(1, Ordering::Relaxed);
+            let one = race(seed, forged);
+            let late = one.stranded > 0 || one.longest_deadlock >= BROKEN_WITHIN;
+            if !forged && (one.false_victims > 0 || late) {
+                println!("seed {seed}: {one:?}");
+            }
+            let mut total = total();
+            *total = total.and(one);
+        }
+    };
+    thread::scope(|scope| (0..args.threads.max(1)).for_each(|_| _ = scope.spawn(work)));
+    *total()
+}
+
+fn show(name: &str, measured: &Measured, as_wanted: bool) -> bool {
+    let Measured { unbroken, victims, false_victims, messages, letters, busy, busiest, .. } =
+        measured;
+    let [median, p99, worst] = [0.5, 0.99, 1.0].map(|share| measured.broken_within(share));
+    let details = format!(
+        "{victims} victims ({false_victims} false), {unbroken} unbroken; broken in {median:.1?} \
+         (median), {p99:.1?} (p99), {worst:.1?} (worst)\n       {messages} messages with {letters} \
+         letters; detectors busy for {busy:.1?}, the busiest for {busiest:.1?}"
+    );
+    verdict(name, as_wanted && unbroken + false_victims == 0 && worst <= BROKEN_WITHIN, details)
+}
+
+fn verdict(name: &str, passed: bool, details: String) -> bool {
+    println!("{} {name}\n       {details}", if passed { "ok    " } else { "FAILED" });
+    passed
+}

@@ -1,0 +1,134 @@
+//! Each function builds some shapes, runs them and measures what the detectors did.
+
+use std::time::Duration;
+
+use amalgam_core::Time;
+
+use super::{
+    shapes::{Closing, Stagehand},
+    world::Weather,
+};
+
+/// One way, within a site and across the large fleet.
+const NEAR_US: u64 = 250;
+const FAR_US: u64 = 2_000;
+
+const BETWEEN_CYCLES: Duration = Duration::from_millis(5);
+const AFTERMATH: Duration = Duration::from_secs(8);
+
+/// What the detectors made of some shapes.
+#[derive(Clone, Debug)]
+pub struct Measured {
+    /// For each cycle, flower or knot, from its closing request to its last victim; sorted.
+    pub broken_after: Vec<Duration>,
+    /// Those with no victim, or with members that never ended.
+    pub unbroken: usize,
+    /// All victims, wanted or not.
+    pub victims: usize,
+    /// Those whose cycle was not real.
+    pub false_victims: usize,
+    /// Between detectors.
+    pub messages: u64,
+    /// The questions and answers in those messages.
+    pub letters: u64,
+    /// The real time that all detectors took.
+    pub busy: Duration,
+    /// The real time that the busiest took.
+    pub busiest: Duration,
+}
+
+impl Measured {
+    /// The time within which this share of the shapes was broken.
+    pub fn broken_within(&self, share: f64) -> Duration {
+        let rank = (self.broken_after.len() as f64 * share).ceil() as usize;
+        self.broken_after.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+    }
+
+    /// The mean number of victims for a shape.
+    pub fn victims_each(&self) -> f64 {
+        self.victims as f64 / self.broken_after.len().max(1) as f64
+    }
+
+    fn after_the_last_cycle(stage: Stagehand) -> Self {
+        let last = stage.closed_at.iter().copied().max().unwrap_or_default();
+        Self::at(last + AFTERMATH, stage)
+    }
+
+    fn at(end: Time, Stagehand { mut world, closed_at, .. }: Stagehand) -> Self {
+        world.run_until(end);
+        let victims = &world.txns.victims;
+        let mut broken_after = vec![None; closed_at.len()];
+        for (victim, group) in victims.iter().filter_map(|victim| Some((victim, victim.group?))) {
+            broken_after[group] = Some(victim.at.since(closed_at[group]));
+        }
+        world.txns.unfinished_groups().for_each(|group| broken_after[group] = None);
+        let mut broken_after: Vec<_> = broken_after.into_iter().flatten().collect();
+        broken_after.sort_unstable();
+        Self {
+            unbroken: closed_at.len() - broken_after.len(),
+            broken_after,
+            victims: victims.len(),
+            false_victims: victims.iter().filter(|victim| !victim.rightful).count(),
+            messages: world.count("detector_messages"),
+            letters: world.count("detector_letters"),
+            busy: world.hosts.iter().map(|host| host.busy).sum(),
+            busiest: world.hosts.iter().map(|host| host.busy).max().unwrap_or_default(),
+        }
+    }
+}
+
+/// Cycles over 2 to 8 of 40 hosts amid `waits` others. A fifth pass through a queue of 50.
+pub fn cycles_amid_convoys(seed: u64, cycles: u32, waits: usize) -> Measured {
+    let mut stage = Stagehand::new(40, Weather::calm(NEAR_US), seed);
+    stage.convoys(waits, 100, 10);
+    add_cycles(&mut stage, cycles);
+    Measured::after_the_last_cycle(stage)
+}
+
+/// The same cycles while messages are lost, late and repeated, and each member also waits for
+/// somebody whose root is silent.
+pub fn cycles_in_bad_weather(seed: u64, cycles: u32) -> Measured {
+    let weather = Weather { mishap: 0.05, silent: 0..1, ..Weather::calm(NEAR_US) };
+    let mut stage = Stagehand::new(40, weather, seed);
+    add_cycles(&mut stage, cycles);
+    Measured::after_the_last_cycle(stage)
+}
+
+fn add_cycles(stage: &mut Stagehand, cycles: u32) {
+    for number in 0..cycles {
+        let start = Time(1_200_000) + BETWEEN_CYCLES * number;
+        let bystanders = if number % 5 == 0 { 50 } else { 0 };
+        let spread = Duration::from_millis([0, 2, 30][number as usize % 3]);
+        stage.cycle(start, 2 + number as usize % 7, bystanders, spread);
+    }
+}
+
+/// Groups of 2 to 5 overlapping cycles, each group of which one abort would break.
+pub fn flowers(seed: u64, flowers: u32, closing: Closing) -> Measured {
+    let mut stage = Stagehand::new(40, Weather::calm(NEAR_US), seed);
+    for number in 0..flowers {
+        stage.flower(Time(0) + BETWEEN_CYCLES * number, 2..=5, closing);
+    }
+    Measured::after_the_last_cycle(stage)
+}
+
+/// `waits` on 40 hosts and no cycle: queues of one length, in chains of another.
+pub fn convoys(seed: u64, waits: usize, queue: usize, chain: usize, lasting: Duration) -> Measured {
+    let mut stage = Stagehand::new(40, Weather::calm(NEAR_US), seed);
+    stage.convoys(waits, queue, chain);
+    Measured::at(Time(0) + lasting, stage)
+}
+
+/// One cycle on 400 hosts, 2 ms apart each way, whose waits begin within `spread`.
+pub fn ring(seed: u64, members: usize, spread: Duration) -> Measured {
+    let mut stage = Stagehand::new(400, Weather::calm(FAR_US), seed);
+    stage.cycle(Time(0), members, 0, spread);
+    Measured::after_the_last_cycle(stage)
+}
+
+/// Random waits on those hosts, `degree` for each transaction.
+pub fn knot(seed: u64, waits: usize, degree: usize) -> Measured {
+    let mut stage = Stagehand::new(400, Weather::calm(FAR_US), seed);
+    stage.knot(waits / degree, degree);
+    Measured::at(Time(0) + AFTERMATH * 8, stage)
+}

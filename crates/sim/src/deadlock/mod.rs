@@ -1,0 +1,18 @@
+//! The deadlock detectors and the SDK's lock tables under one seed, judged against the true global
+//! graph. The transaction manager is only a model here, so that a run can afford 400 hosts or a
+//! million victims.
+//!
+//! [`race`] looks for false victims and for deadlocks that last. [`cases`] measures the detectors
+//! on graphs of known shape.
+
+pub mod cases;
+mod race;
+mod script;
+mod server;
+mod shapes;
+mod transactions;
+mod truth;
+mod world;
+
+pub use race::{Races, race};
+pub use shapes::Closing;

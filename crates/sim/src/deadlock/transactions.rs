@@ -1,0 +1,236 @@
+//! A model of the transaction manager: just enough to run scripts and to race the detector.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use amalgam_core::{SessionId, Time, deadlock};
+use amalgam_wire::{HostId, TxnId, Wait};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    script::{Request, SERVERS, Script, ServerId, Stage},
+    server::CallId,
+    truth::{Album, Stuck, TrueWait},
+    world::{Event, World},
+};
+
+pub(super) enum TxnEvent {
+    Begin(Script),
+    Proceed(TxnId),
+    Invoke(CallId),
+    GiveUp(CallId),
+    Return(CallId),
+    Abort(TxnId),
+    Release(TxnId, ServerId),
+}
+
+/// What one host knows of transactions.
+#[derive(Default)]
+pub(super) struct Branches {
+    active: FxHashSet<TxnId>,
+    callees: FxHashMap<TxnId, Vec<HostId>>,
+}
+
+impl deadlock::Transactions for Branches {
+    fn is_active(&self, txn: TxnId) -> bool {
+        self.active.contains(&txn)
+    }
+
+    fn callees(&self, txn: TxnId) -> Vec<HostId> {
+        self.callees.get(&txn).cloned().unwrap_or_default()
+    }
+
+    fn server_name(&self, session: SessionId) -> Option<&str> {
+        SERVERS.get(session.0 as usize).copied()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Transactions {
+    active: BTreeMap<TxnId, Txn>,
+    calls: FxHashMap<CallId, Call>,
+    last_id: u64,
+    album: Album,
+    /// No wait will begin any more, so the last photograph shows every cycle that is to come.
+    pub settled: bool,
+    pub victims: Vec<Victim>,
+}
+
+struct Txn {
+    age: u64,
+    stages: VecDeque<Stage>,
+    calls: Vec<CallId>,
+    servers: Vec<ServerId>,
+    group: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    txn: TxnId,
+    age: u64,
+    request: Request,
+}
+
+pub(super) struct Victim {
+    pub at: Time,
+    pub group: Option<usize>,
+    /// Its cycle was real.
+    pub rightful: bool,
+}
+
+impl Transactions {
+    pub fn active(&self) -> Vec<TxnId> {
+        self.active.keys().copied().collect()
+    }
+
+    pub fn unfinished_groups(&self) -> impl Iterator<Item = usize> {
+        self.active.values().filter_map(|txn| txn.group)
+    }
+
+    pub fn touching(&self, host: HostId) -> Vec<TxnId> {
+        let touches = |id: &TxnId, txn: &Txn| {
+            id.birth == host || txn.servers.iter().any(|server| server.host == host)
+        };
+        self.active.iter().filter(|(id, txn)| touches(id, txn)).map(|(&id, _)| id).collect()
+    }
+}
+
+impl Call {
+    /// Who calls whom on the way to the server.
+    fn hops(self) -> impl Iterator<Item = (HostId, HostId)> {
+        let (root, host) = (self.txn.birth, self.request.server.host);
+        let via = self.request.via.unwrap_or(root);
+        [(root, via), (via, host)].into_iter().filter(|(caller, callee)| caller != callee)
+    }
+}
+
+impl World {
+    pub fn run(&mut self, script: Script) {
+        self.schedule(script.stages[0].0, Event::Txn(TxnEvent::Begin(script)));
+    }
+
+    pub fn handle_txn(&mut self, event: TxnEvent) {
+        match event {
+            TxnEvent::Begin(script) => self.begin(script),
+            TxnEvent::Proceed(txn) => self.proceed(txn),
+            TxnEvent::Invoke(call) => self.invoke(call),
+            TxnEvent::GiveUp(id) => {
+                let Some(&Call { txn, request, .. }) = self.txns.calls.get(&id) else { return };
+                self.photograph(vec![txn]);
+                self.serve(request.server, |server, _| server.give_up(txn, id));
+            }
+            TxnEvent::Return(call) => self.returned(call),
+            TxnEvent::Abort(txn) => {
+                self.photograph(vec![txn]);
+                self.end(txn);
+            }
+            TxnEvent::Release(txn, server) => self.serve(server, |server, _| server.release(txn)),
+        }
+    }
+
+    pub fn reply(&mut self, call: CallId) {
+        let at = self.after(self.weather.one_way_us.clone());
+        self.schedule(at, Event::Txn(TxnEvent::Return(call)));
+    }
+
+    pub fn kill(&mut self, cycle: Vec<Wait>) {
+        let txn = cycle[0].waiter;
+        self.photograph(vec![txn]);
+        let group = self.txns.active[&txn].group;
+        let rightful = self.txns.album.shows(&cycle);
+        self.txns.victims.push(Victim { at: self.now, group, rightful });
+        self.end(txn);
+    }
+
+    /// Its locks and waits stay for a while.
+    pub fn end(&mut self, id: TxnId) {
+        let Some(txn) = self.txns.active.remove(&id) else { return };
+        self.txns.album.forget(id);
+        self.hosts[id.birth as usize].branches.active.remove(&id);
+        txn.calls.into_iter().for_each(|call| self.returned(call));
+        for server in txn.servers {
+            let at = self.after(self.weather.release_us.clone());
+            self.schedule(at, Event::Txn(TxnEvent::Release(id, server)));
+        }
+    }
+
+    pub fn photograph(&mut self, starts: Vec<TxnId>) {
+        if !self.txns.settled {
+            let stuck = Stuck::among(starts, |txn| self.true_waits(txn));
+            self.txns.album.add(stuck);
+        }
+    }
+
+    pub fn true_waits(&self, id: TxnId) -> Vec<TrueWait> {
+        let servers = self.txns.active.get(&id).into_iter().flat_map(|txn| &txn.servers);
+        let waits = servers.flat_map(|&server| {
+            let waits = self.server(server).waits_of(id);
+            waits.map(move |(key, blockers)| TrueWait { server, key, blockers })
+        });
+        waits.collect()
+    }
+
+    fn begin(&mut self, Script { birth, age, stages, abort_at, group }: Script) {
+        self.txns.last_id += 1;
+        let host = &mut self.hosts[birth as usize];
+        let id = TxnId { birth, term: host.run, sequence: self.txns.last_id };
+        host.branches.active.insert(id);
+        let txn = Txn { age, stages: stages.into(), calls: Vec::new(), servers: Vec::new(), group };
+        self.txns.active.insert(id, txn);
+        if let Some(at) = abort_at {
+            self.schedule(at, Event::Txn(TxnEvent::Abort(id)));
+        }
+        self.proceed(id);
+    }
+
+    fn proceed(&mut self, id: TxnId) {
+        while let Some(txn) = self.txns.active.get_mut(&id).filter(|txn| txn.calls.is_empty()) {
+            let Some((at, requests)) = txn.stages.pop_front() else { return self.end(id) };
+            if at > self.now {
+                txn.stages.push_front((at, requests));
+                return self.schedule(at, Event::Txn(TxnEvent::Proceed(id)));
+            }
+            let age = txn.age;
+            requests.into_iter().for_each(|request| self.call(Call { txn: id, age, request }));
+        }
+    }
+
+    fn call(&mut self, call: Call) {
+        let Some(txn) = self.txns.active.get_mut(&call.txn) else { return };
+        self.txns.last_id += 1;
+        let id = self.txns.last_id;
+        txn.calls.push(id);
+        if !txn.servers.contains(&call.request.server) {
+            txn.servers.push(call.request.server);
+        }
+        self.txns.calls.insert(id, call);
+        for (caller, callee) in call.hops() {
+            self.hosts[caller as usize].branches.callees.entry(call.txn).or_default().push(callee);
+        }
+        let at = self.after(self.weather.one_way_us.clone());
+        self.schedule(at, Event::Txn(TxnEvent::Invoke(id)));
+    }
+
+    fn invoke(&mut self, id: CallId) {
+        let Some(&Call { txn, age, request }) = self.txns.calls.get(&id) else { return };
+        self.serve(request.server, |server, now| server.invoke(now, id, txn, age, request.want));
+        if let Some(patience) = request.give_up_after {
+            self.schedule(self.now + patience, Event::Txn(TxnEvent::GiveUp(id)));
+        }
+    }
+
+    fn returned(&mut self, id: CallId) {
+        let Some(call) = self.txns.calls.remove(&id) else { return };
+        for (caller, callee) in call.hops() {
+            let all = &mut self.hosts[caller as usize].branches.callees;
+            let mut callees = all.remove(&call.txn).unwrap_or_default();
+            if let Some(index) = callees.iter().position(|&host| host == callee) {
+                callees.remove(index);
+            }
+            all.extend((!callees.is_empty()).then_some((call.txn, callees)));
+        }
+        if let Some(txn) = self.txns.active.get_mut(&call.txn) {
+            txn.calls.retain(|&other| other != id);
+            self.proceed(call.txn);
+        }
+    }
+}

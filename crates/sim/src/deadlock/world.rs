@@ -1,0 +1,262 @@
+//! Real detectors and lock tables, joined by a network that misbehaves as a seed dictates.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use amalgam::locks::Reporter;
+use amalgam_core::{Config, Outbox, Output, Placement, SessionId, Time, deadlock::Detector};
+use amalgam_wire::{
+    HostId, TxnId,
+    deadlock::{DetectorMessage, FromDetector, ToDetector, letter},
+    local::Notice,
+    peer::Message,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::{
+    script::{SERVERS, ServerId},
+    server::Server,
+    transactions::{Branches, Transactions, TxnEvent},
+};
+
+/// How the world treats messages. Only the detectors' are lost, repeated or held up.
+#[derive(Clone)]
+pub(super) struct Weather {
+    pub one_way_us: Range<u64>,
+    /// Between a server and its daemon, in order.
+    pub local_us: Range<u64>,
+    /// How long the locks of a transaction outlive it.
+    pub release_us: Range<u64>,
+    /// The chance of each of the three.
+    pub mishap: f64,
+    /// Hosts whose detectors neither hear nor are heard.
+    pub silent: Range<HostId>,
+    /// Turns every refusal in a confirmation into a yes, to show that the judge notices.
+    pub forged: bool,
+}
+
+impl Weather {
+    pub fn calm(one_way_us: u64) -> Self {
+        let one_way_us = one_way_us..one_way_us + one_way_us / 10;
+        let release_us = one_way_us.clone();
+        Self { one_way_us, local_us: 20..80, release_us, mishap: 0.0, silent: 0..0, forged: false }
+    }
+}
+
+const HELD_UP_US_MAX: u64 = 100_000;
+
+pub(super) enum Event {
+    Message { from: HostId, to: HostId, message: DetectorMessage },
+    Request(ServerId, u64, ToDetector),
+    Notice(ServerId, u64, FromDetector),
+    WakeHost(HostId),
+    WakeServer(ServerId),
+    Restart(HostId),
+    Txn(TxnEvent),
+}
+
+pub(super) struct Host {
+    detector: Detector,
+    out: Outbox,
+    wake_at: Option<Time>,
+    servers: [Attached; SERVERS.len()],
+    pub branches: Branches,
+    /// Counts restarts.
+    pub run: u64,
+    /// The real time that its detector has taken. Nothing in the simulation depends on it.
+    pub busy: Duration,
+}
+
+#[derive(Default)]
+struct Attached {
+    server: Server,
+    wake_at: Option<Time>,
+    /// When the last message on its socket arrives.
+    clear_at: Time,
+}
+
+pub(super) struct World {
+    pub now: Time,
+    pub random: SmallRng,
+    pub weather: Weather,
+    pub hosts: Vec<Host>,
+    pub txns: Transactions,
+    placement: Placement,
+    events: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+}
+
+impl World {
+    pub fn new(hosts: u32, weather: Weather, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let placement = Placement::ring(hosts, 1);
+        let host = |host| Host {
+            detector: Detector::new(&Config::new(host, placement.clone()), random.random()),
+            out: Outbox::default(),
+            wake_at: None,
+            servers: Default::default(),
+            branches: Branches::default(),
+            run: 0,
+            busy: Duration::ZERO,
+        };
+        let hosts = (0..hosts).map(host).collect();
+        let (txns, events) = Default::default();
+        Self { now: Time(0), random, weather, hosts, txns, placement, events, scheduled: 0 }
+    }
+
+    pub fn schedule(&mut self, at: Time, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at.max(self.now), self.scheduled), event);
+    }
+
+    pub fn after(&mut self, range_us: Range<u64>) -> Time {
+        Time(self.now.0 + self.random.random_range(range_us))
+    }
+
+    pub fn any_host(&mut self) -> HostId {
+        self.random.random_range(self.weather.silent.end..self.hosts.len() as HostId)
+    }
+
+    pub fn run_until(&mut self, end: Time) {
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            self.now = next.key().0;
+            let event = next.remove();
+            self.handle(event);
+        }
+        self.now = end;
+    }
+
+    /// The sum of one of the detectors' counters.
+    pub fn count(&self, counter: &str) -> u64 {
+        let counters = self.hosts.iter().flat_map(|host| host.out.counters());
+        counters.filter(|&(name, _)| name == counter).map(|(_, value)| value).sum()
+    }
+
+    pub fn server(&self, id: ServerId) -> &Server {
+        &self.hosts[id.host as usize].servers[id.index].server
+    }
+
+    /// Lets a server act, and carries out what follows.
+    pub fn serve(&mut self, id: ServerId, act: impl FnOnce(&mut Server, Duration)) {
+        let now = Duration::from_micros(self.now.0);
+        act(&mut self.attached(id).server, now);
+        while let Some(call) = self.attached(id).server.poll_granted() {
+            self.reply(call);
+        }
+        while let Some(request) = self.attached(id).server.poll_detector(now) {
+            self.send_locally(id, |run| Event::Request(id, run, request));
+        }
+        let (now, attached) = (self.now, self.attached(id));
+        let due = attached.server.wake_at().map(|due| Time(0) + due);
+        if let Some(due) = sooner(&mut attached.wake_at, due, now) {
+            self.schedule(due, Event::WakeServer(id));
+        }
+    }
+
+    fn attached(&mut self, id: ServerId) -> &mut Attached {
+        &mut self.hosts[id.host as usize].servers[id.index]
+    }
+
+    fn handle(&mut self, event: Event) {
+        let now = self.now;
+        let is_current = |id: ServerId, run| self.hosts[id.host as usize].run == run;
+        match event {
+            Event::Message { from, to, message } => self.turn(to, |host| {
+                host.detector.handle_message(now, from, message, &host.branches, &mut host.out);
+            }),
+            Event::Request(id, run, request) if is_current(id, run) => self.turn(id.host, |host| {
+                let session = SessionId(id.index as u64);
+                host.detector.handle_request(now, session, request, &host.branches, &mut host.out);
+            }),
+            Event::Notice(id, run, notice) if is_current(id, run) => {
+                self.serve(id, |server, _| server.handle_detector(&notice));
+            }
+            Event::Request(..) | Event::Notice(..) => {}
+            Event::WakeHost(host) => self.turn(host, |_| {}),
+            Event::WakeServer(id) => self.serve(id, |_, _| {}),
+            Event::Restart(host) => self.restart(host),
+            Event::Txn(event) => self.handle_txn(event),
+        }
+    }
+
+    fn turn(&mut self, id: HostId, input: impl FnOnce(&mut Host)) {
+        let host = &mut self.hosts[id as usize];
+        let started = Instant::now();
+        input(host);
+        host.detector.flush(self.now, &host.branches, &mut host.out);
+        host.busy += started.elapsed();
+        if let Some(due) = sooner(&mut host.wake_at, host.detector.wake_at(), self.now) {
+            self.schedule(due, Event::WakeHost(id));
+        }
+        while let Some(cycle) = self.hosts[id as usize].detector.poll_victim() {
+            self.kill(cycle);
+        }
+        while let Some(output) = self.hosts[id as usize].out.poll() {
+            match output {
+                Output::Message(to, Message::Deadlock(message)) => self.send(id, to, message),
+                Output::Notice(session, Notice::Deadlock(notice)) => {
+                    let server = ServerId { host: id, index: session.0 as usize };
+                    self.send_locally(server, |run| Event::Notice(server, run, notice));
+                }
+                other => panic!("a detector gave {other:?}"),
+            }
+        }
+    }
+
+    fn send(&mut self, from: HostId, to: HostId, mut message: DetectorMessage) {
+        let Weather { mishap, forged, ref silent, .. } = self.weather;
+        if silent.contains(&from) || silent.contains(&to) || self.random.random_bool(mishap) {
+            return;
+        }
+        for letter in &mut message.letters {
+            if let Some(letter::Kind::Testimony(testimony)) = &mut letter.kind {
+                testimony.yes |= forged;
+            }
+        }
+        let repeat = self.random.random_bool(mishap).then(|| message.clone());
+        for message in repeat.into_iter().chain([message]) {
+            let held_up = self.random.random_bool(mishap);
+            let at = self.after(if held_up {
+                0..HELD_UP_US_MAX
+            } else {
+                self.weather.one_way_us.clone()
+            });
+            self.schedule(at, Event::Message { from, to, message });
+        }
+    }
+
+    fn send_locally(&mut self, id: ServerId, event: impl FnOnce(u64) -> Event) {
+        let at = self.after(self.weather.local_us.clone()).max(self.attached(id).clear_at);
+        self.attached(id).clear_at = at;
+        self.schedule(at, event(self.hosts[id.host as usize].run));
+    }
+
+    /// The new run reuses its sessions' and claims' ids, and gets messages meant for the old one.
+    fn restart(&mut self, id: HostId) {
+        let doomed: Vec<TxnId> = self.txns.touching(id);
+        self.photograph(doomed.clone());
+        let host = &mut self.hosts[id as usize];
+        let config = Config::new(id, self.placement.clone());
+        host.detector = Detector::new(&config, self.random.random());
+        host.servers = Default::default();
+        host.run += 1;
+        for txn in doomed {
+            if txn.birth == id {
+                self.end(txn);
+            } else {
+                let noticed = self.after(0..HELD_UP_US_MAX);
+                self.schedule(noticed, Event::Txn(TxnEvent::Abort(txn)));
+            }
+        }
+    }
+}
+
+/// `due`, if the alarm that is set would come too late for it.
+fn sooner(alarm: &mut Option<Time>, due: Option<Time>, now: Time) -> Option<Time> {
+    let due = due.filter(|&due| alarm.is_none_or(|alarm| alarm <= now || due < alarm))?;
+    *alarm = Some(due);
+    Some(due)
+}
