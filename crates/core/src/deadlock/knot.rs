@@ -4,13 +4,19 @@
 //! taken oldest first, and each that closes a cycle among those kept is a victim; then no victim's
 //! cycle holds another victim, so none of them could be spared.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    time::Duration,
+};
 
 use amalgam_wire::{
     TxnId,
     deadlock::{Accusation, Edge, Precedence, Step},
 };
-use petgraph::{Direction::Incoming, graph::NodeIndex};
+use petgraph::{
+    Direction::{self, Incoming, Outgoing},
+    graph::NodeIndex,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::graph::{Graph, Node};
@@ -116,25 +122,22 @@ impl<'a> Knot<'a> {
         needed.into_iter().map(|needed| needed > 0).collect()
     }
 
-    /// The cycle through `start` with the fewest transactions, from `start` on.
+    /// A short cycle through `start`, from `start` on. Looking both ways ends as soon as either way
+    /// does, which keeps a knot of thousands from taking seconds.
     fn cycle(&self, start: NodeIndex, within: &Nodes) -> Option<Vec<NodeIndex>> {
-        let mut came_from = FxHashMap::default();
-        let mut frontier = VecDeque::from([start]);
-        while let Some(node) = frontier.pop_front() {
-            for next in self.graph.neighbors(node).filter(|next| within[next.index()]) {
-                if next == start {
-                    let back = std::iter::successors(Some(node), |at| came_from.get(at).copied());
-                    return Some(back.collect::<Vec<_>>().into_iter().rev().collect());
-                }
-                if *came_from.entry(next).or_insert(node) == node {
-                    match self.graph[next] {
-                        Node::Txn { .. } => frontier.push_back(next),
-                        _ => frontier.push_front(next),
-                    }
-                }
+        let (mut ahead, mut behind) = (Walk::new(start, Outgoing), Walk::new(start, Incoming));
+        let (last_ahead, first_behind) = loop {
+            if let Some((node, next)) = ahead.advance(&self.graph, within, &behind)? {
+                break (node, next);
             }
-        }
-        None
+            if let Some((node, before)) = behind.advance(&self.graph, within, &ahead)? {
+                break (before, node);
+            }
+        };
+        let mut cycle: Vec<_> = ahead.way_back(last_ahead).chain([start]).collect();
+        cycle.reverse();
+        cycle.extend(behind.way_back(first_behind));
+        Some(cycle)
     }
 
     /// A cycle through the victim, and then a step for everybody else that its pools depend on.
@@ -180,5 +183,50 @@ impl<'a> Knot<'a> {
         }
         let (server, key) = (queue.server.clone(), queue.key.clone());
         Some((Step { waiter: claim.txn, queue: queue.id, server, key, edges }, blockers))
+    }
+}
+
+/// A breadth-first walk that counts only transactions as steps, so that it reaches a lock's holder
+/// without passing through the bystanders in its queue.
+struct Walk {
+    start: NodeIndex,
+    direction: Direction,
+    came_from: FxHashMap<NodeIndex, NodeIndex>,
+    frontier: VecDeque<NodeIndex>,
+}
+
+type Meeting = Option<(NodeIndex, NodeIndex)>;
+
+impl Walk {
+    fn new(start: NodeIndex, direction: Direction) -> Self {
+        let came_from = FxHashMap::from_iter([(start, start)]);
+        Self { start, direction, came_from, frontier: VecDeque::from([start]) }
+    }
+
+    /// Goes on from one more transaction, if there is any, until an edge leads into `other`.
+    fn advance(&mut self, graph: &Graph, within: &Nodes, other: &Self) -> Option<Meeting> {
+        let mut pending = vec![self.frontier.pop_front()?];
+        while let Some(node) = pending.pop() {
+            let neighbors = graph.neighbors_directed(node, self.direction);
+            for next in neighbors.filter(|next| within[next.index()]) {
+                if other.came_from.contains_key(&next) {
+                    return Some(Some((node, next)));
+                }
+                if let Entry::Vacant(unseen) = self.came_from.entry(next) {
+                    unseen.insert(node);
+                    match graph[next] {
+                        Node::Txn { .. } => self.frontier.push_back(next),
+                        _ => pending.push(next),
+                    }
+                }
+            }
+        }
+        Some(None)
+    }
+
+    /// From `node` to just before the start.
+    fn way_back(&self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
+        let steps = std::iter::successors(Some(node), |at| self.came_from.get(at).copied());
+        steps.take_while(|&node| node != self.start)
     }
 }

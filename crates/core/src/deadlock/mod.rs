@@ -114,10 +114,11 @@ impl Detector {
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
         self.searches.handle_time(now, &self.queues, &mut self.post, out);
         self.confirmations.handle_time(now, &mut self.post, out);
+        self.post.handle_time(now);
         while let Some(letter) = self.post.poll_local() {
             self.handle_letter(now, self.host, letter, txns, out);
         }
-        self.post.flush(out);
+        self.post.flush(now, out);
     }
 
     /// Takes a confirmed cycle. Its first waiter was born here, and must be aborted at once.
@@ -127,7 +128,8 @@ impl Detector {
 
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
-        self.searches.wake_at().into_iter().chain(self.confirmations.wake_at()).min()
+        let times = [self.searches.wake_at(), self.confirmations.wake_at(), self.post.wake_at()];
+        times.into_iter().flatten().min()
     }
 
     fn reporter(&self, session: SessionId) -> u64 {
@@ -172,7 +174,7 @@ impl Detector {
                 }
                 post.send(from, topic, sighting);
             }
-            Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, read.id, from, topic)),
+            Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, from, read)),
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
                 search.handle_sighting(now, from, sighting, post);

@@ -1,7 +1,10 @@
-//! Gathers a turn's letters into one message for each host. Letters to this host take the same
-//! path as any other, without the network.
+//! Gathers letters into one message for each host. Letters to this host take the same path as any
+//! other, without the network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId,
@@ -10,30 +13,45 @@ use amalgam_wire::{
 };
 use prost::Message as _;
 
-use crate::Outbox;
+use crate::{Outbox, Time};
 
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
 const BATCH_BYTES: usize = 64 << 10;
 const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
+
+/// Long enough for the other answers of a round to come in.
+const LINGER: Duration = Duration::from_millis(1);
 
 pub(super) struct Post {
     host: HostId,
     hosts: u32,
     local: VecDeque<Letter>,
     remote: BTreeMap<HostId, Vec<Letter>>,
+    lingering: Vec<(HostId, Letter)>,
+    lingering_until: Option<Time>,
 }
 
 impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
-        Self { host, hosts, local: VecDeque::new(), remote: BTreeMap::new() }
+        let (local, remote, lingering) = Default::default();
+        Self { host, hosts, local, remote, lingering, lingering_until: None }
     }
 
+    /// At the end of this turn.
     pub fn send(&mut self, to: HostId, topic: u64, kind: impl Into<Kind>) {
-        let letter = Letter { topic, kind: Some(kind.into()) };
-        if to == self.host {
-            self.local.push_back(letter);
-        } else if to < self.hosts {
-            self.remote.entry(to).or_default().push(letter);
+        self.route(to, Letter { topic, kind: Some(kind.into()) });
+    }
+
+    /// A little later, in company.
+    pub fn send_soon(&mut self, to: HostId, topic: u64, kind: impl Into<Kind>) {
+        self.lingering.push((to, Letter { topic, kind: Some(kind.into()) }));
+    }
+
+    pub fn handle_time(&mut self, now: Time) {
+        if self.lingering_until.take_if(|until| *until <= now).is_some() {
+            for (to, letter) in std::mem::take(&mut self.lingering) {
+                self.route(to, letter);
+            }
         }
     }
 
@@ -41,32 +59,41 @@ impl Post {
         self.local.pop_front()
     }
 
-    pub fn flush(&mut self, out: &mut Outbox) {
-        while let Some((to, mut letters)) = self.remote.pop_first() {
+    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if !self.lingering.is_empty() {
+            self.lingering_until.get_or_insert(now + LINGER);
+        }
+        while let Some((to, letters)) = self.remote.pop_first() {
             out.add("detector_letters", letters.len() as u64);
-            let mut bytes = 0;
-            letters.retain(|letter| {
-                let len = letter.encoded_len();
-                bytes += len;
-                len <= LETTER_BYTES_MAX
-            });
-            while bytes > BATCH_BYTES && !letters.is_empty() {
-                let mut taken = 0;
-                let first = letters.iter().rposition(|letter| {
-                    taken += letter.encoded_len();
-                    taken >= BATCH_BYTES
-                });
-                bytes -= taken;
-                send(to, letters.split_off(first.unwrap_or(0)), out);
+            let mut letters =
+                letters.into_iter().filter(|letter| letter.encoded_len() <= LETTER_BYTES_MAX);
+            while let Some(message) = next_batch(&mut letters) {
+                out.count("detector_messages");
+                out.send(to, message);
             }
-            send(to, letters, out);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.lingering_until
+    }
+
+    fn route(&mut self, to: HostId, letter: Letter) {
+        if to == self.host {
+            self.local.push_back(letter);
+        } else if to < self.hosts {
+            self.remote.entry(to).or_default().push(letter);
         }
     }
 }
 
-fn send(to: HostId, letters: Vec<Letter>, out: &mut Outbox) {
-    if !letters.is_empty() {
-        out.count("detector_messages");
-        out.send(to, DetectorMessage { letters });
+fn next_batch(letters: &mut impl Iterator<Item = Letter>) -> Option<DetectorMessage> {
+    let (mut batch, mut bytes) = (DetectorMessage::default(), 0);
+    while bytes < BATCH_BYTES
+        && let Some(letter) = letters.next()
+    {
+        bytes += letter.encoded_len();
+        batch.letters.push(letter);
     }
+    (bytes > 0).then_some(batch)
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use amalgam_wire::{
     HostId, TxnId,
     deadlock::{
-        Claim, Inspection, Open, Queue, QueueId, QueueRead, Report, Sighting, Standing,
+        Claim, Inspection, Open, Queue, QueueId, QueueRead, ReadQueue, Report, Sighting, Standing,
         change::Kind,
     },
 };
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
+use super::searches::SWEEP_PERIOD;
 use crate::{Outbox, Time};
 
 /// Queues and claims together. A queue of this length still fits in a frame.
@@ -23,9 +24,6 @@ const INSPECTION_BYTES_MAX: usize = 4 << 20;
 /// How much of a queue a quick search is shown.
 const EXCERPT_HOLDERS_MAX: usize = 32;
 const EXCERPT_AHEAD_MAX: usize = 6;
-
-/// For how long a sweep that has read a queue turns away those of lower rank.
-const MARK_LIFE: Duration = Duration::from_millis(200);
 
 type Place = (Standing, u64);
 
@@ -143,8 +141,13 @@ impl Queues {
 
     /// Shows a sweep a whole queue, unless one of higher rank has just been here: that one goes on
     /// to everything beyond, or else leaves it to one that is higher still.
-    pub fn read(&mut self, now: Time, id: QueueId, host: HostId, rank: u64) -> QueueRead {
-        let outranks = |mark: Mark| mark.rank > rank && now.since(mark.at) < MARK_LIFE;
+    pub fn read(
+        &mut self,
+        now: Time,
+        host: HostId,
+        ReadQueue { id, rank }: ReadQueue,
+    ) -> QueueRead {
+        let outranks = |mark: Mark| mark.rank > rank && now.since(mark.at) < SWEEP_PERIOD;
         let Some(copy) = self.copies.get_mut(&id).filter(|copy| !copy.mark.is_some_and(outranks))
         else {
             return QueueRead { id, queue: None, forerunner: None };

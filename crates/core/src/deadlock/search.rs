@@ -20,10 +20,10 @@ use crate::Time;
 /// A quick search stops at this many waits from its start, or at this many questions.
 const QUICK_DEPTH_MAX: u32 = 12;
 const QUICK_QUESTIONS_MAX: usize = 160;
+const AHEAD_DEPTH_MAX: u32 = 3;
 const SWEEP_QUESTIONS_MAX: usize = 1 << 20;
 
-/// A sweep that has walked this many waits in a row asks for leads, so as not to walk on.
-const WALK_MAX: u32 = 2;
+/// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
 const LEADS_AWAITED_MAX: u32 = 4;
 const LEADS_MAX: usize = 4096;
 
@@ -33,10 +33,15 @@ enum Question {
     Read(QueueId),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Quick { origin: TxnId },
+    Sweep { rank: u64 },
+}
+
 pub(super) struct Search {
     id: u64,
-    /// The waiter that a quick search began at. A sweep has none.
-    origin: Option<TxnId>,
+    kind: Kind,
     asked: FxHashSet<Question>,
     /// With how many waits led to each.
     unanswered: FxHashMap<Question, u32>,
@@ -52,22 +57,22 @@ pub(super) struct Search {
 impl Search {
     /// Looks for short cycles through one wait.
     pub fn quick(now: Time, id: u64, waiter: TxnId, excerpt: Queue, post: &mut Post) -> Self {
-        let mut search = Self::new(now, id, Some(waiter));
+        let mut search = Self::new(now, id, Kind::Quick { origin: waiter });
         search.add_excerpt(waiter, excerpt, 0, post);
         search
     }
 
     /// Looks for every cycle that these queues lead to.
-    pub fn sweep(now: Time, id: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
-        let mut search = Self::new(now, id, None);
+    pub fn sweep(now: Time, id: u64, rank: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
+        let mut search = Self::new(now, id, Kind::Sweep { rank });
         queues.into_iter().for_each(|queue| search.ask(Question::Read(queue), 0, post));
         search
     }
 
-    fn new(now: Time, id: u64, origin: Option<TxnId>) -> Self {
+    fn new(now: Time, id: u64, kind: Kind) -> Self {
         Self {
             id,
-            origin,
+            kind,
             asked: FxHashSet::default(),
             unanswered: FxHashMap::default(),
             leads_awaited: 0,
@@ -75,6 +80,13 @@ impl Search {
             active: FxHashMap::default(),
             news: false,
             patience: Patience::new(now),
+        }
+    }
+
+    fn origin(&self) -> Option<TxnId> {
+        match self.kind {
+            Kind::Quick { origin } => Some(origin),
+            Kind::Sweep { .. } => None,
         }
     }
 
@@ -103,7 +115,7 @@ impl Search {
         let Some(depth) = self.answered(now, Question::Read(read.id)) else { return };
         let Some(queue) = read.queue else { return };
         if let Some(forerunner) = read.forerunner
-            && depth >= WALK_MAX
+            && depth > 0
             && self.leads_awaited < LEADS_AWAITED_MAX
         {
             self.leads_awaited += 1;
@@ -116,24 +128,16 @@ impl Search {
     /// Leads only say where to look. Nothing enters the graph that this search has not read itself.
     pub fn handle_leads(&mut self, leads: Leads, post: &mut Post) {
         self.leads_awaited = self.leads_awaited.saturating_sub(1);
-        leads.txns.into_iter().for_each(|txn| self.follow(txn, 0, post));
+        leads.queues.into_iter().for_each(|queue| self.ask(Question::Read(queue), 0, post));
     }
 
-    /// The waiting transactions that this sweep found beyond a queue, nearest first.
-    pub fn leads(&self, start: QueueId) -> Vec<TxnId> {
-        let (mut leads, mut queues) = (Vec::new(), vec![start]);
-        let mut seen = FxHashSet::from_iter([start]);
-        let mut next = 0;
-        while next < queues.len() && leads.len() < LEADS_MAX {
-            for claim in self.queues.get(&queues[next]).into_iter().flat_map(|queue| &queue.claims)
-            {
-                let known = queues.len();
-                let waits = self.active.get(&claim.txn).into_iter().flatten();
-                queues.extend(waits.filter(|&&queue| seen.insert(queue)));
-                if queues.len() > known {
-                    leads.push(claim.txn);
-                }
-            }
+    /// The queues that this sweep found beyond one, nearest first.
+    pub fn leads(&self, start: QueueId) -> Vec<QueueId> {
+        let (mut leads, mut seen, mut next) = (vec![start], FxHashSet::from_iter([start]), 0);
+        while next < leads.len() && leads.len() < LEADS_MAX {
+            let claims = self.queues.get(&leads[next]).into_iter().flat_map(|queue| &queue.claims);
+            let beyond = claims.filter_map(|claim| self.active.get(&claim.txn)).flatten();
+            leads.extend(beyond.filter(|&&queue| seen.insert(queue)));
             next += 1;
         }
         leads
@@ -147,24 +151,30 @@ impl Search {
     /// The victims in what it has found, if that has changed.
     pub fn accusations(&mut self, now: Time) -> Vec<Accusation> {
         // The origin is sought only when somebody turns out to wait for it.
-        let may_have_cycle = self.origin.is_none_or(|origin| self.active.contains_key(&origin));
+        let may_have_cycle = self.origin().is_none_or(|origin| self.active.contains_key(&origin));
         if !std::mem::take(&mut self.news) || !may_have_cycle {
             return Vec::new();
         }
         let queues: Vec<_> = self.queues.values().collect();
         graph::knots(&queues, |txn| self.active.contains_key(&txn))
-            .filter(|knot| self.origin.is_none_or(|origin| knot.contains(origin)))
+            .filter(|knot| self.origin().is_none_or(|origin| knot.contains(origin)))
             .flat_map(|knot| knot.accusations(now))
             .collect()
     }
 
-    /// Those ahead are followed only the first time, or the search would walk up a whole convoy.
     fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
-        let first = !self.queues.contains_key(&excerpt.id);
+        // Those ahead matter only if they wait elsewhere too, or link a reader to other readers.
+        // Following them from every wait would walk up whole convoys.
+        let reads = excerpt.claims.last().is_some_and(|wait| !wait.exclusive);
+        let ahead = (depth < AHEAD_DEPTH_MAX || reads) && !self.queues.contains_key(&excerpt.id);
         for claim in &excerpt.claims {
             let holds = claim.standing() == Standing::Holding;
-            let relevant = if claim.txn == waiter { holds && excerpt.pool } else { holds || first };
-            if relevant && (depth < QUICK_DEPTH_MAX || Some(claim.txn) == self.origin) {
+            let follow = if claim.txn == waiter {
+                holds && excerpt.pool
+            } else {
+                Some(claim.txn) == self.origin() || (depth < QUICK_DEPTH_MAX && (holds || ahead))
+            };
+            if follow {
                 self.follow(claim.txn, depth + 1, post);
             }
         }
@@ -179,7 +189,7 @@ impl Search {
     }
 
     fn ask(&mut self, question: Question, depth: u32, post: &mut Post) {
-        let within_budget = match (self.origin, question) {
+        let within_budget = match (self.origin(), question) {
             (None, _) => self.asked.len() < SWEEP_QUESTIONS_MAX,
             (Some(origin), Question::Seek(_, txn)) if txn == origin => true,
             (Some(_), _) => self.asked.len() < QUICK_QUESTIONS_MAX,
@@ -191,10 +201,17 @@ impl Search {
     }
 
     fn send(&self, question: Question, post: &mut Post) {
-        let sweep = self.origin.is_none();
-        match question {
-            Question::Seek(host, txn) => post.send(host, self.id, Seek { txn, sweep }),
-            Question::Read(id) => post.send(id.host, self.id, ReadQueue { id }),
+        match (self.kind, question) {
+            (Kind::Quick { .. }, Question::Seek(host, txn)) => {
+                post.send(host, self.id, Seek { txn, sweep: false });
+            }
+            (Kind::Quick { .. }, Question::Read(_)) => {}
+            (Kind::Sweep { .. }, Question::Seek(host, txn)) => {
+                post.send_soon(host, self.id, Seek { txn, sweep: true });
+            }
+            (Kind::Sweep { rank }, Question::Read(id)) => {
+                post.send_soon(id.host, self.id, ReadQueue { id, rank });
+            }
         }
     }
 

@@ -2,8 +2,12 @@
 //!
 //! Only a new wait can close a cycle, so each gets a quick search, which finds the usual short
 //! cycle within a few round trips. Whatever that misses, for its budget or for lost messages, is
-//! found by a sweep. Sweeps have random ranks, and one stops where a higher one has just been, so
-//! the highest that touches a cycle goes all the way round and the others cost little.
+//! found by a sweep. A host with old waits sweeps once in every period, at a random moment.
+//!
+//! A sweep stops where one of higher rank has just been, so the highest that touches a cycle goes
+//! all the way round. A later period outranks an earlier one, whose findings may be stale, and within
+//! a period the first outranks the rest, so that a queue is read about once. Any order would find
+//! every cycle: clocks that differ only make sweeps repeat each other's work.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -30,7 +34,8 @@ const REPEAT_AFTER: [Duration; 3] =
 
 /// Sweeps start only from queues this old, so an ordinary load has none.
 const SWEEP_AGE: Duration = Duration::from_millis(100);
-const SWEEP_PERIOD: Duration = Duration::from_millis(400);
+pub(super) const SWEEP_PERIOD: Duration = Duration::from_micros(PERIOD_US);
+const PERIOD_US: u64 = 400_000;
 
 /// A sweep may run, and give leads to others, until this many later ones have begun.
 const SWEEPS_KEPT: usize = 3;
@@ -66,8 +71,9 @@ impl Searches {
 
     pub fn handle_wait(&mut self, now: Time, wait: WaitId) {
         self.planned.insert((now, wait, 0));
-        self.next_sweep
-            .get_or_insert_with(|| now + self.random.random_range(SWEEP_AGE..SWEEP_PERIOD));
+        if self.next_sweep.is_none() {
+            self.plan_sweep(now + SWEEP_AGE);
+        }
     }
 
     pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
@@ -115,7 +121,7 @@ impl Searches {
     pub fn leads(&self, start: QueueId) -> Leads {
         let sweeps = self.sweeps.iter().filter_map(|id| self.running.get(id));
         let longest = sweeps.map(|sweep| sweep.search.leads(start)).max_by_key(Vec::len);
-        Leads { txns: longest.unwrap_or_default() }
+        Leads { queues: longest.unwrap_or_default() }
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -149,12 +155,20 @@ impl Searches {
         }
         if !old.is_empty() {
             out.count("sweeps");
-            let sweep = |id, post: &mut Post| Search::sweep(now, id, old, post);
+            let (period, moment) = (now.0 / PERIOD_US, now.0 % PERIOD_US);
+            let rank = period * PERIOD_US + (PERIOD_US - 1 - moment);
+            let sweep = |id, post: &mut Post| Search::sweep(now, id, rank, old, post);
             let id = self.begin(now, None, sweep, post, out);
             self.sweeps.push_back(id);
         }
-        let idle = queues.is_empty() && self.sweeps.is_empty();
-        self.next_sweep = (!idle).then_some(now + SWEEP_PERIOD);
+        self.next_sweep = None;
+        if !queues.is_empty() || !self.sweeps.is_empty() {
+            self.plan_sweep(Time((now.0 / PERIOD_US + 1) * PERIOD_US));
+        }
+    }
+
+    fn plan_sweep(&mut self, earliest: Time) {
+        self.next_sweep = Some(earliest + self.random.random_range(Duration::ZERO..SWEEP_PERIOD));
     }
 
     /// After a silence a search makes do with what it has, and asks again for the rest.

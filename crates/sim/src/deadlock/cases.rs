@@ -14,7 +14,12 @@ const NEAR_US: u64 = 250;
 const FAR_US: u64 = 2_000;
 
 const BETWEEN_CYCLES: Duration = Duration::from_millis(5);
-const AFTERMATH: Duration = Duration::from_secs(8);
+
+/// Costs are counted until this long after the last cycle has closed.
+const AFTERMATH: Duration = Duration::from_secs(3);
+
+/// How much longer the survivors may take to end, one after another.
+const DRAIN: Duration = Duration::from_secs(60);
 
 /// What the detectors made of some shapes.
 #[derive(Clone, Debug)]
@@ -56,6 +61,12 @@ impl Measured {
 
     fn at(end: Time, Stagehand { mut world, closed_at, .. }: Stagehand) -> Self {
         world.run_until(end);
+        let (messages, letters) =
+            (world.count("detector_messages"), world.count("detector_letters"));
+        let busy: Vec<_> = world.hosts.iter().map(|host| host.busy).collect();
+        while world.txns.unfinished_groups().next().is_some() && world.now < end + DRAIN {
+            world.run_until(world.now + AFTERMATH);
+        }
         let victims = &world.txns.victims;
         let mut broken_after = vec![None; closed_at.len()];
         for (victim, group) in victims.iter().filter_map(|victim| Some((victim, victim.group?))) {
@@ -69,10 +80,10 @@ impl Measured {
             broken_after,
             victims: victims.len(),
             false_victims: victims.iter().filter(|victim| !victim.rightful).count(),
-            messages: world.count("detector_messages"),
-            letters: world.count("detector_letters"),
-            busy: world.hosts.iter().map(|host| host.busy).sum(),
-            busiest: world.hosts.iter().map(|host| host.busy).max().unwrap_or_default(),
+            messages,
+            letters,
+            busy: busy.iter().sum(),
+            busiest: busy.into_iter().max().unwrap_or_default(),
         }
     }
 }
@@ -130,5 +141,5 @@ pub fn ring(seed: u64, members: usize, spread: Duration) -> Measured {
 pub fn knot(seed: u64, waits: usize, degree: usize) -> Measured {
     let mut stage = Stagehand::new(400, Weather::calm(FAR_US), seed);
     stage.knot(waits / degree, degree);
-    Measured::at(Time(0) + AFTERMATH * 8, stage)
+    Measured::after_the_last_cycle(stage)
 }

@@ -10,6 +10,8 @@ mod race;
 mod script;
 mod server;
 mod shapes;
+#[cfg(test)]
+mod tests;
 mod transactions;
 mod truth;
 mod world;

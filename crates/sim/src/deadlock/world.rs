@@ -10,7 +10,7 @@ use amalgam::locks::Reporter;
 use amalgam_core::{Config, Outbox, Output, Placement, SessionId, Time, deadlock::Detector};
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{DetectorMessage, FromDetector, ToDetector, letter},
+    deadlock::{DetectorMessage, FromDetector, ToDetector, letter, to_detector},
     local::Notice,
     peer::Message,
 };
@@ -146,7 +146,10 @@ impl World {
         while let Some(call) = self.attached(id).server.poll_granted() {
             self.reply(call);
         }
-        while let Some(request) = self.attached(id).server.poll_detector(now) {
+        while let Some(mut request) = self.attached(id).server.poll_detector(now) {
+            if let Some(to_detector::Kind::Checked(checked)) = &mut request.kind {
+                checked.stands |= self.weather.forged;
+            }
             self.send_locally(id, |run| Event::Request(id, run, request));
         }
         let (now, attached) = (self.now, self.attached(id));

@@ -1,0 +1,80 @@
+//! A share of what `amalgam sim-deadlock` runs, small enough for every build.
+
+use std::time::Duration;
+
+use super::{cases::Measured, *};
+
+const PROMISED: Duration = Duration::from_secs(3);
+
+fn races(forged: bool) -> Races {
+    (1..=12).map(|seed| race(seed, forged)).fold(Races::default(), Races::and)
+}
+
+#[track_caller]
+fn assert_all_broken(measured: &Measured, within: Duration) {
+    assert_eq!((measured.unbroken, measured.false_victims), (0, 0), "{measured:?}");
+    assert!(measured.broken_within(1.0) <= within, "{measured:?}");
+}
+
+#[test]
+fn racing_the_detector_makes_no_false_victim_and_no_lasting_deadlock() {
+    let races = races(false);
+    assert!(races.victims > 5_000 && races.refuted > 100, "too tame: {races:?}");
+    assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
+    assert!(races.longest_deadlock < PROMISED, "{races:?}");
+}
+
+#[test]
+fn without_confirmation_there_are_false_victims() {
+    assert!(races(true).false_victims > 0);
+}
+
+#[test]
+fn a_seed_repeats_its_run() {
+    assert_eq!(race(5, false), race(5, false));
+}
+
+#[test]
+fn a_cycle_amid_convoys_costs_one_victim_and_a_few_round_trips() {
+    let measured = cases::cycles_amid_convoys(1, 105, 2_000);
+    assert_all_broken(&measured, Duration::from_millis(50));
+    assert_eq!(measured.victims, 105);
+}
+
+#[test]
+fn lost_messages_and_a_silent_host_cost_only_time() {
+    let measured = cases::cycles_in_bad_weather(1, 105);
+    assert_all_broken(&measured, PROMISED);
+    assert_eq!(measured.victims, 105);
+}
+
+#[test]
+fn overlapping_cycles_share_a_victim() {
+    for closing in [Closing::OneRequest, Closing::ParallelRequests, Closing::Petals] {
+        let measured = cases::flowers(1, 100, closing);
+        assert_all_broken(&measured, PROMISED);
+        assert!(measured.victims_each() <= 1.1, "{closing:?}: {measured:?}");
+    }
+}
+
+#[test]
+fn convoys_cost_no_victim_and_letters_in_proportion() {
+    for (queue, chain) in [(100, 10), (1, 1_000)] {
+        let run = |waits| cases::convoys(1, waits, queue, chain, PROMISED);
+        let (few, many) = (run(1_000), run(4_000));
+        assert_eq!(few.victims + many.victims, 0);
+        assert!(many.letters <= few.letters * 5, "{} and {}", few.letters, many.letters);
+    }
+}
+
+#[test]
+fn a_ring_of_a_thousand_is_not_walked_one_wait_at_a_time() {
+    let measured = cases::ring(1, 1_000, Duration::ZERO);
+    assert_all_broken(&measured, PROMISED);
+    assert_eq!(measured.victims, 1);
+}
+
+#[test]
+fn a_knot_is_undone() {
+    assert_all_broken(&cases::knot(1, 1_200, 3), PROMISED);
+}
