@@ -7,7 +7,7 @@ use super::{cases::Measured, *};
 const PROMISED: Duration = Duration::from_secs(3);
 
 fn races(forged: bool) -> Races {
-    (1..=12).map(|seed| race(seed, forged)).fold(Races::default(), Races::and)
+    (1..=24).map(|seed| race(seed, forged)).fold(Races::default(), Races::and)
 }
 
 #[track_caller]
