@@ -5,3 +5,4 @@
 | `amalgam down` could return while the process that owned the cluster was still ending | the test of `up` and `down`, on a busy machine | its lock is released only by its exit |
 | Any message from a peer counted as proof that it was up. With a link cut one way, the deaf side pinged, so the other never gave up: calls hung, with their locks, until their deadlines. | The simulator: a participant still waited after 5 s | Only an answer counts (`peers.rs`) |
 | A pulled log could replace entries that the present leader counted as matched, and its next poll then had the wrong ones applied: a guardian said "aborted" of a commit | review, then `replicas::scripted` | a puller that gives up such entries leaves the term |
+| When a tail moved, records still on their way to the ledger were left out of the size of the stream, so checkpoints were asked for at the wrong times. | The simulator: a disk held far more than its ledgers accounted for | They count as kept (`servers/streams.rs`) |

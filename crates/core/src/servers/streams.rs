@@ -153,8 +153,13 @@ impl Streams {
         if lsn > cursor.next {
             return Err(Violation(format!("moved its tail to {lsn}, past its last record")));
         }
+        // Records on their way to the ledger are kept too, unless the tail passes some of them.
+        let in_ledger = |from| cx.replicas.stream_bytes(&cursor.server, from);
+        let passes_them = stream(cx, &cursor.server).is_some_and(|stream| lsn > stream.next);
+        let on_their_way =
+            if passes_them { 0 } else { cursor.bytes.saturating_sub(in_ledger(cursor.tail)) };
+        let kept_bytes = in_ledger(cursor.tail.max(lsn)) + on_their_way;
         cursor.tail = cursor.tail.max(lsn);
-        let kept_bytes = cx.replicas.stream_bytes(&cursor.server, cursor.tail);
         (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
         cursor.checkpoint_wanted = false;
         let server = cursor.server.clone();

@@ -214,3 +214,16 @@ fn too_much_work_is_refused_at_begin() {
     stage.ask(owner, local::Cancel { txn });
     stage.begin(owner);
 }
+
+#[test]
+fn records_on_their_way_count_as_kept_when_the_tail_moves() {
+    let mut stage = Stage::with(4, |config| config.checkpoint_bytes = 1500);
+    let server = stage.server(0, "s");
+    let write = |lsn| local::Write { lsn, txn: None, data: vec![0; 1000].into() };
+    stage.ask(server, write(0));
+    stage.ask(server, local::MoveTail { lsn: 0 });
+    (1..3).for_each(|lsn| stage.ask(server, write(lsn)));
+    assert_eq!(stage.next(server), None);
+    stage.ask(server, write(3));
+    hears!(stage, server, CheckpointWanted);
+}
