@@ -11,6 +11,9 @@ use crate::{
     world::Noise,
 };
 
+/// Large enough that a store writes its redo and its checkpoints in several batches.
+const BULKY_SEGMENT_BYTES: u32 = 2 << 20;
+
 /// Everything that differs between runs before their first event.
 #[derive(Debug)]
 pub struct Mix {
@@ -71,6 +74,8 @@ pub struct Weather {
     pub kinds: Vec<Kind>,
     /// Between faults.
     pub gap: Duration,
+    /// How long a fault lasts at least. Only long ones make guardians take over.
+    pub spell_min: Duration,
     /// Faults that wait for a step of the protocol.
     pub aimed: Permille,
     /// Clocks drift, and start anywhere.
@@ -103,6 +108,10 @@ fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
     let replicas = dice.pick(&[1, 3, 3, 4, 4, 4, 4, 4, 4, 4]);
     let mut config = Config::new(0, Placement::ring(hosts, replicas));
     config.segment_bytes = dice.pick(&[2 << 10, 2 << 10, 4 << 10, 4 << 10, 8 << 10, 64 << 10]);
+    if hosts < 8 && dice.chance(5) {
+        config.segment_bytes = BULKY_SEGMENT_BYTES;
+    }
+    config.patience = dice.pick(&[ms(150), config.patience]);
     config.checkpoint_bytes = dice.spread(64, config.segment_bytes).into();
     config.force_pace = dice.pick(&[Duration::ZERO, Duration::ZERO, us(500), ms(5)]);
     if dice.chance(100) {
@@ -133,8 +142,9 @@ impl Workload {
         let mut services = vec![Service::Stock];
         services.extend(Service::OPTIONAL.into_iter().filter(|_| dice.chance(400)));
         let owners = dice.between(2, 10) + hosts / 8;
-        let transactions_each = dice.spread(8, 100);
-        let keys = dice.pick(&[1, 1, 2, 4, 8]);
+        let is_bulky = config.segment_bytes == BULKY_SEGMENT_BYTES;
+        let transactions_each = dice.spread(8, if is_bulky { 12 } else { 150 });
+        let keys = if is_bulky { 4 } else { dice.pick(&[1, 1, 2, 4, 8]) };
         let record_bytes_max = config.segment_bytes / 4;
         Self {
             services,
@@ -159,7 +169,7 @@ impl Workload {
 
 impl Weather {
     fn draw(dice: &mut Dice, config: &Config) -> Self {
-        let storm = dice.span(ms(300), ms(5000));
+        let storm = dice.span(ms(300), ms(12_000));
         if dice.chance(50) {
             return Self { storm, ..Self::default() };
         }
@@ -184,7 +194,8 @@ impl Weather {
             storm,
             noise,
             kinds,
-            gap: storm / dice.spread(4, 100 + config.placement.hosts() / 4),
+            gap: storm / dice.spread(4, 60 + config.placement.hosts() / 4),
+            spell_min: dice.pick(&[ms(1), ms(1), ms(64), ms(256)]),
             aimed: dice.pick(&[0, 500, 900]),
             wild_clocks: dice.chance(300),
             reckless: reckless && replicated,

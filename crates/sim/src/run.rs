@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::Time;
+use amalgam_core::{Config, Host, Time};
 use amalgam_wire::HostId;
 
 use crate::{
@@ -120,7 +120,7 @@ impl World {
         let stock = workload.services[0];
         let writes = [Job::plain(host, stock, AUDIT_KEY, true)];
         let asked = self.truth.begun().iter().skip(host as usize).step_by(hosts as usize);
-        let questions = asked.copied().filter(|_| !self.nemesis.may_stall).collect();
+        let questions = asked.copied().collect();
         Errand { script: self.jobs.errand(reads.chain(writes)), questions }
     }
 
@@ -140,12 +140,15 @@ impl World {
 
     fn unrest(&self) -> Option<String> {
         let host_unrest = |host| {
-            let Some(daemon) = &self.machine_of(host).daemon else { return Some("is down".into()) };
+            let machine = self.machine_of(host);
+            let Some(daemon) = &machine.daemon else { return Some("is down".into()) };
             let status = daemon.host.status();
             if !status.open {
                 Some(format!("is not open: {}", status.standing))
             } else if !daemon.host.replicas().is_caught_up() {
                 Some("has not caught up".into())
+            } else if machine.disk.used_bytes() > self.disk_bytes_max(&daemon.host, host) {
+                Some(format!("keeps {} bytes on its disk", machine.disk.used_bytes()))
             } else {
                 daemon.host.leftovers().pop().map(|leftover| format!("holds {leftover}"))
             }
@@ -162,6 +165,16 @@ impl World {
         (0..self.mix.hosts())
             .find_map(|host| Some(format!("host {host} {}", host_unrest(host)?)))
             .or_else(|| self.processes.iter().enumerate().find_map(process_unrest))
+    }
+
+    /// A disk may hold a few times what its servers' records take, but no more however old it is.
+    fn disk_bytes_max(&self, daemon: &Host, host: HostId) -> u64 {
+        let Config { placement, segment_bytes, .. } = &self.mix.config;
+        let groups = placement.wards(host).chain([host]);
+        let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
+        let streams = ledgers.flat_map(|ledger| ledger.streams().values());
+        let live: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
+        3 * live + 16 * u64::from(*segment_bytes)
     }
 
     fn judge_timeliness(&self) {

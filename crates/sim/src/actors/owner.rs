@@ -169,7 +169,8 @@ impl Owner {
     fn handle_known(&mut self, known: Known, cx: &mut Context) {
         let txn = self.questions.remove(&known.tag).expect("one answer for each question");
         cx.truth.answer(txn, known.outcome(), cx.host);
-        let evasive = self.insistent && known.outcome() == Outcome::Undecided;
+        let is_owed = self.insistent && cx.truth.healthy_since.is_some();
+        let evasive = is_owed && known.outcome() == Outcome::Undecided;
         require!(cx.truth, !evasive, Rest, "host {} cannot tell how {txn} ended", cx.host);
         if known.outcome() == Outcome::Forgotten {
             cx.count("sim_answers_forgotten");

@@ -77,7 +77,12 @@ impl Server {
         task.hurdle = None;
         match self.store.as_mut().map(|store| store.access(task.txn, &task.job, cx)).transpose() {
             Ok(access) => task.accesses.extend(access),
-            Err(Setback::Wait(hurdle)) => return task.hurdle = Some(hurdle),
+            Err(Setback::Wait(hurdle)) => {
+                if let Hurdle::Log(_) = hurdle {
+                    cx.count("sim_waits_for_the_log");
+                }
+                return task.hurdle = Some(hurdle);
+            }
             Err(Setback::Aborted(abort)) => {
                 cx.count("sim_late_locks_refused");
                 cx.truth.object(task.txn);

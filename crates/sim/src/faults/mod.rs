@@ -199,7 +199,7 @@ impl World {
     }
 
     fn draw_end(&mut self) -> Time {
-        let lasts = self.dice.span(ms(1), ms(3000));
+        let lasts = self.dice.span(self.mix.weather.spell_min.max(ms(1)), ms(2000));
         let Nemesis { horizon, standing, .. } = self.nemesis;
         if standing { horizon } else { horizon.min(self.now() + lasts) }
     }

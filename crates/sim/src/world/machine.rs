@@ -112,9 +112,10 @@ impl World {
             Fatal::Replaced if is_old => (true, "sim_stops_of_old_copies"),
             // A forgotten run with a faster clock told one peer its incarnation, and died at the
             // gate. Nothing tells that from a newer copy which is at the gate now.
-            Fatal::Replaced => {
-                (machine.has_forgotten && self.mix.weather.wild_clocks, "sim_stops_for_ghosts")
-            }
+            Fatal::Replaced => (
+                machine.has_forgotten && self.truth.clock_leapt_at.is_some(),
+                "sim_stops_for_ghosts",
+            ),
             Fatal::Unusable(_) => (false, "sim_stops_for_unusable_disk"),
         };
         require!(self.truth, justified, Conduct, "host {} stopped: {fatal}", machine.host);

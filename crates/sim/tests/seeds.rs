@@ -1,0 +1,60 @@
+//! A fixed share of the seeds. `amalgam sim` runs as many more as there is time for.
+
+use std::sync::mpsc;
+
+use amalgam_sim::{Campaign, Cost, SEEDS_FOR_RARE_PATHS, cost, run};
+
+/// Each of these once failed. What a seed does changes with the code, so each bug that they found
+/// also has a story among the tests of its own crate.
+const ONCE_FAILED: [u64; 6] = [29, 1028, 1726, 11384, 13652, 16681];
+
+#[test]
+fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let campaign = Campaign::run(0..2 * SEEDS_FOR_RARE_PATHS, None, threads, |_, report| {
+        report.violation.is_none()
+    });
+    if let Some((seed, violation)) = campaign.violations.first_key_value() {
+        panic!("seed {seed}: {violation}");
+    }
+    assert_eq!(campaign.missed_paths(), [""; 0]);
+}
+
+#[test]
+fn the_seeds_that_once_failed_pass() {
+    for seed in ONCE_FAILED {
+        assert_eq!(run(seed, None, None).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_thousand_hosts_break_no_promise() {
+    let report = run(1, Some(1000), None);
+    assert_eq!(report.violation, None);
+    assert!(report.counters["sim_commits"] > 1000 && report.counters["sim_faults"] > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly_with_a_trace_or_without() {
+    let traced = |seed| {
+        let (sender, lines) = mpsc::channel();
+        let report =
+            run(seed, None, Some(Box::new(move |line| drop(sender.send(line.to_string())))));
+        (report, Vec::from_iter(lines))
+    };
+    for seed in 0..8 {
+        let (report, trace) = traced(seed);
+        assert!(trace.iter().any(|line| line.contains("is told Finished")));
+        assert!(traced(seed).1 == trace, "seed {seed} took another course");
+        assert_eq!(run(seed, None, None), report);
+    }
+}
+
+#[test]
+fn a_commit_waits_no_longer_for_more_hosts() {
+    for hosts in 2..=5 {
+        let Cost { round_trips, forces, .. } = cost(hosts, 4).unwrap();
+        assert!((1..=3).contains(&round_trips), "{round_trips} round trips on {hosts} hosts");
+        assert!((1..=2).contains(&forces), "{forces} forces on {hosts} hosts");
+    }
+}
