@@ -105,6 +105,19 @@ fn a_doubt_does_not_depose_a_ward_that_is_in_charge_however_slow_the_disks() {
 }
 
 #[test]
+fn a_storm_of_doubts_costs_few_messages() {
+    let mut world = open(0, 4);
+    let before = world.messages_sent;
+    for _ in 0..1000 {
+        let now = world.now;
+        world.turn(world.runs[1], |process, _| process.replicas.doubt(now, 0, &mut process.out));
+        world.pass(ms(1));
+    }
+    // Twenty times a second: a probe, three polls, and their answers.
+    assert!(world.messages_sent - before <= 20 * 8);
+}
+
+#[test]
 fn guardians_take_over_at_once_from_a_dead_ward_whichever_has_the_best_log() {
     for seed in 0..60 {
         let mut world = open(seed, 4);

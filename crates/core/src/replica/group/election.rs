@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_millis(150);
 /// How long a doubt lasts unless it is repeated.
 const DOUBT: Duration = Duration::from_secs(1);
 
-/// How long a trial goes before those from higher seats, and before those not yet begun.
+/// How long a trial goes before those from higher seats.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(10);
 
 /// How soon a first trial is repeated at most: a late message from the old leader is enough to spoil
@@ -41,10 +41,10 @@ pub struct Election {
     /// When the link to the presumed leader broke, if nothing has come from it since.
     lost_at: Option<Time>,
     trusted_until: Time,
+    /// However often it is doubted, it does not ask again before this.
+    content_until: Time,
     doubt: Option<Doubt>,
     campaign_at: Time,
-    /// It has approved of another's trial.
-    yields_until: Time,
     /// Since it last knew of a leader.
     attempts: u32,
     began_at: Time,
@@ -95,7 +95,7 @@ impl Election {
     }
 
     pub fn note_in_charge(&mut self, now: Time) {
-        (self.doubt, self.trusted_until) = (None, now + PATIENCE);
+        (self.doubt, self.content_until, self.trusted_until) = (None, now + RETRY, now + PATIENCE);
     }
 
     /// The ledger has reached a later term, which is probably what the doubter waited for.
@@ -121,15 +121,19 @@ impl Group {
     pub fn doubt(&mut self, turn: &mut Turn) {
         let (now, election) = (turn.now, &mut self.election);
         if self.leader.is_some() {
-            // If a later term has begun, the answers will say so.
-            self.poll_all(turn);
+            if election.content_until <= now {
+                // If a later term has begun, the answers will say so.
+                election.content_until = now + RETRY;
+                self.poll_all(turn);
+            }
         } else if let Some(doubt) = &mut election.doubt {
             doubt.until = now + DOUBT;
         } else if self.seat != WARD {
             let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE);
-            election.campaign_at = if is_gone { now } else { now + PATIENCE };
+            let probe_at = now.max(election.content_until);
+            election.campaign_at = if is_gone { now } else { probe_at + PATIENCE };
             election.attempts = 0;
-            election.doubt = Some(Doubt { until: now + DOUBT, probe_at: now });
+            election.doubt = Some(Doubt { until: now + DOUBT, probe_at });
         }
     }
 
@@ -171,8 +175,7 @@ impl Group {
     fn campaign_at(&self) -> Option<Time> {
         let wants_to_lead = self.seat == WARD || self.election.doubt.is_some();
         let is_free = self.leader.is_none() && self.gate.is_none() && self.pull.is_none();
-        (wants_to_lead && is_free)
-            .then(|| self.election.campaign_at.max(self.election.yields_until))
+        (wants_to_lead && is_free).then_some(self.election.campaign_at)
     }
 
     /// Whether another's trial deserves an answer, and makes way for it if it could win.
@@ -191,7 +194,6 @@ impl Group {
             }
             self.node.stand_down(self.node.term());
         }
-        self.election.yields_until = turn.now + RIGHT_OF_WAY;
         true
     }
 
