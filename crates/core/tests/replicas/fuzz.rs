@@ -3,7 +3,11 @@
 //!
 //! `AMALGAM_SEEDS=100..5000` chooses other seeds.
 
-use std::{collections::BTreeMap, ops::Range, panic};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    panic,
+};
 
 use amalgam_core::{
     Time,
@@ -32,11 +36,19 @@ const RARE_PATHS: [&str; 12] = [
     "takeovers",
 ];
 
+/// What happens to disks.
+#[derive(Clone, Copy, PartialEq)]
+enum Spoiling {
+    OneAtATime,
+    TwoWipedAtOnce,
+}
+
 struct Fuzzer {
     world: World,
+    spoiling: Spoiling,
     backups: BTreeMap<HostId, MemoryStorage>,
-    /// The one host whose disk is bad, or of which an old copy runs.
-    victim: Option<HostId>,
+    /// The hosts whose disks are bad, or of which an old copy runs.
+    victims: BTreeSet<HostId>,
     restarts: Vec<(Time, HostId)>,
     flips_bits: bool,
     /// It writes nothing for now, so others' writes push its frames out of the log.
@@ -44,12 +56,21 @@ struct Fuzzer {
 }
 
 impl Fuzzer {
-    fn run(seed: u64) -> World {
-        let (hosts, replicas) =
-            [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)][seed as usize % 8];
-        let world = World::new(seed, hosts, replicas);
-        let (backups, restarts, flips_bits) = (BTreeMap::new(), Vec::new(), seed % 5 < 2);
-        let mut fuzzer = Self { world, backups, victim: None, restarts, flips_bits, idler: hosts };
+    fn run(seed: u64, spoiling: Spoiling) -> World {
+        let shapes = [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)];
+        let (hosts, replicas) = match spoiling {
+            Spoiling::OneAtATime => shapes[seed as usize % shapes.len()],
+            Spoiling::TwoWipedAtOnce => (4, 4),
+        };
+        let mut fuzzer = Self {
+            world: World::new(seed, hosts, replicas),
+            spoiling,
+            backups: BTreeMap::new(),
+            victims: BTreeSet::new(),
+            restarts: Vec::new(),
+            flips_bits: seed % 5 < 2,
+            idler: hosts,
+        };
         let fault_rate = [0.003, 0.02, 0.1][seed as usize % 3];
         for _ in 0..STEPS {
             fuzzer.work();
@@ -133,10 +154,16 @@ impl Fuzzer {
             let process = world.processes.get(&world.runs[victim as usize]);
             process.is_some_and(|process| process.replicas.is_caught_up())
         };
-        if self.victim.is_some_and(|victim| victim != host && !is_healed(victim)) {
+        self.victims.retain(|&victim| victim != host && !is_healed(victim));
+        let is_wipe = self.spoiling == Spoiling::TwoWipedAtOnce;
+        if self.victims.len() > usize::from(is_wipe) {
             return;
         }
-        self.victim = Some(host);
+        self.victims.insert(host);
+        if is_wipe {
+            world.kill(run);
+            return world.start_from(host, MemoryStorage::new());
+        }
         let mut storage = self.backups.get(&host).cloned().unwrap_or_default();
         storage.power_loss(world.rng.random());
         match world.rng.random_range(0..4) {
@@ -219,7 +246,7 @@ fn nothing_forced_is_lost_and_every_group_recovers() {
     let mut counts = BTreeMap::from(RARE_PATHS.map(|path| (path, 0)));
     let mut failed = Vec::new();
     for seed in seeds() {
-        match panic::catch_unwind(|| Fuzzer::run(seed)) {
+        match panic::catch_unwind(|| Fuzzer::run(seed, Spoiling::OneAtATime)) {
             Ok(world) => counts.iter_mut().for_each(|(path, count)| *count += world.count(path)),
             Err(_) => failed.push(seed),
         }
@@ -230,7 +257,14 @@ fn nothing_forced_is_lost_and_every_group_recovers() {
 }
 
 #[test]
+fn four_replicas_survive_two_wiped_disks() {
+    let fails =
+        |&seed: &u64| panic::catch_unwind(|| Fuzzer::run(seed, Spoiling::TwoWipedAtOnce)).is_err();
+    assert_eq!(seeds().step_by(4).filter(fails).collect::<Vec<_>>(), []);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
-    let [first, second] = [1, 1].map(Fuzzer::run);
+    let [first, second] = [1, 1].map(|seed| Fuzzer::run(seed, Spoiling::OneAtATime));
     assert_eq!(first.messages_sent, second.messages_sent);
 }
