@@ -8,7 +8,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Mode, Ticket, reports::Reports};
+use super::{Mode, Ticket, jam::Departures, reports::Reports};
 
 /// A waiter's place in the queue: upgrades first, and then by id.
 pub(super) type Place = (Standing, u64);
@@ -25,6 +25,7 @@ pub(super) struct Lock {
     /// An upgrade adds a claim, so that no claim ever changes its mode. An exclusive one is last.
     holders: Vec<Claim>,
     queue: BTreeMap<Place, Waiter>,
+    pub departures: Departures,
     /// The detector has a copy for as long as a reported wait lasts.
     copy: Option<DetectorCopy>,
 }
@@ -38,6 +39,10 @@ struct DetectorCopy {
 impl Lock {
     pub fn is_free(&self) -> bool {
         self.holders.is_empty() && self.queue.is_empty()
+    }
+
+    pub fn waiters(&self) -> usize {
+        self.queue.len()
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
@@ -75,12 +80,16 @@ impl Lock {
     }
 
     pub fn enqueue(&mut self, claim: Claim, ticket: Ticket) -> Place {
+        if self.queue.is_empty() {
+            self.departures = Departures::default();
+        }
         let place = (claim.standing(), claim.id);
         self.queue.insert(place, Waiter { claim, ticket, reported: false });
         place
     }
 
     pub fn dequeue(&mut self, place: Place, reports: &mut Reports) {
+        self.departures.lost += 1;
         if self.queue.remove(&place).is_some_and(|waiter| waiter.reported) {
             self.end_reported_wait(reports);
             if let Some(copy) = &self.copy {
@@ -93,6 +102,7 @@ impl Lock {
     pub fn grant_next(&mut self, reports: &mut Reports) -> Option<Waiter> {
         self.queue.values().next().filter(|head| self.fits(&head.claim))?;
         let (_, head) = self.queue.pop_first()?;
+        self.departures.granted += 1;
         if head.reported {
             self.end_reported_wait(reports);
         }

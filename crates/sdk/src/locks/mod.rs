@@ -5,6 +5,7 @@
 //! or a pool. Neither does I/O or reads a clock: `now` is the time since any fixed moment. Their
 //! driver passes on what [`Reporter`] gives it, in both directions.
 
+mod jam;
 mod lock;
 mod own;
 mod reports;

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Acquired, Blocked, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
+    jam::Jams,
     lock::{Lock, Place},
     reports::Reports,
 };
@@ -32,6 +33,7 @@ pub struct LockTable {
     /// Waits that are too young to report, by id, which is also the order in which they are due.
     young: BTreeMap<u64, YoungWait>,
     grants: VecDeque<Grant>,
+    jams: Jams,
     reports: Reports,
     last_id: u64,
 }
@@ -83,6 +85,7 @@ impl LockTable {
             parties: FxHashMap::default(),
             young: BTreeMap::new(),
             grants: VecDeque::new(),
+            jams: Jams::default(),
             reports: Reports::new(TABLE),
             last_id: 0,
         }
@@ -99,6 +102,17 @@ impl LockTable {
     ) -> Acquired {
         let ticket = Ticket(self.next_id());
         self.submit(Request { ticket, txn, age, key, mode, since: now })
+    }
+
+    /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
+    /// because that is jammed. A server that asks before [`Self::acquire`] recovers from any backlog.
+    pub fn turns_away(&mut self, now: Duration, txn: TxnId, key: &Bytes) -> bool {
+        let Some(lock) = self.locks.get(key).filter(|lock| lock.waiters() > 0) else {
+            return false;
+        };
+        let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
+        let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
+        is_new && self.jams.turns_away(now, key, lock.waiters(), lock.departures)
     }
 
     /// Takes a lock only if that needs no wait.

@@ -149,3 +149,37 @@ fn a_new_holder_voids_a_wait_for_any_but_not_a_wait_for_all() {
         assert!(!stands(&mut waits, 1, edge));
     }
 }
+
+/// Transaction 0 holds the lock, and 1 to 99 wait for it.
+fn convoy() -> LockTable {
+    let mut table = LockTable::new();
+    hold(&mut table, 0, Exclusive);
+    (1..100).for_each(|who| _ = wait(&mut table, who, Exclusive));
+    table
+}
+
+#[test]
+fn an_honest_convoy_turns_nobody_away() {
+    let (mut stands_still, mut loses_few) = (convoy(), convoy());
+    (50..60).for_each(|who| _ = release(&mut stands_still, who));
+    (0..40).chain([50, 51]).for_each(|who| _ = release(&mut loses_few, who));
+    assert!(!stands_still.turns_away(START, txn(100), &KEY));
+    assert!(!loses_few.turns_away(START, txn(100), &KEY));
+}
+
+#[test]
+fn a_jammed_queue_stays_short_until_newcomers_stop_coming() {
+    let (mut table, ms) = (convoy(), Duration::from_millis);
+    [0, 1, 50, 51].into_iter().for_each(|who| _ = release(&mut table, who));
+    assert!(table.turns_away(ms(0), txn(100), &KEY));
+    assert!(!table.turns_away(ms(0), txn(2), &KEY), "it holds the lock");
+    assert!(!table.turns_away(ms(0), txn(3), &KEY), "it waits already");
+
+    (2..100).for_each(|who| _ = release(&mut table, who));
+    hold(&mut table, 101, Exclusive);
+    assert!(!table.turns_away(ms(100), txn(102), &KEY), "one may wait");
+    wait(&mut table, 102, Exclusive);
+    assert!(table.turns_away(ms(150), txn(103), &KEY));
+    assert!(table.turns_away(ms(300), txn(103), &KEY));
+    assert!(!table.turns_away(ms(600), txn(103), &KEY));
+}

@@ -137,6 +137,10 @@ impl Machine {
             if part.late {
                 return part.doom("it needed a new lock while votes were collected");
             }
+            if self.locks.turns_away(now, txn, key) {
+                part.doomed = true;
+                return Step::Aborted(Abort::new(Reason::Overload, "a lock's queue is jammed"));
+            }
             if let Acquired::Waiting(ticket) =
                 self.locks.acquire(now, txn, part.age, key.clone(), mode)
             {
