@@ -20,6 +20,7 @@ use std::{
 use amalgam_daemon::{Cluster, Probe, SocketPath, setup, setup::Layout};
 use amalgam_wire::{HostId, local::Status};
 use anyhow::{Context, Result, bail, ensure};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 pub use process::Exit;
 pub(crate) use process::Process;
 pub(crate) use reaper::Reaper;
@@ -65,6 +66,9 @@ impl LocalHost {
 impl LocalCluster {
     /// Starts every process and waits until the cluster is ready.
     pub fn start(spec: Spec) -> Result<Self> {
+        // The owner will hold a socket or two for each host.
+        let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)?;
         let layout = Layout(std::path::absolute(&spec.directory)?);
         let ids = prepare(&spec, &layout)?;
         let mut cluster = Self {
