@@ -15,13 +15,26 @@ The rule is in `daemon/src/links/choice.rs`. Its test plays 200 seeded interleav
 message in order, no loss, and one connection at the end.
 
 ## After a cut
-TCP doubles its pause after each lost retransmission, so after a long cut it may sleep for as long again. Heartbeats on
-every link would notice, but cost an idle host 400 packets a round. `TCP_USER_TIMEOUT` costs nothing: the kernel gives up a
-link whose data stays unacknowledged, and a peer that is merely slow still acknowledges. A dial is given up by our own
-timer after `patience`, since the kernel repeats a SYN only after a second.
+TCP doubles its pause after each lost retransmission, so after a long cut it may sleep for as long again. But a virtual
+machine that stalls for half a second looks just like a short cut, and should not cost its links.
 
-We guessed that the timeout counts from the send. Set to 500 ms, it fired after 918 ms: it counts from the first
-retransmission. So it is set to `patience` and not to twice that.
+To measure the first, a caller retried every 2 ms across cuts of 0.1 to 3 s, both ways and one way, from either side.
+
+| option | first answer after the cut heals (20 cases) | a stall of 500 ms |
+| --- | --- | --- |
+| heartbeats on every link | not built: 400 packets a round from an idle host | |
+| `TCP_USER_TIMEOUT` at 250 ms (our first version) | 14 to 390 ms, median 92 | breaks the busy links; seen on real machines |
+| the same at 2 s | up to 800 ms more (reasoned from the backoff) | survived |
+| **at 2 s, and a second dial beside a link that is stuck** | 9 to 402 ms, median 145 | survived, unless packets were really lost |
+
+A link is *stuck* while the kernel reports an unanswered retransmission, which a slow or paused peer never causes. We look
+only when we send, and at most every 100 ms, so it needs no timer. The new connection replaces the link only if it finishes
+its handshake while that is still stuck. The time that remains is what is left of a doomed dial, which our own timer ends
+because the kernel repeats a SYN only after a second, plus the core's pause between pings. A cut that lands in the middle of
+a handshake can cost up to 2 s (reasoned).
+
+We had guessed that `TCP_USER_TIMEOUT` counts from the send. Set to 500 ms, it fired after 918 ms: it counts from the first
+retransmission.
 
 ## The cost of a handshake
 Handshakes run on the event loop, so each delays the commits of its turn. 210 links between 21 hosts, both ends on one
@@ -37,8 +50,3 @@ thread, three runs, on a busy machine:
 We had assumed that both defaults were the fast curves; only the profile showed otherwise. There is no session resumption:
 a peer that dials again has usually restarted and lost its tickets. An idle link holds no buffer of ours, and takes 10 KB
 at each end, so 400 take 4 MB.
-
-## How soon traffic resumes
-A caller retried every 2 ms across cuts of 0.1 to 3 s, both ways and one way, from either side: 20 cases. The first answer
-came 14 to 390 ms after the cut healed, with a median of 92 ms. That is what is left of a doomed dial, plus the core's pause
-between pings to a host that is down. A cut that lands in the middle of a handshake can cost up to 2 s (reasoned).

@@ -29,7 +29,7 @@ impl Links {
             let connection = self.connection(id);
             match connection.stage {
                 Stage::Handshaking(_) if connection.tls.is_handshaking() => return Ok(()),
-                Stage::Handshaking(_) => self.on_handshake(id)?,
+                Stage::Handshaking(_) => self.on_handshake(id, turn)?,
                 Stage::AwaitingGreeting(host) => match connection.take_greeting() {
                     Some(greeting) => self.on_greeting(id, host, greeting, turn)?,
                     None => return Ok(()),
@@ -46,11 +46,18 @@ impl Links {
         }
     }
 
-    fn on_handshake(&mut self, id: ConnectionId) -> io::Result<()> {
+    fn on_handshake(&mut self, id: ConnectionId, turn: &mut Turn) -> io::Result<()> {
         let host = tls::identify(&self.connection(id).tls)?;
         let expected = self.connection(id).stage.peer().is_none_or(|dialled| dialled == host);
         if !expected || host == self.host || host as usize >= self.peers.len() {
             return Err(invalid(format!("it is host {host}, which has no business here")));
+        }
+        let peer = &self.peers[host as usize];
+        if let Some((link, _)) = peer.link.filter(|_| peer.dial == Some(id)) {
+            if !self.connection(link).is_stuck() {
+                return Err(io::Error::other("the link has recovered"));
+            }
+            self.fail(link, &io::Error::other("a new connection has overtaken it"), turn);
         }
         self.tap.identified(host, &self.connections[&id].stream.socket);
         self.connection(id).stage = Stage::AwaitingGreeting(host);

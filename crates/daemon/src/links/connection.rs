@@ -8,6 +8,7 @@ use std::{
 use amalgam_wire::{HostId, frame::Framed, peer::Message};
 use bytes::{Buf, BufMut, BytesMut};
 use mio::event::Event;
+use nix::sys::socket::getsockopt;
 use socket2::Socket;
 
 use crate::{
@@ -57,12 +58,11 @@ impl Connection {
         mut tls: rustls::Connection,
         dialled: Option<HostId>,
         source: Source,
-        patience: Duration,
+        silence_max: Duration,
         poller: &Poller,
     ) -> io::Result<Self> {
         socket.set_tcp_nodelay(true)?;
-        // Left alone, TCP doubles its pauses for minutes, and sleeps through the end of a cut.
-        socket.set_tcp_user_timeout(Some(patience))?;
+        socket.set_tcp_user_timeout(Some(silence_max))?;
         // The stream bounds what is unsent.
         tls.set_buffer_limit(None);
         let stream = Stream::new(socket, source, poller)?;
@@ -75,6 +75,13 @@ impl Connection {
 
     pub fn is_link(&self) -> bool {
         matches!(self.stage, Stage::Linked(_))
+    }
+
+    /// Whether TCP has had to send something again, and still has no acknowledgement. The kernel of
+    /// a peer that is merely slow or paused acknowledges at once.
+    pub fn is_stuck(&self) -> bool {
+        let info = getsockopt(&self.stream.socket, kernel::TcpInfo);
+        info.is_ok_and(|[_state, _congestion, retransmits]| retransmits > 0)
     }
 
     /// Reads and decrypts.
@@ -131,6 +138,15 @@ impl Connection {
         self.stream.flush(poller)?;
         Ok(any)
     }
+}
+
+mod kernel {
+    use nix::{getsockopt_impl, libc, sockopt_impl};
+
+    sockopt_impl!(
+        /// The first fields of `struct tcp_info`.
+        TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; 3]
+    );
 }
 
 /// The other end broke a rule, as against merely going away.

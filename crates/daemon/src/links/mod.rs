@@ -2,6 +2,10 @@
 //!
 //! Messages on a link keep their order. When a link breaks or cannot be made, whatever was queued
 //! is dropped and the core hears `LinkLost`. Nothing is ever sent twice.
+//!
+//! TCP doubles its pauses while packets are lost, and so sleeps through the end of a cut. Breaking
+//! links early would make a loss of every short stall. So a link that is stuck stays, and a second
+//! connection is dialled beside it, which replaces it only by getting through first.
 
 mod choice;
 mod connection;
@@ -38,8 +42,11 @@ use crate::{
 /// The least time between two dials of one peer.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 
-/// A handshake needs the peer's process, and not only its kernel, so it is given longer.
-const HANDSHAKE_PATIENCES: u32 = 8;
+/// The least time between two looks at whether a link is stuck.
+const INSPECTION_PAUSE: Duration = Duration::from_millis(100);
+
+/// How much longer than a dial a handshake may take, or data may stay unacknowledged.
+const SILENCE_PATIENCES: u32 = 8;
 
 /// Connections beyond the two that each peer can account for.
 const STRANGERS_MAX: usize = 256;
@@ -81,6 +88,7 @@ struct Peer {
     link: Option<(ConnectionId, Greeting)>,
     dial: Option<ConnectionId>,
     dial_from: Time,
+    inspect_from: Time,
     losses: u64,
     queued: BytesMut,
 }
@@ -104,6 +112,7 @@ impl Links {
             link: None,
             dial: None,
             dial_from: Time(0),
+            inspect_from: Time(0),
             losses: 0,
             queued: BytesMut::new(),
         });
@@ -206,8 +215,9 @@ impl Links {
             let queued = mem::take(&mut peer.queued);
             self.due.push(id);
             if let Err(error) = self.connection(id).encrypt(&queued) {
-                self.fail(id, &error, turn);
+                return self.fail(id, &error, turn);
             }
+            self.bypass_if_stuck(host, id, turn);
         } else if peer.queued.len() > UNSENT_BYTES_MAX {
             self.lose(host, turn);
         } else if peer.dial.is_none() && !peer.queued.is_empty() {
@@ -217,6 +227,19 @@ impl Links {
                 self.complain(Some(host), &error, turn.now);
                 self.lose(host, turn);
             }
+        }
+    }
+
+    fn bypass_if_stuck(&mut self, host: HostId, link: ConnectionId, turn: &mut Turn) {
+        let peer = &mut self.peers[host as usize];
+        if peer.dial.is_some() || turn.now < peer.inspect_from {
+            return;
+        }
+        peer.inspect_from = turn.now + INSPECTION_PAUSE;
+        if self.connection(link).is_stuck()
+            && let Err(error) = self.dial(host, turn)
+        {
+            self.complain(Some(host), &error, turn.now);
         }
     }
 
@@ -251,9 +274,10 @@ impl Links {
             Some(peer) => self.credentials.dial(peer)?,
             None => self.credentials.accept()?,
         };
-        let connection = Connection::new(socket, tls, dialled, source, self.patience, &turn.poller);
+        let silence_max = self.patience * SILENCE_PATIENCES;
+        let connection = Connection::new(socket, tls, dialled, source, silence_max, &turn.poller);
         self.connections.insert(id, connection?);
-        self.timers.insert((turn.now + self.patience * HANDSHAKE_PATIENCES, Timer::Handshake(id)));
+        self.timers.insert((turn.now + silence_max, Timer::Handshake(id)));
         Ok(id)
     }
 
@@ -271,7 +295,7 @@ impl Links {
             tracing::info!(peer = host, %error, "lost the link");
             self.connections.retain(|_, other| other.stage != Stage::Spare(host));
             self.lose(host, turn);
-        } else if peer.dial.take_if(|dial| *dial == id).is_some() {
+        } else if peer.dial.take_if(|dial| *dial == id).is_some() && peer.link.is_none() {
             self.lose(host, turn);
         }
     }

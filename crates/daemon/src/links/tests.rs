@@ -121,6 +121,48 @@ fn a_new_copy_of_a_peer_takes_over_a_link_that_looks_alive() {
     }
 }
 
+/// Links two hosts, and has the second drop the link's packets until the first notices.
+fn stick(ends: &mut [End], from: usize, to: usize) {
+    ends[from].say(to as HostId, 1);
+    run_until(ends, |ends| ends[to].heard.len() == 1);
+    only_connection(&ends[to]).stream.socket.set_min_ttl_v4(255).unwrap();
+    ends[from].say(to as HostId, 2);
+    run_until(ends, |ends| only_connection(&ends[from]).is_stuck());
+    ends[from].turn.now = ends[from].turn.now + INSPECTION_PAUSE;
+    ends[from].say(to as HostId, 3);
+    ends[from].take_turn();
+    assert_eq!(ends[from].links.connections.len(), 2);
+}
+
+fn only_connection(end: &End) -> &Connection {
+    end.links.connections.values().next().unwrap()
+}
+
+#[test]
+fn a_stuck_link_gives_way_to_a_connection_that_gets_through() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    for (from, to) in [(0, 1), (1, 0)] {
+        let mut ends: Vec<End> = configs.iter().map(End::start).collect();
+        stick(&mut ends, from, to);
+        run_until(&mut ends, |ends| ends[from].losses == 1);
+        ends[from].say(to as HostId, 4);
+        run_until(&mut ends, |ends| ends[to].heard.len() == 2);
+        assert_eq!(ends[to].heard, [(from as HostId, 1), (from as HostId, 4)]);
+    }
+}
+
+#[test]
+fn a_stuck_link_that_recovers_first_loses_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
+    stick(&mut ends, 0, 1);
+    only_connection(&ends[1]).stream.socket.set_min_ttl_v4(0).unwrap();
+    run_until(&mut ends[..1], |ends| !ends[0].links.connections.values().any(Connection::is_stuck));
+    run_until(&mut ends, |ends| ends[1].heard.len() == 3 && ends[0].links.connections.len() == 1);
+    assert_eq!((ends[0].losses, ends[1].losses), (0, 0));
+}
+
 #[test]
 fn what_was_queued_for_a_failed_dial_is_never_sent_and_the_next_dial_waits() {
     let directory = tempfile::tempdir().unwrap();
