@@ -4,6 +4,7 @@
 
 use std::{
     pin::pin,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -18,7 +19,10 @@ use amalgam_lab::{
 use anyhow::{Result, ensure};
 use freight::files;
 use futures::future::try_join_all;
-use tokio::time::{interval, sleep};
+use tokio::{
+    task::spawn_blocking,
+    time::{interval, sleep},
+};
 
 const HOSTS: u32 = 5;
 /// The host with the state. The small commits are born on the next, which is one of its guardians.
@@ -41,7 +45,7 @@ async fn main() -> Result<()> {
 }
 
 struct Bench {
-    cluster: LocalCluster,
+    cluster: Arc<LocalCluster>,
     host: Host,
     _directory: tempfile::TempDir,
 }
@@ -106,7 +110,7 @@ impl Bench {
         let spec = Spec::new(env!("CARGO_BIN_EXE_amalgam"), directory.path(), HOSTS)
             .service("files", ["freight", "files"])
             .service("inventory", ["freight", "inventory"]);
-        let cluster = LocalCluster::start(spec)?;
+        let cluster = Arc::new(LocalCluster::start(spec)?);
         let long = Duration::from_secs(300);
         let host = Host::connect(cluster.socket(LADEN + 1)).await?;
         Ok(Self {
@@ -122,7 +126,8 @@ impl Bench {
             self.wait_until_quiet().await?;
             let applied = self.cluster.apply(fault, &[LADEN])?;
             let comeback = async {
-                self.cluster.heal(applied)?;
+                let cluster = self.cluster.clone();
+                spawn_blocking(move || cluster.heal(applied)).await??;
                 let read = |txn: amalgam::Caller| async move {
                     txn.call(LADEN, service, request.to_owned()).await
                 };

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, sync::Arc, time::Duration};
 
-use amalgam::{Host, HostId};
+use amalgam::{Host, HostId, TxnId};
 use amalgam_lab::{cluster::LocalCluster, faults::Fault};
 use anyhow::Result;
 use freight::shipping::{Order, ship};
@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{CARGO, CUSTOMERS, Ink, PORTS, next_host, paint, port};
@@ -62,16 +62,25 @@ fn draw_order(number: u32, rng: &mut SmallRng) -> Order<'static> {
 
 async fn crash(cluster: &Arc<LocalCluster>, victim: &Host) -> Result<()> {
     sleep(ROW_GAP * 7 / 2).await;
-    // Wait for a moment when it has promised something that is not yet decided.
-    let patience = Instant::now() + ROW_GAP;
-    while victim.status().await?.in_doubt.is_empty() && Instant::now() < patience {}
+    let voted_on = timeout(ROW_GAP, catch_in_doubt(victim)).await;
     let killed = cluster.apply(Fault::Kill, &[VICTIM])?;
-    let news = format!("✗ SIGKILL to every process in {}, in mid-commit", port(VICTIM));
+    let mut news = format!("✗ SIGKILL to every process in {}", port(VICTIM));
+    if let Ok(txn) = voted_on {
+        news += &format!(", just as it voted on {}", txn?);
+    }
     println!("  {}", paint(Ink::Red, news));
     sleep(OUTAGE).await;
     println!("  {}", paint(Ink::Green, format!("↻ {} starts again", port(VICTIM))));
     let cluster = cluster.clone();
     spawn_blocking(move || cluster.heal(killed)).await?
+}
+
+async fn catch_in_doubt(host: &Host) -> Result<TxnId> {
+    loop {
+        if let Some(doubt) = host.status().await?.in_doubt.first() {
+            return Ok(doubt.txn);
+        }
+    }
 }
 
 async fn chart(start: Instant, tally: &Tally) -> Result<()> {
