@@ -5,6 +5,8 @@
 //! write. Neither half outlives its connection: whoever still holds a link after that reaches
 //! nobody, which is what keeps the work of an old connection out of a new one.
 
+mod stream;
+
 use std::{
     collections::VecDeque,
     fmt::Display,
@@ -20,21 +22,15 @@ use amalgam_wire::{
     frame::Framed,
     local::{Cancel, Hello, Notice, Request, Welcome},
 };
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use rustc_hash::FxHashMap;
-use tokio::{
-    io::{AsyncReadExt, AsyncWrite},
-    net::UnixStream,
-    sync::{OwnedSemaphorePermit, oneshot},
-};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use self::stream::Stream;
 use crate::{Error, Result};
 
 /// Tags below this are left to the store's machine, which matches its own answers.
 const TAG_FIRST: u64 = 16;
-
-const READ_BYTES_MIN: usize = 16 << 10;
-const BUFFER_BYTES: usize = 128 << 10;
 
 /// The sending half. The connection closes when the last clone is dropped.
 #[derive(Clone)]
@@ -100,7 +96,7 @@ impl Drop for Closer {
 impl Link {
     /// Connects, and waits to be welcomed.
     pub async fn open(path: &Path) -> Result<(Self, Socket, Welcome)> {
-        let stream = UnixStream::connect(path).await;
+        let stream = Stream::connect(path).await;
         let stream = stream.map_err(|error| lost(format!("{}: {error}", path.display())))?;
         let state = Arc::<Mutex<State>>::default();
         let link = Self(Arc::new(Closer(state.clone())));
@@ -188,7 +184,7 @@ impl Future for Asked {
 
 /// The half that reads and writes.
 pub(crate) struct Socket {
-    stream: UnixStream,
+    stream: Stream,
     state: Arc<Mutex<State>>,
     incoming: BytesMut,
     /// Those that answer no question of the link's.
@@ -224,10 +220,7 @@ impl Socket {
 
     fn read(&mut self, context: &mut Context<'_>) -> Result<()> {
         loop {
-            if self.incoming.capacity() - self.incoming.len() < READ_BYTES_MIN {
-                self.incoming.reserve(BUFFER_BYTES);
-            }
-            match pin!(self.stream.read_buf(&mut self.incoming)).poll(context).map_err(lost)? {
+            match self.stream.poll_read(context, &mut self.incoming).map_err(lost)? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(0) => return Err(lost("the connection closed")),
                 Poll::Ready(_) => {}
@@ -252,12 +245,7 @@ impl Socket {
             return Err(lost("this process closed the connection"));
         }
         state.socket = Some(context.waker().clone());
-        while !state.outgoing.is_empty() {
-            match Pin::new(&mut self.stream).poll_write(context, &state.outgoing).map_err(lost)? {
-                Poll::Ready(written) => state.outgoing.advance(written),
-                Poll::Pending => break,
-            }
-        }
+        _ = self.stream.poll_write(context, &mut state.outgoing).map_err(lost)?;
         Ok(())
     }
 }
