@@ -7,3 +7,7 @@
 | A pulled log could replace entries that the present leader counted as matched, and its next poll then had the wrong ones applied: a guardian said "aborted" of a commit | review, then `replicas::scripted` | a puller that gives up such entries leaves the term |
 | When a tail moved, records still on their way to the ledger were left out of the size of the stream, so checkpoints were asked for at the wrong times. | The simulator: a disk held far more than its ledgers accounted for | They count as kept (`servers/streams.rs`) |
 | After a pause of 2 s the hot locks jammed for good: 100 commits a second of 1,000, with 3,000 in flight | `amalgam chaos`, whose runs took 30 s to drain | a jammed lock turns newcomers away ([lock-jams.md](lock-jams.md)) |
+| A root that had every vote while a call was still outstanding started round after round until its stack overflowed. Only a peer that breaks the protocol can cause it | fuzzing peer messages | it aborts |
+| A pull that could not succeed (the holder's ledger named records that it lacked) was repeated at once, for ever | fuzzing peer messages | pulls start at least 5 ms apart |
+| Well-checksummed frames with an index of 0 or 2^64 - 1, or with entries of a later term than the replica's own, overflowed in recovery or were served to others for ever | fuzzing log frames | recovery refuses the disk |
+| A stream's size in a senseless ledger image overflowed at the next record | fuzzing ledger images | it saturates |

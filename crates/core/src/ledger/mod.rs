@@ -104,7 +104,7 @@ impl Ledger {
             None => self.streams.entry(data.server.clone()).or_default(),
         };
         stream.next = data.lsn.saturating_add(1);
-        stream.bytes += data.data.len() as u64;
+        stream.bytes = stream.bytes.saturating_add(data.data.len() as u64);
         if data.void {
             stream.aborted.insert(data.lsn);
         } else if let Some(txn) = data.txn {

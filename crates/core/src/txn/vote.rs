@@ -133,6 +133,10 @@ impl Manager {
             _ if !all_voted => {}
             Proof::Pending => {}
             _ if !is_root => self.send_vote(cx, txn, Round { again, ..round }),
+            // Nobody votes while it waits for a call, so no round would ever end this one.
+            _ if !branch.calls.is_empty() => {
+                self.fail(cx, txn, Abort::new(Reason::Failure, "a call outlived every vote"));
+            }
             _ if again => {
                 cx.out.count("extra_rounds");
                 self.start_round(cx, txn, round.number.saturating_add(1));

@@ -1,7 +1,10 @@
 //! Commit while every host stays up.
 
 use amalgam_core::Input;
-use amalgam_wire::{Outcome, Reason, Style, Vote, local, peer::Message};
+use amalgam_wire::{
+    Outcome, Reason, Style, Vote, local,
+    peer::{Message, Voted},
+};
 
 use crate::stage::{Stage, hears};
 
@@ -226,4 +229,18 @@ fn records_on_their_way_count_as_kept_when_the_tail_moves() {
     assert_eq!(stage.next(server), None);
     stage.ask(server, write(3));
     hears!(stage, server, CheckpointWanted);
+}
+
+#[test]
+fn a_vote_that_comes_before_its_call_has_returned_aborts() {
+    let mut stage = Stage::new(4);
+    let (owner, near, far) = (stage.owner(0), stage.server(0, "s"), stage.server(1, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, far]);
+    stage.commit(owner, txn);
+    hears!(stage, far, Prepare);
+    stage.send_call(far, None, txn, near);
+    let early = Voted { txn, round: 1, vote: Vote::ReadOnly.into(), ..Voted::default() };
+    stage.input(0, Input::Message(1, early.into()));
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
 }

@@ -15,6 +15,7 @@ use raft::{
     eraftpb::{self, Message, MessageType},
 };
 
+pub use self::codec::is_plausible;
 use self::window::Window;
 use super::Seat;
 
@@ -259,7 +260,7 @@ impl Node {
 
     /// Whether `tail` ends at a greater position than this log does.
     pub fn is_worse_than(&self, tail: &Append) -> bool {
-        codec::is_plausible(tail, self.term()) && self.last() < end_of(tail)
+        is_plausible(tail, self.term()) && self.last() < end_of(tail)
     }
 
     /// Whether adopting `tail` would replace entries of this log.

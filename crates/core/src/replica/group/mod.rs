@@ -51,6 +51,7 @@ pub struct Group {
     /// While it leads.
     leader: Option<Leader>,
     pull: Option<Pull>,
+    next_pull_at: Time,
     /// For each seat that is pulling from here.
     offers: Vec<Option<Offer>>,
 }
@@ -73,6 +74,7 @@ impl Group {
             election: Election::default(),
             leader: None,
             pull: None,
+            next_pull_at: Time::default(),
             offers: members.iter().map(|_| None).collect(),
             store,
         }

@@ -32,6 +32,9 @@ const PART_PATIENCE: Duration = Duration::from_millis(100);
 /// The same for records, which it must read.
 const RECORDS_PATIENCE: Duration = Duration::from_millis(250);
 
+/// A pull that leads nowhere is repeated no faster than this.
+const PULL_INTERVAL: Duration = Duration::from_millis(5);
+
 /// After this many requests in vain the holder is given up.
 const REQUESTS_MAX: u32 = 3;
 
@@ -72,12 +75,16 @@ impl Pull {
 
 impl Group {
     pub(super) fn start_pull(&mut self, holder: Seat, turn: &mut Turn) {
-        self.pull.get_or_insert_with(|| Pull {
+        if self.pull.is_some() {
+            return;
+        }
+        let start_at = std::mem::replace(&mut self.next_pull_at, turn.now + PULL_INTERVAL);
+        self.pull = Some(Pull {
             holder,
             id: turn.rng.random(),
             stage: Stage::Log(Assembly::default()),
             requests: 0,
-            awaited_until: Time::default(),
+            awaited_until: start_at,
         });
     }
 

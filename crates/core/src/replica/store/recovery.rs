@@ -6,7 +6,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Content, Frame, NumberedEntry, Part, Position, Promises, Snapshot},
+    replica::{Append, Content, Frame, NumberedEntry, Part, Position, Promises, Snapshot},
 };
 use bytes::Bytes;
 use prost::Message;
@@ -17,6 +17,7 @@ use crate::{
     ledger::Ledger,
     log::{Condition, Location, SharedLog, Storage},
     replica::{
+        consensus::{NUMBER_MAX, is_plausible},
         disk::Disk,
         parts::{Assembly, Whole},
     },
@@ -123,6 +124,9 @@ impl Replay {
         self.store.apply(frame.applied).map_err(|_| foreign())?;
         match frame.content.ok_or_else(foreign)? {
             Content::Promises(promises) => self.visit_promises(promises)?,
+            Content::Entry(entry) if !(1..NUMBER_MAX).contains(&entry.index) => {
+                return Err(foreign());
+            }
             Content::Entry(entry) => self.visit_entry(entry, location),
             Content::Part(part) => self.visit_part(&part, frame.applied)?,
             Content::Copies(copies) => {
@@ -138,7 +142,9 @@ impl Replay {
             let (found, host) = (promises.host, expected.host);
             return Err(Fatal::Unusable(format!("it belongs to host {found}, not to host {host}")));
         }
-        if promises.members != expected.members {
+        let is_sensible = promises.incarnations.len() == expected.members.len()
+            && promises.incarnations.iter().chain([&promises.term]).all(|&it| it < NUMBER_MAX);
+        if promises.members != expected.members || !is_sensible {
             return Err(foreign());
         }
         (self.store.promises, self.has_promises) = (promises, true);
@@ -164,7 +170,8 @@ impl Replay {
         let store = &mut self.store;
         store.snapshot_bytes = whole.len();
         let snapshot = Snapshot::decode(whole).map_err(|_| foreign())?;
-        let ledger = Ledger::decode(snapshot.ledger.clone()).ok_or_else(foreign)?;
+        let ledger = Ledger::decode(snapshot.ledger.clone());
+        let ledger = ledger.filter(|_| snapshot.applied.index < NUMBER_MAX).ok_or_else(foreign)?;
         // A replica's own snapshot keeps the entries after it, and one that it pulled does not.
         if snapshot.applied.index != applied || store.applied.index != applied {
             store.drop_unapplied(0);
@@ -178,6 +185,10 @@ impl Replay {
         let mut store = self.store;
         if !self.has_promises || !self.has_ledger || !store.index.gaps(&store.ledger).is_empty() {
             return Err(Fatal::Damaged(format!("part of host {}'s log is missing", store.group)));
+        }
+        let tail = Append { after: store.applied, entries: store.unapplied().collect(), commit: 0 };
+        if !is_plausible(&tail, store.promises.term) {
+            return Err(foreign());
         }
         // A slice would keep the whole of a segment in memory.
         for (entry, _) in &mut store.unapplied {

@@ -1,0 +1,217 @@
+//! Four hosts in memory, busy with transactions, crashes and lost disks.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use amalgam_core::{
+    Config, Fatal, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage,
+};
+use amalgam_wire::{HostId, VERSION, local::Hello};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::processes::{Process, STORES};
+
+pub const HOSTS: u32 = 4;
+pub const SEGMENT_BYTES: u32 = 8 << 10;
+const OWNERS: usize = 2;
+const TICK: Duration = Duration::from_millis(10);
+/// More than this within one instant is a livelock.
+const INPUTS_AT_ONCE_MAX: usize = 100_000;
+
+pub fn config(host: HostId) -> Config {
+    Config {
+        segment_bytes: SEGMENT_BYTES,
+        force_pace: Duration::ZERO,
+        checkpoint_bytes: 500,
+        outcome_retention: Duration::from_millis(400),
+        ..Config::new(host, Placement::ring(HOSTS, HOSTS))
+    }
+}
+
+/// Sees every input, and may give another for the same host to take just before it.
+pub type Meddler<'a> = &'a mut dyn FnMut(&Input) -> Option<Input>;
+
+pub struct Cluster {
+    pub now: Time,
+    pub disks: Vec<MemoryStorage>,
+    pub hosts: Vec<Option<Host>>,
+    /// Why hosts have stopped.
+    pub stops: Vec<Fatal>,
+    /// By host and place, with their connections.
+    processes: BTreeMap<(HostId, usize), (SessionId, Process)>,
+    last_session: u64,
+    inputs: VecDeque<(HostId, Input)>,
+    rng: SmallRng,
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let disk = |host| {
+            let mut disk = MemoryStorage::new();
+            Host::init(&config(host), &mut disk).unwrap();
+            disk
+        };
+        Self::with_disks(seed, (0..HOSTS).map(disk).collect(), Time(1 << 40))
+    }
+
+    pub fn with_disks(seed: u64, disks: Vec<MemoryStorage>, now: Time) -> Self {
+        Self {
+            now,
+            disks,
+            hosts: (0..HOSTS).map(|_| None).collect(),
+            stops: Vec::new(),
+            processes: BTreeMap::new(),
+            last_session: 0,
+            inputs: VecDeque::new(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Works for a while. Host 0 now and then loses its disk, and any host its power.
+    pub fn work(&mut self, ticks: u32, meddle: Meddler) {
+        for _ in 0..ticks {
+            if self.rng.random_ratio(1, 25) {
+                let host = self.rng.random_range(0..HOSTS);
+                self.crash(host);
+                if host == 0 {
+                    self.disks[0] = MemoryStorage::new();
+                }
+            }
+            self.tick(true, meddle);
+        }
+    }
+
+    /// Ends every process, and waits for the hosts to finish what is left. False if they do not.
+    pub fn calm_down(&mut self) -> bool {
+        for ((host, _), (session, _)) in std::mem::take(&mut self.processes) {
+            self.inputs.push_back((host, Input::Disconnected(session)));
+        }
+        (0..1000).any(|_| {
+            self.tick(false, &mut |_| None);
+            let is_idle = |host: &Host| host.status().open && host.status().transactions == 0;
+            self.hosts.iter().all(|host| host.as_ref().is_some_and(is_idle))
+        })
+    }
+
+    pub fn tick(&mut self, may_begin: bool, meddle: Meddler) {
+        self.now = self.now + TICK;
+        for host in 0..HOSTS {
+            if self.hosts[host as usize].is_none() && self.rng.random_ratio(1, 3) {
+                self.boot(host);
+            }
+            if self.hosts[host as usize].is_some() {
+                (0..STORES.len() + OWNERS).for_each(|place| self.tend(host, place, may_begin));
+                self.turn(host, None);
+            }
+        }
+        for _ in 0..INPUTS_AT_ONCE_MAX {
+            let Some((host, input)) = self.inputs.pop_front() else { return };
+            if let Some(nonsense) = meddle(&input) {
+                self.turn(host, Some(nonsense));
+            }
+            self.turn(host, Some(input));
+        }
+        panic!("the hosts never fall silent: {:.2000}", format!("{:?}", self.inputs));
+    }
+
+    pub fn boot(&mut self, host: HostId) {
+        let disk = &mut self.disks[host as usize];
+        self.hosts[host as usize] =
+            Host::recover(config(host), disk, self.now, self.rng.random()).ok();
+    }
+
+    fn crash(&mut self, host: HostId) {
+        self.hosts[host as usize] = None;
+        self.disks[host as usize].power_loss(self.rng.random());
+        self.processes.retain(|&(on, _), _| on != host);
+        self.inputs.retain(|&(to, _)| to != host);
+        self.inputs.extend((0..HOSTS).map(|peer| (peer, Input::LinkLost(host))));
+    }
+
+    /// Starts a process if it is missing, and lets it speak.
+    fn tend(&mut self, host: HostId, place: usize, may_begin: bool) {
+        let (session, process) = self.processes.entry((host, place)).or_insert_with(|| {
+            self.last_session += 1;
+            let (session, hello) = (SessionId(self.last_session), Hello { version: VERSION });
+            self.inputs.push_back((host, Input::Request(session, hello.into())));
+            (session, Process::new(place))
+        });
+        let requests = process.tick(self.now.since(Time(0)), may_begin);
+        self.inputs.extend(requests.into_iter().map(|it| (host, Input::Request(*session, it))));
+    }
+
+    fn turn(&mut self, host: HostId, input: Option<Input>) {
+        let Some(running) = &mut self.hosts[host as usize] else { return };
+        if let Some(input) = input {
+            running.handle(self.now, input);
+        }
+        running.flush(self.now);
+        while let Some(output) =
+            self.hosts[host as usize].as_mut().and_then(|it| it.outbox().poll())
+        {
+            self.carry_out(host, output);
+        }
+    }
+
+    fn carry_out(&mut self, host: HostId, output: Output) {
+        match output {
+            Output::Message(to, message) => {
+                assert!(to < HOSTS && to != host, "host {host} sends to host {to}");
+                self.inputs.push_back((to, Input::Message(host, message)));
+            }
+            Output::Disk(request) => {
+                let reply = request.execute(&mut self.disks[host as usize]);
+                self.inputs.push_back((host, Input::Disk(reply)));
+            }
+            Output::Notice(to, notice) => {
+                let mut processes = self.processes.values_mut();
+                let Some((_, process)) = processes.find(|(session, _)| *session == to) else {
+                    return;
+                };
+                match process.hear(&mut self.rng, self.now.since(Time(0)), notice) {
+                    Some(requests) => {
+                        self.inputs
+                            .extend(requests.into_iter().map(|it| (host, Input::Request(to, it))));
+                    }
+                    None => {
+                        self.processes.retain(|_, (session, _)| *session != to);
+                        self.inputs.push_back((host, Input::Disconnected(to)));
+                    }
+                }
+            }
+            Output::Close(closed) => {
+                self.processes.retain(|_, (session, _)| *session != closed);
+                self.inputs.retain(|(_, it)| !matches!(it, Input::Request(by, _) if *by == closed));
+            }
+            Output::Stop(fatal) => {
+                self.stops.push(fatal);
+                self.crash(host);
+            }
+        }
+    }
+}
+
+/// Otherwise the samples would not be worth much.
+#[test]
+fn the_cluster_reaches_the_rarer_paths() {
+    let mut seen = Vec::new();
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed);
+        cluster.work(100, &mut |_| None);
+        seen.extend(
+            cluster.hosts.iter().flatten().flat_map(|host| host.status().counters.into_keys()),
+        );
+    }
+    for path in [
+        "aborts_deadlock",
+        "checkpoints",
+        "cleanings",
+        "forgettings",
+        "records_fetched",
+        "takeovers",
+    ] {
+        assert!(seen.contains(&path.into()), "no {path}");
+    }
+}

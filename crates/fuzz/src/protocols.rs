@@ -1,0 +1,146 @@
+//! The local and the peer protocol: as bytes, and as well-formed nonsense in a running host.
+
+use std::{collections::BTreeMap, fmt::Debug};
+
+use amalgam_core::Input;
+use amalgam_wire::{
+    frame::Framed,
+    local::{Notice, Request},
+    peer::Message,
+    replica::{Body, GroupMessage},
+};
+use bytes::BytesMut;
+use rand::{
+    Rng,
+    rngs::SmallRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use crate::{cluster::Cluster, fuzz, mutate};
+
+fn frame(message: &impl Framed) -> Vec<u8> {
+    let mut buffer = BytesMut::new();
+    message.write(&mut buffer);
+    buffer.into()
+}
+
+/// Whatever is accepted must mean the same when it is written and read again.
+fn read_all<T: Framed + PartialEq + Debug>(bytes: &[u8]) {
+    let mut buffer = BytesMut::from(bytes);
+    while let Ok(Some(message)) = T::read(&mut buffer) {
+        assert_eq!(T::read(&mut frame(&message)[..].into()).unwrap(), Some(message));
+    }
+}
+
+#[test]
+fn frames() {
+    fuzz(|rng| {
+        let mut samples = Vec::new();
+        Cluster::new(rng.random()).work(20, &mut |input| {
+            match input {
+                Input::Request(_, request) => samples.push(frame(request)),
+                Input::Message(_, message) => samples.push(frame(message)),
+                _ => {}
+            }
+            None
+        });
+        for _ in 0..10_000 {
+            let [sample, next, donor] = [(); 3].map(|()| &samples.choose(rng).unwrap()[..]);
+            let stream = mutate::bytes(rng, &[sample, next].concat(), donor);
+            read_all::<Request>(&stream);
+            read_all::<Notice>(&stream);
+            read_all::<Message>(&stream);
+        }
+        10_000
+    });
+}
+
+/// Makes nonsense of the messages that pass, or of earlier ones.
+struct Forger {
+    /// The latest of each kind, so that rare kinds get their share.
+    latest: BTreeMap<(u8, u8), Vec<u8>>,
+    rate: f64,
+    forged: u64,
+}
+
+impl Forger {
+    fn new(rng: &mut SmallRng) -> Self {
+        Self {
+            latest: BTreeMap::new(),
+            rate: *[0.02, 0.1, 0.5, 1.0].choose(rng).unwrap(),
+            forged: 0,
+        }
+    }
+
+    fn forge<T: Framed>(&mut self, rng: &mut SmallRng, passing: &T, kind: u8) -> Option<T> {
+        let passing = frame(passing).split_off(4);
+        self.latest.insert((passing[0], kind), passing.clone());
+        if !rng.random_bool(self.rate) {
+            return None;
+        }
+        let earlier = self.latest.values().choose(rng)?;
+        let (sample, donor) = if rng.random() { (&passing, earlier) } else { (earlier, &passing) };
+        let body = mutate::message(rng, sample, donor);
+        let bytes = [&(body.len() as u32).to_le_bytes(), &body[..]].concat();
+        let forged = T::read(&mut bytes[..].into()).ok()??;
+        self.forged += 1;
+        Some(forged)
+    }
+}
+
+/// No local process can stop a host, or leave anything behind when it goes.
+#[test]
+fn local_requests() {
+    fuzz(|rng| {
+        let (mut cluster, mut forger) = (Cluster::new(rng.random()), Forger::new(rng));
+        cluster.work(100, &mut |input| {
+            let Input::Request(session, request) = input else { return None };
+            let kind = match request {
+                Request::Deadlock(it) => it.kind.as_ref().map_or(0, variant),
+                _ => 0,
+            };
+            Some(Input::Request(*session, forger.forge(rng, request, kind)?))
+        });
+        assert!(cluster.calm_down(), "the hosts do not come to rest");
+        assert!(cluster.stops.is_empty(), "{:?}", cluster.stops);
+        forger.forged
+    });
+}
+
+/// Peers are trusted, so their lies may cause wrong answers or stop a host, but only with an error.
+#[test]
+fn peer_messages() {
+    fuzz(|rng| {
+        let (mut cluster, mut forger) = (Cluster::new(rng.random()), Forger::new(rng));
+        // Lies about the log soon end all other traffic, so a round starts them late, and may
+        // keep them to one kind of message.
+        let (mut spared, only) = (rng.random_range(0..5000), rng.random_range(0..32));
+        cluster.work(100, &mut |input| {
+            let Input::Message(from, message) = input else { return None };
+            let kind = match message {
+                Message::Replica(_) if spared > 0 => {
+                    spared -= 1;
+                    return None;
+                }
+                Message::Replica(it) => it.body.as_ref().map_or(0, variant),
+                _ => 0,
+            };
+            if only < 16 && kind % 16 != only {
+                return None;
+            }
+            let mut forged = forger.forge(rng, message, kind)?;
+            if let Message::Replica(GroupMessage { body: Some(Body::Pulled(pulled)), .. }) =
+                &mut forged
+            {
+                mutate::vouch_for(&mut pulled.part);
+            }
+            Some(Input::Message(*from, forged))
+        });
+        forger.forged
+    });
+}
+
+fn variant<T>(value: &T) -> u8 {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(std::mem::discriminant(value)) as u8
+}
