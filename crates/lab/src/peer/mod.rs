@@ -38,7 +38,7 @@ const RATE_PER_THREAD: f64 = 1000.0;
 #[group(id = "peer")]
 #[command(next_help_heading = "The peer")]
 pub struct Tuning {
-    /// The most transactions in flight, and so of connections to each instance [default: by the rate]
+    /// The most transactions in flight, and so of connections to each instance [default: 16 a thread]
     #[arg(long = "peer-in-flight", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub in_flight: Option<u16>,

@@ -74,7 +74,8 @@ impl Session {
     /// Runs every statement once, so that no timed transaction pays for planning or cold caches.
     pub async fn warm_up(&self) -> Result<()> {
         for service in 0..self.tables.len() as u16 {
-            for delta in [None, Some(0)] {
+            // The add comes first, since sessions that upgraded at once would deadlock.
+            for delta in [Some(0), None] {
                 let op = Op { service, delta, ..Op::default() };
                 self.run(&op, AttemptId { id: 0, try_index: 0 }).await?;
             }
