@@ -1,0 +1,184 @@
+//! Drives a log, and remembers what it has promised.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::{Config, Fatal, Outbox, Output, Placement, Time, log::*};
+
+pub const SEGMENT_BYTES: u32 = 4096;
+
+pub fn config() -> Config {
+    Config { segment_bytes: SEGMENT_BYTES, ..Config::new(0, Placement::ring(1, 1)) }
+}
+
+pub type Frames = BTreeMap<Location, Bytes>;
+
+pub fn recover(disk: &mut MemoryStorage) -> Result<(SharedLog, Condition, Frames), Fatal> {
+    let mut frames = Frames::new();
+    let visit = |location, frame| drop(frames.insert(location, frame));
+    let (log, condition) = SharedLog::recover(&config(), disk, visit)?;
+    Ok((log, condition, frames))
+}
+
+pub fn is_damaged(disk: &MemoryStorage) -> bool {
+    matches!(recover(&mut disk.clone()).unwrap().1, Condition::Damaged(_))
+}
+
+/// A log on a disk that works in any order, and what the log has promised so far.
+pub struct Rig {
+    pub log: SharedLog,
+    pub disk: MemoryStorage,
+    out: Outbox,
+    pub now: Time,
+    pub rng: SmallRng,
+    requests: Vec<DiskRequest>,
+    pub appended: Frames,
+    pub synced: Location,
+    pub reads: BTreeMap<u64, Vec<Bytes>>,
+    /// Each release, with the last frame before it.
+    releases: Vec<(u64, Location)>,
+    pub stopped: Option<Fatal>,
+}
+
+impl Rig {
+    pub fn new(seed: u64) -> Self {
+        Self::with(seed, config())
+    }
+
+    pub fn with(seed: u64, config: Config) -> Self {
+        let mut disk = MemoryStorage::new();
+        let (log, _) = SharedLog::erase(&config, &mut disk, &[]).unwrap();
+        Self {
+            log,
+            disk,
+            out: Outbox::default(),
+            now: Time::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            requests: Vec::new(),
+            appended: Frames::new(),
+            synced: Location::default(),
+            reads: BTreeMap::new(),
+            releases: vec![(1, Location::default())],
+            stopped: None,
+        }
+    }
+
+    pub fn append(&mut self, len: usize) -> Location {
+        let frame: Bytes = (0..len).map(|_| self.rng.random::<u8>()).collect();
+        let location = self.log.append(&frame);
+        assert!(location > self.last_appended());
+        self.appended.insert(location, frame);
+        location
+    }
+
+    pub fn last_appended(&self) -> Location {
+        self.appended.keys().next_back().copied().unwrap_or_default()
+    }
+
+    pub fn force(&mut self, len: usize) -> Location {
+        let location = self.append(len);
+        self.log.sync();
+        self.settle();
+        location
+    }
+
+    pub fn release_below(&mut self, segment: u64) {
+        self.log.release_below(segment);
+        self.releases.push((segment, self.last_appended()));
+    }
+
+    pub fn turn(&mut self) {
+        self.log.flush(self.now, &mut self.out);
+        while let Some(event) = self.log.poll_event() {
+            match event {
+                LogEvent::Synced(location) => self.synced = location,
+                LogEvent::Read(token, frames) => {
+                    assert_eq!(self.reads.remove(&token), Some(frames))
+                }
+            }
+        }
+        while let Some(output) = self.out.poll() {
+            assert!(self.stopped.is_none(), "an output after Stop");
+            match output {
+                Output::Disk(request) => self.requests.push(request),
+                Output::Stop(fatal) => self.stopped = Some(fatal),
+                other => panic!("unexpected {other:?}"),
+            }
+        }
+        assert!(self.requests.iter().filter(|request| !request.is_background()).count() <= 1);
+        assert!(self.log.wake_at().is_none_or(|at| at > self.now), "it would spin");
+    }
+
+    fn execute_one(&mut self) {
+        if !self.requests.is_empty() {
+            let request = self.requests.swap_remove(self.rng.random_range(0..self.requests.len()));
+            self.log.handle_disk(self.now, request.execute(&mut self.disk), &mut self.out);
+        }
+        self.turn();
+    }
+
+    pub fn settle(&mut self) {
+        self.turn();
+        while !self.requests.is_empty() {
+            self.execute_one();
+        }
+    }
+
+    pub fn read(&mut self, frames: Vec<Location>) {
+        let token = self.rng.random();
+        self.reads.insert(token, frames.iter().map(|at| self.appended[at].clone()).collect());
+        self.log.read(token, frames);
+    }
+
+    pub fn random_step(&mut self) {
+        let (floor, head) = self.log.segments().into_inner();
+        match self.rng.random_range(0..20) {
+            // Few sizes, so that new frames often line up with stale ones.
+            0..7 => {
+                let len = [0, 496, 496, 496, 1008, self.log.frame_bytes_max()];
+                let len = len[self.rng.random_range(0..len.len())];
+                self.append(len);
+            }
+            7..10 => self.log.sync(),
+            10 => {
+                let segment = self.rng.random_range(floor..=head);
+                self.release_below(segment);
+            }
+            11 => {
+                let wanted = |at: &Location| at.segment >= floor && self.rng.random_bool(0.7);
+                let frames = self.appended.keys().copied().filter(wanted).collect();
+                self.read(frames);
+            }
+            _ => self.execute_one(),
+        }
+        self.turn();
+    }
+
+    /// Recovers, and checks that the log is a prefix that holds all that was promised.
+    pub fn restart(&mut self) -> Result<(), Fatal> {
+        let (log, condition, found) = recover(&mut self.disk)?;
+        assert_eq!(condition, Condition::Sound);
+        let (floor, head) = log.segments().into_inner();
+        let all_released = Location { segment: floor, ..Location::default() };
+        let end = found.keys().next_back().copied().unwrap_or(all_released);
+        assert!(end >= self.synced, "a synced frame is lost");
+        self.appended.retain(|at, _| at.segment >= floor && *at <= end);
+        assert!(found == self.appended, "the log is not a prefix of what was appended");
+        self.releases.retain(|&(segment, after)| after <= end && segment <= head);
+        assert!(self.releases.iter().any(|release| release.0 >= floor), "released too early");
+        (self.log, self.synced, self.stopped) = (log, end, None);
+        self.requests.clear();
+        self.reads.clear();
+        Ok(())
+    }
+
+    pub fn counter(&self, name: &str) -> u64 {
+        self.out.counters().find(|counter| counter.0 == name).map_or(0, |counter| counter.1)
+    }
+
+    pub fn files(&mut self) -> Vec<u64> {
+        self.disk.list().unwrap().into_iter().map(|(file, _)| file).collect()
+    }
+}
