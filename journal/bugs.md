@@ -10,4 +10,5 @@
 | A root that had every vote while a call was still outstanding started round after round until its stack overflowed. Only a peer that breaks the protocol can cause it | fuzzing peer messages | it aborts |
 | A pull that could not succeed (the holder's ledger named records that it lacked) was repeated at once, for ever | fuzzing peer messages | pulls start at least 5 ms apart |
 | Well-checksummed frames with an index of 0 or 2^64 - 1, or with entries of a later term than the replica's own, overflowed in recovery or were served to others for ever | fuzzing log frames | recovery refuses the disk |
-| A stream's size in a senseless ledger image overflowed at the next record | fuzzing ledger images | it saturates |
+| A host in doubt about a transaction whose birth host is not in the cluster file indexed past its table of peers | fuzzing log frames, after 1.8 million | it stops, and says why |
+| A stream's size in a senseless ledger image overflowed at the next record | fuzzing ledger images and peer messages | it saturates |

@@ -86,7 +86,7 @@ impl Confirmations {
         {
             return;
         }
-        out.count("confirmations");
+        out.count("confirmations_begun");
         let id = self.random.random();
         let unanswered = (0..2 * accusation.steps.len() as u32).collect();
         let confirmation = Confirmation { accusation, unanswered, patience: Patience::new(now) };

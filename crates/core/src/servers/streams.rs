@@ -102,8 +102,8 @@ impl Streams {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
         let void = txn.is_some_and(|txn| !txns.note_record(cx, session, txn));
-        cursor.next += 1;
-        cursor.bytes += data.len() as u64;
+        cursor.next = lsn.saturating_add(1);
+        cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
         cx.replicas.write(Data { server: cursor.server.clone(), lsn, txn, data, void }.into());
         cursor.ask_for_checkpoint_if_due(cx, session);
         Ok(())
@@ -236,7 +236,8 @@ impl Cursor {
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.
     fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId) {
-        if self.bytes > 2 * self.kept_bytes + cx.config.checkpoint_bytes {
+        if self.bytes.saturating_sub(self.kept_bytes.saturating_mul(2)) > cx.config.checkpoint_bytes
+        {
             self.ask_for_checkpoint(cx, session);
         }
     }

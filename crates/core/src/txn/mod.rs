@@ -23,7 +23,7 @@ use self::{
     inquiry::Questions,
 };
 use crate::{
-    SessionId, Time,
+    Fatal, Output, SessionId, Time,
     context::{Awaiting, Context},
     replica::Ticket,
     servers::ServerId,
@@ -117,6 +117,11 @@ impl Manager {
                 cx.replicas.write(Ended { txn, committed: false }.into());
                 cx.out.count("unprepared_records_aborted");
                 continue;
+            }
+            if txn.birth >= cx.config.placement.hosts() {
+                let why =
+                    format!("it is in doubt about {txn}, whose birth host is not in the cluster");
+                return cx.out.push(Output::Stop(Fatal::Unusable(why)));
             }
             let mut branch = Branch::new(txn, Stamp::default(), 0, Role::Recovered, cx.now, cx.now);
             branch.phase = Phase::Voted(0);
