@@ -7,7 +7,10 @@ use amalgam_core::{
     log::MemoryStorage,
     replica::{Replicas, Standing},
 };
-use amalgam_wire::{HostId, Outcome, TxnId};
+use amalgam_wire::{
+    HostId, Outcome, TxnId,
+    record::{Data, Record, Tail},
+};
 
 use crate::world::{Process, SEGMENT_BYTES, World, ms};
 
@@ -198,6 +201,29 @@ fn the_log_stops_growing_although_a_guardian_is_dead() {
     world.start(3);
     world.pass(ms(500));
     assert_eq!(world.process(3).replicas.ledger(0), world.process(0).replicas.ledger(0));
+}
+
+#[test]
+fn a_crash_straight_after_cleaning_finds_the_tail_that_allowed_it() {
+    // The danger is a pass that saves no snapshot, which depends on when the last one did.
+    for churn in (0..1000).step_by(20) {
+        let mut world = open(0, 1);
+        let force = |world: &mut World, record: Record| {
+            world.turn(world.runs[0], |process, _| {
+                process.replicas.write(record);
+                process.replicas.force();
+            });
+            world.pass(ms(20));
+        };
+        for lsn in 0..30 {
+            let (server, data) = ("hoard".into(), vec![0; 1000].into());
+            force(&mut world, Data { server, lsn, txn: None, data, void: false }.into());
+        }
+        (0..churn).for_each(|_| _ = world.force(1));
+        force(&mut world, Tail { server: "hoard".into(), lsn: 30, kept_bytes: 0 }.into());
+        let mut storage = world.process(0).storage.clone();
+        Replicas::recover(&world.config(0), &mut storage, world.now, 0).unwrap();
+    }
 }
 
 #[test]
