@@ -51,6 +51,7 @@ pub const RARE_PATHS: &[&str] = &[
     "sim_stops_for_disk_failure",
     "sim_stops_in_recovery",
     "sim_stops_of_old_copies",
+    "sim_stops_of_rival_copies",
     "sim_votes_withheld",
     "snapshots_installed",
     "stale_incarnations_refused",

@@ -83,6 +83,11 @@ impl Ledger {
         self.streams.get(server)
     }
 
+    /// The term of the last entry.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     /// Every server that ever attached, by name.
     pub fn streams(&self) -> &BTreeMap<String, Stream> {
         &self.streams

@@ -84,8 +84,10 @@ impl Server {
                 return task.hurdle = Some(hurdle);
             }
             Err(Setback::Aborted(abort)) => {
-                cx.count("sim_late_locks_refused");
-                cx.truth.object(task.txn);
+                if abort.reason() == Reason::Vetoed {
+                    cx.count("sim_late_locks_refused");
+                }
+                cx.truth.object(task.txn, abort.reason());
                 return self.reply(call, Some(abort), cx);
             }
         }
@@ -134,7 +136,7 @@ impl Server {
         let result = match (abort, task.job.quirk) {
             (Some(abort), _) => abort.into(),
             (None, Some(Quirk::Abort)) => {
-                cx.truth.object(task.txn);
+                cx.truth.object(task.txn, Reason::Vetoed);
                 Abort::new(Reason::Vetoed, "it was told to").into()
             }
             (None, _) => Answer::Reply(encode(&task.accesses)).into(),
@@ -175,7 +177,7 @@ impl Server {
         match &request {
             Request::Ready(_) => self.is_ready = true,
             &Request::Ballot(ballot @ Ballot { txn, .. }) => match ballot.vote() {
-                Vote::Abort => cx.truth.object(txn),
+                Vote::Abort => cx.truth.object(txn, Reason::Vetoed),
                 Vote::ReadOnly => drop(self.parts.remove(&txn)),
                 Vote::Volatile | Vote::Recoverable => {
                     cx.truth.promise(txn);

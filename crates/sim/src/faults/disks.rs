@@ -64,7 +64,11 @@ impl World {
         let placement = &self.mix.config.placement;
         let groups = placement.wards(host).chain([host]);
         let mut partners = groups.flat_map(|ward| [placement.guardians(ward), &[ward]].concat());
-        partners.all(|other| other == host || self.machine_of(other).soundness == Soundness::Sound)
+        let is_sound = |other| {
+            self.machine_of(other).soundness == Soundness::Sound
+                && !self.nemesis.contested.contains(&other)
+        };
+        partners.all(|other| other == host || is_sound(other))
     }
 
     fn backup_of(&mut self, id: MachineId) -> MemoryStorage {
@@ -89,14 +93,16 @@ impl World {
 
     fn replace(&mut self, id: MachineId, until: Time) {
         let old = &self.machines[id];
-        // A copy that has yet to pass its gate would pass it later, and be the newer one.
-        if !old.daemon.as_ref().is_some_and(|daemon| daemon.host.replicas().is_caught_up()) {
-            return trace!(self, id, "FAULT withheld");
-        }
         let host = old.host;
         let roles = old.processes.iter().map(|&it| self.processes[it].role.clone()).collect();
-        self.pause_machine(id, until);
+        let is_past_gate = old.daemon.as_ref().is_some_and(|it| it.host.replicas().is_caught_up());
+        let restarts = self.dice.chance(200);
+        // Whichever copy is last at the gate becomes the newer one.
+        if restarts || !is_past_gate {
+            self.nemesis.contested.insert(host);
+        }
         self.add_machine(host, MemoryStorage::new(), roles);
         self.machines[self.current[host as usize]].soundness = Soundness::Spoilt;
+        if restarts { self.cut_power(id, until) } else { self.pause_machine(id, until) }
     }
 }

@@ -11,7 +11,7 @@ use amalgam_wire::HostId;
 use self::aim::Trap;
 use crate::{
     dice::{ms, us},
-    world::{Cut, Event, MachineId, Manner, Noise, ProcessId, World, trace},
+    world::{Cut, Event, MachineId, Manner, Noise, ProcessId, Soundness, World, trace},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,7 +37,7 @@ pub enum Kind {
     FlipBit,
     Wipe,
     Rollback,
-    /// Pauses a machine and starts an empty one in its place. Later the old one wakes up.
+    /// Starts an empty machine in the place of one that later wakes up, or starts again.
     Replace,
 }
 
@@ -91,6 +91,8 @@ pub struct Nemesis {
     pub struck_at: Time,
     /// Some group has had two wiped disks at once, and owes safety alone.
     pub may_stall: bool,
+    /// The hosts with two copies that both keep starting, each pushing the other out.
+    pub contested: BTreeSet<HostId>,
     /// The end of the season.
     horizon: Time,
     /// Faults last until the horizon, and are not mended sooner.
@@ -115,8 +117,13 @@ impl World {
         self.disarm();
         for id in 0..self.machines.len() {
             self.mend_disk(id);
-            if self.current[self.machines[id].host as usize] != id {
+            let host = self.machines[id].host;
+            if self.current[host as usize] != id {
                 self.cut_power(id, Time(u64::MAX));
+            } else if self.nemesis.contested.contains(&host) {
+                // Its rival may have been the last to pass the gate.
+                self.machines[id].soundness = Soundness::Spoilt;
+                self.crash(id, self.now());
             }
         }
         (self.nemesis.horizon, self.nemesis.standing) = (horizon, true);

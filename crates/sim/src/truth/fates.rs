@@ -39,8 +39,8 @@ pub struct Attempt {
     /// When its owner asked to commit, cancelled, or was lost.
     released_at: Option<Time>,
     commit_asked: bool,
-    /// A server did something that deserves an abort as vetoed.
-    objected: bool,
+    /// The reasons that servers have given for aborting it.
+    objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
     changed: bool,
     fate: Option<(bool, Witness)>,
@@ -99,8 +99,8 @@ impl Truth {
         self.attempt(txn).accesses.extend(accesses);
     }
 
-    pub fn object(&mut self, txn: TxnId) {
-        self.attempt(txn).objected = true;
+    pub fn object(&mut self, txn: TxnId, reason: Reason) {
+        self.attempt(txn).objections.push(reason);
     }
 
     pub fn promise(&mut self, txn: TxnId) {
@@ -130,8 +130,8 @@ impl Truth {
         let honest = match abort.reason() {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && !attempt.commit_asked,
-            Reason::Vetoed => attempt.objected,
-            Reason::Overload => self.crowded,
+            Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
+            Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
             Reason::Failure => self.healthy_since.is_none_or(|since| attempt.begun_at < since),
             Reason::Timeout => {
                 self.may_have_passed(attempt.begun_at, attempt.timeout)

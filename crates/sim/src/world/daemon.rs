@@ -7,7 +7,7 @@ use amalgam_core::{Host, Input, Output, SessionId, Time, log::DiskRequest};
 use amalgam_wire::{Answer, HostId, local::Notice, peer::Message};
 
 use super::{
-    Event, MachineId, ProcessId, RunId, Soundness, World,
+    Event, MachineId, ProcessId, RunId, World,
     network::{Network, Passage},
 };
 use crate::{truth::require, world::trace};
@@ -80,10 +80,7 @@ impl World {
         let spins = was_idle && wake_at.is_some_and(|at| at <= reading);
         daemon.idle_turns = if spins { daemon.idle_turns + 1 } else { 0 };
         require!(self.truth, daemon.idle_turns < IDLE_TURNS_MAX, Conduct, "host {host} spins");
-        if machine.soundness == Soundness::Rebuilding && daemon.host.replicas().is_caught_up() {
-            machine.soundness = Soundness::Sound;
-            self.count("sim_disks_rebuilt", 1);
-        }
+        self.note_progress(id);
         self.carry_out_turn(id);
         if let Some(at) = wake_at {
             self.schedule_turn(id, clock.when(at));
@@ -143,10 +140,6 @@ impl World {
                 if let Some(Answer::Aborted(abort)) = &returned.result.answer {
                     self.truth.judge_victim(&abort.cycle);
                 }
-            }
-            Output::Notice(_, Notice::Attached(_) | Notice::Begun(_)) if id != host as usize => {
-                let older = self.machines[..id].iter_mut().filter(|older| older.host == host);
-                older.for_each(|older| older.displaced = true);
             }
             _ => {}
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Config, Fatal, Host, Input, Time, log::MemoryStorage};
+use amalgam_core::{Config, Fatal, Host, Input, Time, log::MemoryStorage, replica::Standing};
 use amalgam_wire::HostId;
 
-use super::{Event, MachineId, ProcessId, World, clock::Clock, daemon::Daemon};
+use super::{Event, MachineId, ProcessId, RunId, World, clock::Clock, daemon::Daemon};
 use crate::{actors::Role, dice::ms, faults::Action, truth::require, world::trace};
 
 /// Where honest clocks start.
@@ -28,8 +28,10 @@ pub struct Machine {
     pub down_until: Time,
     /// Without power it does not even refuse connections.
     pub dark_until: Time,
-    /// A newer copy of the host has opened.
-    pub displaced: bool,
+    /// Another copy of the host has opened since the runs below this one began.
+    pub(super) displaced_below: RunId,
+    /// The last term in which it opened.
+    opened_in: u64,
 }
 
 /// Whether a disk holds all that its host has acknowledged.
@@ -66,7 +68,8 @@ impl World {
             processes: Vec::new(),
             down_until: Time(0),
             dark_until: Time(0),
-            displaced: false,
+            displaced_below: 0,
+            opened_in: 0,
         });
         self.agenda.after(Duration::ZERO, Event::Fault(Action::StartDaemon(id)));
         roles.into_iter().for_each(|role| self.add_process(id, role));
@@ -109,6 +112,9 @@ impl World {
         let (justified, event) = match fatal {
             Fatal::Disk(_) => (machine.disk_harmed, "sim_stops_for_disk_failure"),
             Fatal::Damaged(_) => (machine.soundness != Soundness::Sound, "sim_stops_for_damage"),
+            Fatal::Replaced if self.nemesis.contested.contains(&machine.host) => {
+                (true, "sim_stops_of_rival_copies")
+            }
             Fatal::Replaced if is_old => (true, "sim_stops_of_old_copies"),
             // A forgotten run with a faster clock told one peer its incarnation, and died at the
             // gate. Nothing tells that from a newer copy which is at the gate now.
@@ -134,8 +140,7 @@ impl World {
         let now = self.now();
         let machine = &mut self.machines[id];
         let (host, is_dark) = (machine.host, now < machine.dark_until);
-        if self.current[host as usize] != id {
-            // Started again, an old copy would be a second old disk, and a second host of one name.
+        if self.current[host as usize] != id && !self.nemesis.contested.contains(&host) {
             machine.down_until = Time(u64::MAX);
         }
         let Some(mut daemon) = machine.daemon.take() else { return };
@@ -156,6 +161,29 @@ impl World {
             {
                 let event = Event::Input(peer, daemon.run, Input::LinkLost(host));
                 self.agenda.after(self.network.delay(&mut self.dice), event);
+            }
+        }
+    }
+
+    /// Notes when a disk has been rebuilt, and when a copy of a host takes over from the others.
+    pub(super) fn note_progress(&mut self, id: MachineId) {
+        let machine = &mut self.machines[id];
+        let Some(daemon) = &machine.daemon else { return };
+        let (host, run, replicas) = (machine.host, daemon.run, daemon.host.replicas());
+        let term = replicas.ledger(host).map_or(0, |ledger| ledger.term());
+        let has_opened = term > machine.opened_in && replicas.standing() == Standing::Open;
+        if machine.soundness == Soundness::Rebuilding && replicas.is_caught_up() {
+            machine.soundness = Soundness::Sound;
+            self.count("sim_disks_rebuilt", 1);
+        }
+        if has_opened {
+            self.machines[id].opened_in = term;
+            let mut copies = self.machines.iter().filter(|copy| copy.host == host);
+            if copies.all(|copy| copy.opened_in <= term) {
+                let (kept, next_run) = (self.machines[id].displaced_below.min(run), self.next_id());
+                let copies = self.machines.iter_mut().filter(|copy| copy.host == host);
+                copies.for_each(|copy| copy.displaced_below = next_run);
+                self.machines[id].displaced_below = kept;
             }
         }
     }

@@ -168,7 +168,7 @@ impl World {
             now,
             process: id,
             host: machine.host,
-            displaced: machine.displaced,
+            displaced: process.socket.as_ref().is_some_and(|it| it.run < machine.displaced_below),
             working: now < self.work_until,
             workload: &self.mix.workload,
             dice: &mut self.dice,
