@@ -63,7 +63,7 @@ impl<'a> Builder<'a> {
         let mut claims: Vec<_> = queue.claims.iter().collect();
         claims.sort_unstable_by_key(|claim| (claim.id, claim.standing));
         claims.dedup_by_key(|claim| claim.id);
-        claims.sort_by_key(|claim| claim.standing());
+        claims.sort_by_key(|claim| (claim.standing(), claim.turn()));
         let held = claims.partition_point(|claim| claim.standing() == Standing::Holding);
         let (holders, waits) = claims.split_at(held);
         if queue.pool {

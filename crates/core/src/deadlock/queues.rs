@@ -25,9 +25,13 @@ const INSPECTION_BYTES_MAX: usize = 4 << 20;
 const EXCERPT_HOLDERS_MAX: usize = 32;
 const EXCERPT_AHEAD_MAX: usize = 6;
 
-type Place = (Standing, u64);
+type Place = (Standing, u64, u64);
 
-const FRONT: Place = (Standing::Upgrading, 0);
+fn place_of(claim: Claim) -> Place {
+    (claim.standing(), claim.turn(), claim.id)
+}
+
+const FRONT: Place = (Standing::Upgrading, 0, 0);
 
 /// Names a reported wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +52,7 @@ struct QueueCopy {
     key: Bytes,
     pool: bool,
     claims: BTreeMap<Place, Claim>,
+    places: FxHashMap<u64, Place>,
     opened: Time,
     mark: Option<Mark>,
 }
@@ -172,8 +177,9 @@ impl Queues {
     fn open(&mut self, now: Time, id: QueueId, server: &str, Open { key, pool }: Open) {
         self.close(id);
         let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
-        let (server, claims) = (server.to_owned(), BTreeMap::new());
-        self.copies.insert(id, QueueCopy { server, key, pool, claims, opened: now, mark: None });
+        let (server, claims, places) = (server.to_owned(), BTreeMap::new(), FxHashMap::default());
+        self.copies
+            .insert(id, QueueCopy { server, key, pool, claims, places, opened: now, mark: None });
     }
 
     fn close(&mut self, id: QueueId) {
@@ -185,8 +191,9 @@ impl Queues {
 
     fn put(&mut self, queue: QueueId, claim: Claim) -> Option<WaitId> {
         self.remove(queue, claim.id);
-        let place = (claim.standing(), claim.id);
-        self.copies.get_mut(&queue)?.claims.insert(place, claim);
+        let (copy, place) = (self.copies.get_mut(&queue)?, place_of(claim));
+        copy.claims.insert(place, claim);
+        copy.places.insert(claim.id, place);
         self.claims += 1;
         let wait = (place >= FRONT).then_some(WaitId { queue, place })?;
         self.waits.entry(claim.txn).or_default().push(wait);
@@ -195,8 +202,7 @@ impl Queues {
 
     fn remove(&mut self, queue: QueueId, id: u64) {
         let Some(copy) = self.copies.get_mut(&queue) else { return };
-        let standings = [Standing::Holding, Standing::Upgrading, Standing::Queued];
-        if let Some(claim) = standings.iter().find_map(|&at| copy.claims.remove(&(at, id))) {
+        if let Some(claim) = copy.places.remove(&id).and_then(|place| copy.claims.remove(&place)) {
             self.unlist(queue, claim);
         }
     }
@@ -204,7 +210,7 @@ impl Queues {
     fn unlist(&mut self, queue: QueueId, claim: Claim) {
         self.claims -= 1;
         let Some(waits) = self.waits.get_mut(&claim.txn) else { return };
-        waits.retain(|&wait| wait != WaitId { queue, place: (claim.standing(), claim.id) });
+        waits.retain(|&wait| wait != WaitId { queue, place: place_of(claim) });
         if waits.is_empty() {
             self.waits.remove(&claim.txn);
         }

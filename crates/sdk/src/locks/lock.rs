@@ -10,8 +10,8 @@ use bytes::Bytes;
 
 use super::{Mode, Ticket, jam::Departures, reports::Reports};
 
-/// A waiter's place in the queue: upgrades first, and then by id.
-pub(super) type Place = (Standing, u64);
+/// A waiter's place in the queue: upgrades first, then by turn, and then by id.
+pub(super) type Place = (Standing, u64, u64);
 
 #[derive(Debug)]
 pub(super) struct Waiter {
@@ -65,6 +65,7 @@ impl Lock {
 
     pub fn hold(&mut self, mut claim: Claim, reports: &mut Reports) {
         claim.set_standing(Standing::Holding);
+        claim.turn = None;
         self.holders.push(claim);
         if let Some(copy) = &self.copy {
             reports.change(copy.queue, claim);
@@ -79,11 +80,14 @@ impl Lock {
         }
     }
 
-    pub fn enqueue(&mut self, claim: Claim, ticket: Ticket) -> Place {
+    /// With all queues in order of age, the holder of one hot lock is near the front at the next, and
+    /// does not keep its own queue waiting for the whole of that one.
+    pub fn enqueue(&mut self, mut claim: Claim, ticket: Ticket) -> Place {
         if self.queue.is_empty() {
             self.departures = Departures::default();
         }
-        let place = (claim.standing(), claim.id);
+        let head_turn = self.queue.first_key_value().map_or(0, |(place, _)| place.1);
+        let place = (claim.standing(), *claim.turn.insert(claim.age.max(head_turn)), claim.id);
         self.queue.insert(place, Waiter { claim, ticket, reported: false });
         place
     }
@@ -93,7 +97,7 @@ impl Lock {
         if self.queue.remove(&place).is_some_and(|waiter| waiter.reported) {
             self.end_reported_wait(reports);
             if let Some(copy) = &self.copy {
-                reports.change(copy.queue, Remove(place.1));
+                reports.change(copy.queue, Remove(place.2));
             }
         }
     }

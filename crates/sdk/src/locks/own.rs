@@ -74,8 +74,14 @@ impl OwnWaits {
     ) -> WaitId {
         self.last_id += 1;
         let id = WaitId(self.last_id);
-        let claim =
-            Claim { id: id.0, txn, age, exclusive: true, standing: Standing::Queued.into() };
+        let claim = Claim {
+            id: id.0,
+            txn,
+            age,
+            exclusive: true,
+            standing: Standing::Queued.into(),
+            turn: None,
+        };
         self.waits.insert(id, OwnWait { key, pool: false, claim, holders: BTreeMap::new() });
         self.young.insert(id, now + REPORT_AFTER);
         self.update(id, blockers);
@@ -133,7 +139,8 @@ impl OwnWait {
         reports.open(queue, &self.key, self.pool);
         for (&txn, &id) in &self.holders {
             let standing = Standing::Holding.into();
-            reports.change(queue, Claim { id, txn, age: 0, exclusive: false, standing });
+            reports
+                .change(queue, Claim { id, txn, age: 0, exclusive: false, standing, turn: None });
         }
         reports.change(queue, self.claim);
     }

@@ -23,9 +23,9 @@ const TABLE: u32 = 0;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
-/// Requests are granted in the order in which they came, so a reader waits behind a waiting
-/// writer. The exception is an upgrade, which goes to the front: those in the queue wait for its
-/// shared hold anyway.
+/// The oldest transaction is served first, but nobody passes the head of a queue, so a reader waits
+/// behind a waiting writer. An upgrade goes to the very front: those in the queue wait for its shared
+/// hold anyway.
 #[derive(Debug)]
 pub struct LockTable {
     locks: FxHashMap<Bytes, Lock>,
@@ -199,7 +199,7 @@ impl LockTable {
             None => Standing::Queued,
         };
         let exclusive = mode == Mode::Exclusive;
-        let claim = Claim { id, txn, age: 0, exclusive, standing: standing.into() };
+        let claim = Claim { id, txn, age: 0, exclusive, standing: standing.into(), turn: None };
         if !lock.admits(&claim) {
             return Err(claim);
         }
@@ -238,7 +238,7 @@ impl LockTable {
     }
 
     fn leave_queue(&mut self, wait: &Wait) {
-        self.young.remove(&wait.place.1);
+        self.young.remove(&wait.place.2);
         if let Some(lock) = self.locks.get_mut(&wait.request.key) {
             lock.dequeue(wait.place, &mut self.reports);
         }
@@ -270,7 +270,7 @@ impl LockTable {
     fn stands(&self, edge: &Edge) -> bool {
         let waits = self.parties.get(&edge.waiter).into_iter().flat_map(|party| &party.waits);
         waits
-            .filter(|wait| wait.place.1 == edge.wait)
+            .filter(|wait| wait.place.2 == edge.wait)
             .flat_map(|wait| self.obstacles(wait))
             .any(|claim| claim.id == edge.obstacle && claim.txn == edge.blocker)
     }

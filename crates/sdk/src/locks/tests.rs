@@ -183,3 +183,12 @@ fn a_jammed_queue_stays_short_until_newcomers_stop_coming() {
     assert!(table.turns_away(ms(300), txn(103), &KEY));
     assert!(!table.turns_away(ms(600), txn(103), &KEY));
 }
+
+#[test]
+fn the_oldest_is_served_first_but_does_not_pass_the_head() {
+    let mut table = LockTable::new();
+    hold(&mut table, 9, Exclusive);
+    let [head, youngest, oldest, middle] = [5, 8, 1, 6].map(|who| wait(&mut table, who, Exclusive));
+    let granted = [9, 5, 1, 6].map(|who| release(&mut table, who));
+    assert_eq!(granted, [[head], [oldest], [middle], [youngest]]);
+}
