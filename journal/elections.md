@@ -1,0 +1,39 @@
+# Elections on demand
+
+A dead birth host's locks should be free in 200 ms, a false alarm should abort under 1 in 100,000 transactions, and a disk may
+take 500 ms for an fsync.
+
+| option (reasoned) | |
+| --- | --- |
+| heartbeats every 50 ms | 240 packets a second for each idle host, and every hiccup of a machine deposes its wards, waited for or not |
+| a lease | the same traffic, and an assumption about clocks |
+| **elect only when somebody waits** | an idle group is silent. Detection starts only with the first doubt, so the asker's patience adds to it |
+
+A guardian in doubt probes the leader, which answers only after a majority has answered a poll. "I am alive" would not do: a
+ward that can speak but not hear would say that for ever. Polls need no disk, so a slow disk causes no takeover, which would not
+have helped. A guardian probes at most 20 times a second, however many ask it.
+
+## One rival is enough to spoil it
+With the ward gone, a guardian needs all three votes, and the three hear of the doubt at the same moment. We first planned
+to stagger them by seat, which makes the best log wait its turn. Instead all start at once, and sort themselves out in the
+pre-vote: a worse log pulls the better one, and among equals the lower seat goes first.
+
+From the first doubt until all three guardians know the outcome, in ms of simulated time. Each cell is p50 / p99 of 1,000
+seeds, with messages of 0.25 to 0.45 ms, fsyncs of 0.2 to 2 ms, and an entry in flight to a random subset of the guardians.
+
+| | ward killed | ward silent | killed, fsyncs of 500 ms |
+| --- | --- | --- | --- |
+| **as built** | **6.5 / 11.5** | **156 / 157** | **1,502 / 1,503** |
+| no right of way among rivals | 7.8 / 46 | 161 / 180 | 1,503 / 3,003 |
+| a pre-vote is first repeated after 50 ms, not 10 | 6.5 / 34 | 156 / 157 | 1,502 / 1,503 |
+| a candidate asks only after its own fsync | 7.6 / 11.9 | 157 / 158 | 1,503 / 2,004 |
+| a candidate starts over after 150 ms, not 2 s | 6.5 / 11.5 | 156 / 157 | 1,502 / over 5,000 |
+| whoever grants a pre-vote also holds back for 10 ms | 6.6 / 15.3 | 156 / 157 | 1,502 / 1,503 |
+
+**A wrong guess.** One takeover in a test took 37 ms. We blamed a split vote and added the rule in the last row, and the same
+seed took 37 ms again. A shorter first retry cured it: the dead ward's last append, arriving late, turns a guardian back into a
+follower in the middle of its pre-vote. The rule stayed until this table showed that it only did harm.
+
+## The ward that cannot win
+A guardian takes over and then dies. The ward's log is now too short to win, nobody leads, and nobody doubts. So whoever refuses a
+pre-vote for its log also says where its own ends, and the candidate pulls. This made staggering by log unnecessary as well.
