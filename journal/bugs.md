@@ -14,3 +14,4 @@
 | A stream's size in a senseless ledger image overflowed at the next record | fuzzing ledger images and peer messages | it saturates |
 | A late append from a dead ward spoilt the guardians' pre-votes, and the takeover took 37 ms | `guardians_take_over_at_once_…` | the first pre-vote is repeated within 10 ms |
 | After a crash between a snapshot and the entries that follow it, a later recovery could take a sound disk for damaged | review, then `replica::store::tests` | every start writes the unapplied entries again |
+| The peer's sessions read one cell and then wrote it while warming up, so with several client threads they deadlocked | the first comparison above 1,000 a second | they write first |

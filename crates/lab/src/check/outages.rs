@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use crate::history::{Attempt, Fault, FaultKind, History};
 
@@ -20,11 +21,13 @@ pub type Span = RangeInclusive<u64>;
 
 pub struct Outages<'a> {
     history: &'a History,
+    /// By host, worked out when first needed.
+    no_majority: Vec<OnceLock<Vec<Span>>>,
 }
 
 impl<'a> Outages<'a> {
     pub fn new(history: &'a History) -> Self {
-        Self { history }
+        Self { history, no_majority: vec![OnceLock::new(); history.header.hosts.into()] }
     }
 
     /// When a service may have lost its cells with good reason.
@@ -68,30 +71,34 @@ impl<'a> Outages<'a> {
 
     /// When a majority of a host's replicas may have been out of action.
     fn no_majority(&self, ward: u16) -> Vec<Span> {
+        let known = self.no_majority.get(usize::from(ward));
+        known.map(|it| it.get_or_init(|| self.find_no_majority(ward)).clone()).unwrap_or_default()
+    }
+
+    fn find_no_majority(&self, ward: u16) -> Vec<Span> {
         let header = &self.history.header;
         let group = header.replica_groups.as_ref().and_then(|all| all.get(usize::from(ward)));
         // An unknown group may hold any host, and has the fewest replicas that survive a loss.
         let replicas = group.map_or(usize::from(header.hosts).min(3), Vec::len);
-        let mut outages = Vec::new();
-        for fault in self.history.faults.iter().filter(|it| takes_out(it.kind)) {
-            let members =
-                fault.hosts.iter().filter(|host| group.is_none_or(|it| it.contains(host)));
-            outages.extend(members.map(|&host| (host, self.felt(fault), forgets(fault.kind))));
-        }
+        let is_member = |host: &&u16| group.is_none_or(|group| group.contains(host));
+        let faults = &self.history.faults;
+        let members_hit = |span: &Span, by: fn(FaultKind) -> bool| {
+            let covers =
+                |fault: &&Fault| by(fault.kind) && overlap(&self.felt(fault), span) == *span;
+            let hosts = faults.iter().filter(covers).flat_map(|fault| &fault.hosts);
+            hosts.filter(is_member).collect::<BTreeSet<_>>().len()
+        };
 
-        let mut edges: Vec<_> =
-            outages.iter().flat_map(|it| [*it.1.start(), *it.1.end()]).collect();
-        edges.sort_unstable();
+        let bounds = faults.iter().flat_map(|it| <[u64; 2]>::from(self.felt(it).into_inner()));
+        let bounds: BTreeSet<_> = bounds.collect();
         let mut spans = Vec::new();
-        for (&from_us, &to_us) in edges.iter().zip(edges.iter().skip(1)) {
-            let now = outages.iter().filter(|it| it.1.contains(&from_us) && it.1.contains(&to_us));
-            let down: BTreeSet<_> = now.clone().map(|it| it.0).collect();
-            let forgetful: BTreeSet<_> = now.filter(|it| it.2).map(|it| it.0).collect();
-            if forgetful.len() > 1 || forgetful.len() == replicas {
+        for (&from_us, &to_us) in bounds.iter().zip(bounds.iter().skip(1)) {
+            let span = from_us..=to_us;
+            if members_hit(&span, forgets) >= replicas.min(2) {
                 // Too many copies were lost at once, so the group may stall for good.
                 spans.push(from_us..=u64::MAX);
-            } else if 2 * down.len() >= replicas {
-                spans.push(from_us..=to_us);
+            } else if 2 * members_hit(&span, takes_out) >= replicas {
+                spans.push(span);
             }
         }
         spans

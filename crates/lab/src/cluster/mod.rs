@@ -67,8 +67,7 @@ impl LocalCluster {
     /// Starts every process and waits until the cluster is ready.
     pub fn start(spec: Spec) -> Result<Self> {
         // The owner will hold a socket or two for each host.
-        let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)?;
+        allow_all_files()?;
         let layout = Layout(std::path::absolute(&spec.directory)?);
         let ids = prepare(&spec, &layout)?;
         let mut cluster = Self {
@@ -179,6 +178,12 @@ impl Drop for LocalCluster {
         processes().for_each(|mut process| process.kill());
         processes().for_each(|mut process| process.wait_until_dead());
     }
+}
+
+/// Lifts this process's limit on open files as far as it may go.
+pub(crate) fn allow_all_files() -> nix::Result<()> {
+    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)
 }
 
 /// Makes or checks the cluster's files, and says which hosts run here.

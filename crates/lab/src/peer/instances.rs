@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio_postgres::Config;
 
-use crate::cluster::Reaper;
+use crate::cluster::{Reaper, allow_all_files};
 use crate::cpu::process_cpu_seconds;
 use crate::workload::Workload;
 
@@ -59,6 +59,7 @@ impl Instances {
         settings: &[String],
         parent: Option<&Path>,
     ) -> Result<Self> {
+        allow_all_files()?;
         let programs = Programs::find()?;
         // A socket's path must be short, so the sockets do not live with the data.
         let sockets = programs.new_directory(&env::temp_dir())?;

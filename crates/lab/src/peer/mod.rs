@@ -30,15 +30,18 @@ use instances::Instances;
 use owner::Owners;
 use session::Session;
 
-/// What one thread of owners gets, which keeps it busy for about a third of the time.
+/// What one thread of owners gets, which leaves it slack for bursts.
 const RATE_PER_THREAD: f64 = 1000.0;
+
+/// Too few make a queue at the door, and too many let a stall pile up lock waits.
+const IN_FLIGHT_PER_THREAD: usize = 32;
 
 /// How the peer is tuned.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "peer")]
 #[command(next_help_heading = "The peer")]
 pub struct Tuning {
-    /// The most transactions in flight, and so of connections to each instance [default: 16 a thread]
+    /// The most transactions in flight, and so of connections to each instance [default: 32 a thread]
     #[arg(long = "peer-in-flight", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub in_flight: Option<u16>,
@@ -69,7 +72,8 @@ pub fn run(
     ensure!(workload.faults.is_empty(), "the peer takes no faults");
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = ((workload.rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
-    let in_flight = tuning.in_flight.map_or(16, |all| usize::from(all).div_ceil(threads));
+    let in_flight =
+        tuning.in_flight.map_or(IN_FLIGHT_PER_THREAD, |all| usize::from(all).div_ceil(threads));
     let instances = Instances::start(workload, in_flight * threads, &tuning.settings, data)?;
     let mut history = History::new(workload.header());
     let runtime = new_runtime()?;
