@@ -1,0 +1,127 @@
+//! The judges of progress: who is owed an answer by when, and whether all has come to rest.
+
+use std::time::Duration;
+
+use amalgam_core::{Config, Host, Time};
+use amalgam_wire::HostId;
+
+use crate::{
+    dice::ms,
+    truth::require,
+    world::{Process, Soundness, World},
+};
+
+const DECISION_TIME_MAX: Duration = ms(5000);
+pub const LOOK_INTERVAL: Duration = ms(100);
+
+impl World {
+    /// Runs until nobody has anything left to do or to hold.
+    pub fn expect_rest(&mut self, within: Duration) {
+        let limit = self.now() + within;
+        loop {
+            self.run_until(self.now() + LOOK_INTERVAL);
+            self.judge_timeliness();
+            let Some(unrest) = self.unrest() else { return };
+            if self.now() >= limit || self.truth.violation().is_some() {
+                let may_stall = self.nemesis.may_stall;
+                return require!(self.truth, may_stall, Rest, "after {within:?}, {unrest}");
+            }
+        }
+    }
+
+    fn unrest(&self) -> Option<String> {
+        let host_unrest = |host| {
+            let machine = self.machine_of(host);
+            let Some(daemon) = &machine.daemon else { return Some("is down".into()) };
+            let status = daemon.host.status();
+            if !status.open {
+                Some(format!("is not open: {}", status.standing))
+            } else if !daemon.host.replicas().is_caught_up() {
+                Some("has not caught up".into())
+            } else if machine.disk.used_bytes() > self.disk_bytes_max(&daemon.host, host) {
+                Some(format!("keeps {} bytes on its disk", machine.disk.used_bytes()))
+            } else {
+                daemon.host.leftovers().pop().map(|leftover| format!("holds {leftover}"))
+            }
+        };
+        let process_unrest = |(id, process): (usize, &Process)| {
+            let host = self.machines[process.machine].host;
+            let unrest = match &process.actor {
+                _ if self.current[host as usize] != process.machine => None,
+                Some(actor) if process.is_connected() => actor.unfinished(),
+                _ => Some("is not connected".into()),
+            };
+            Some(format!("{}#{id} on host {host} {}", process.role.name(), unrest?))
+        };
+        (0..self.mix.hosts())
+            .find_map(|host| Some(format!("host {host} {}", host_unrest(host)?)))
+            .or_else(|| self.processes.iter().enumerate().find_map(process_unrest))
+    }
+
+    /// A disk may hold a few times what its servers' records take, but no more however old it is.
+    fn disk_bytes_max(&self, daemon: &Host, host: HostId) -> u64 {
+        let Config { placement, segment_bytes, .. } = &self.mix.config;
+        let groups = placement.wards(host).chain([host]);
+        let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
+        let streams = ledgers.flat_map(|ledger| ledger.streams().values());
+        let live: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
+        3 * live + 16 * u64::from(*segment_bytes)
+    }
+
+    pub fn judge_timeliness(&self) {
+        if self.nemesis.may_stall {
+            return;
+        }
+        let (now, steady_since) = (self.now(), self.nemesis.struck_at);
+        for (id, process) in
+            self.processes.iter().enumerate().filter(|(_, it)| it.paused_until <= now)
+        {
+            let host = self.machines[process.machine].host;
+            for (txn, since) in process.actor.iter().flat_map(|actor| actor.awaited()) {
+                let birth_is_lost = !self.are_in_touch(host, txn.birth);
+                let released = self.truth.released_at(txn).or(birth_is_lost.then_some(Time(0)));
+                let is_late = released.is_some_and(|released| {
+                    now.since(released.max(since).max(steady_since)) > DECISION_TIME_MAX
+                });
+                require!(
+                    self.truth,
+                    !(is_late && self.reaches_majority(host, txn.birth)),
+                    DecidedInTime,
+                    "{}#{id} on host {host} still waits for the end of {txn}",
+                    process.role.name()
+                );
+            }
+        }
+        let is_sound = |host| self.is_awake(host) && !self.network.harms(now, host);
+        self.truth.judge_cycles(steady_since, is_sound);
+    }
+
+    /// Whether `host` is in touch with a majority of a group, and they with each other.
+    fn reaches_majority(&self, host: HostId, ward: HostId) -> bool {
+        let group = [self.mix.config.placement.guardians(ward), &[ward]].concat();
+        // In a group of three, the gate needs the word of both others.
+        let is_sound = |host| self.machine_of(host).soundness == Soundness::Sound;
+        let may_vote = |&replica: &HostId| {
+            let daemon = self.machine_of(replica).daemon.as_ref();
+            group.len() != 3
+                || group.iter().all(|&other| self.are_in_touch(replica, other) && is_sound(other))
+                || daemon.is_some_and(|daemon| daemon.host.replicas().is_caught_up())
+        };
+        let near = group.iter().copied().filter(|&replica| self.are_in_touch(host, replica));
+        let near: Vec<_> = near.filter(may_vote).collect();
+        let is_clique_without = |left_out: Option<HostId>| {
+            let rest = || near.iter().copied().filter(move |&replica| Some(replica) != left_out);
+            rest().count() > group.len() / 2
+                && rest().all(|one| rest().all(|other| self.are_in_touch(one, other)))
+        };
+        is_clique_without(None) || near.iter().any(|&replica| is_clique_without(Some(replica)))
+    }
+
+    fn are_in_touch(&self, one: HostId, other: HostId) -> bool {
+        self.is_awake(one) && self.is_awake(other) && self.network.joins(self.now(), one, other)
+    }
+
+    fn is_awake(&self, host: HostId) -> bool {
+        self.machine_of(host).daemon.as_ref().is_some_and(|it| it.paused_until <= self.now())
+    }
+}
