@@ -185,7 +185,8 @@ impl Run {
     }
 }
 
-/// Each pair is Amalgam's run and the peer's. Latencies at different rates are not compared.
+/// Each pair is Amalgam's run and the peer's. After a search their rates differ, so nothing else
+/// about them can be compared.
 fn ratios(pairs: &[(Run, Run)], searched: bool) -> Vec<Ratio> {
     let ratio = |of, merit: fn(&Run) -> Option<f64>| {
         let quotient = |(ours, theirs): &(Run, Run)| Some(merit(ours)? / merit(theirs)?);
@@ -196,14 +197,14 @@ fn ratios(pairs: &[(Run, Run)], searched: bool) -> Vec<Ratio> {
         let median = sorted[sorted.len().checked_sub(1)? / 2];
         Some(Ratio { of, rounds, median })
     };
-    let mut ratios = match searched {
+    let ratios = match searched {
         true => vec![ratio("highest rate", |run| Some(run.rate))],
         false => vec![
             ratio("p99", |run| Some(1.0 / run.latency.p99_us as f64)),
             ratio("p50", |run| Some(1.0 / run.latency.p50_us as f64)),
+            ratio("commits per core-second", |run| run.commits_per_core_second),
+            ratio("the same, own processes only", |run| run.commits_per_own_core_second),
         ],
     };
-    ratios.push(ratio("commits per core-second", |run| run.commits_per_core_second));
-    ratios.push(ratio("the same, own processes only", |run| run.commits_per_own_core_second));
     ratios.into_iter().flatten().collect()
 }

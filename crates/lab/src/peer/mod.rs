@@ -125,12 +125,15 @@ impl Start {
     }
 }
 
+/// A thread's sessions, and the runtime that keeps them open.
+type Connections = (Arc<Owners>, Runtime);
+
 /// One thread: starts each of its transactions when it is due.
 fn work(
     open: impl Future<Output = Result<Owners>>,
     start: &Start,
     share: Vec<Transaction>,
-) -> Result<(Vec<Attempt>, (Arc<Owners>, Runtime))> {
+) -> Result<(Vec<Attempt>, Connections)> {
     let opened = new_runtime().and_then(|runtime| Ok((Arc::new(runtime.block_on(open)?), runtime)));
     let zero = start.wait();
     let (owners, runtime) = opened?;
