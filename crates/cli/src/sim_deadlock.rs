@@ -13,7 +13,7 @@ use std::{
 use amalgam_sim::deadlock::{
     Closing, Races,
     cases::{self, Measured},
-    race,
+    jam, race,
 };
 use clap::ValueEnum;
 
@@ -48,6 +48,8 @@ enum Case {
     Ring,
     /// 20,000 random waits on 400 hosts
     Knot,
+    /// A burst on hot keys, in which every victim tries again
+    Jam,
     /// Commits, aborts, restarts and a bad network race the detector
     Races,
     /// The same with forged confirmations, which must give false victims
@@ -92,6 +94,10 @@ fn passes(case: Case, args: &Args) -> bool {
         Case::Knot => all([2, 4, 20], |degree| {
             let knot = cases::knot(seed, WAITS, degree);
             show(&format!("knot of 20,000 waits, {degree} for each member"), &knot, true)
+        }),
+        Case::Jam => all([300, 1000, 3000], |burst| {
+            let jam = jam(seed, burst);
+            verdict(&format!("jam of {burst}"), jam.cleared_after.is_some(), format!("{jam:?}"))
         }),
         Case::Races => {
             let races = races(args, args.victims, false);

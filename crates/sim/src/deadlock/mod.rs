@@ -6,6 +6,7 @@
 //! on graphs of known shape.
 
 pub mod cases;
+mod jam;
 mod race;
 mod script;
 mod server;
@@ -16,5 +17,6 @@ mod transactions;
 mod truth;
 mod world;
 
+pub use jam::{Jam, jam};
 pub use race::{Races, race};
 pub use shapes::Closing;

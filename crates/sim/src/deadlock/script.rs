@@ -49,6 +49,7 @@ impl Request {
 pub(super) type Stage = (Time, Vec<Request>);
 
 /// Commits after its last stage.
+#[derive(Clone)]
 pub(super) struct Script {
     pub birth: HostId,
     pub age: u64,

@@ -1,13 +1,13 @@
 //! A model of the transaction manager: just enough to run scripts and to race the detector.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use amalgam_core::{SessionId, Time, deadlock};
 use amalgam_wire::{HostId, TxnId, Wait};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    script::{Request, SERVERS, Script, ServerId, Stage},
+    script::{Request, SERVERS, Script, ServerId},
     server::CallId,
     truth::{Album, Stuck, TrueWait},
     world::{Event, World},
@@ -52,15 +52,15 @@ pub(super) struct Transactions {
     album: Album,
     /// No wait will begin any more, so the last photograph shows every cycle that is to come.
     pub settled: bool,
+    pub victims_retry: bool,
     pub victims: Vec<Victim>,
 }
 
 struct Txn {
-    age: u64,
-    stages: VecDeque<Stage>,
+    script: Script,
+    next_stage: usize,
     calls: Vec<CallId>,
     servers: Vec<ServerId>,
-    group: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,7 +83,7 @@ impl Transactions {
     }
 
     pub fn unfinished_groups(&self) -> impl Iterator<Item = usize> {
-        self.active.values().filter_map(|txn| txn.group)
+        self.active.values().filter_map(|txn| txn.script.group)
     }
 
     pub fn touching(&self, host: HostId) -> Vec<TxnId> {
@@ -135,10 +135,13 @@ impl World {
     pub fn kill(&mut self, cycle: Vec<Wait>) {
         let txn = cycle[0].waiter;
         self.photograph(vec![txn]);
-        let group = self.txns.active[&txn].group;
+        let script = self.txns.active[&txn].script.clone();
         let rightful = self.txns.album.shows(&cycle);
-        self.txns.victims.push(Victim { at: self.now, group, rightful });
+        self.txns.victims.push(Victim { at: self.now, group: script.group, rightful });
         self.end(txn);
+        if self.txns.victims_retry {
+            self.run(script);
+        }
     }
 
     /// Its locks and waits stay for a while.
@@ -169,27 +172,29 @@ impl World {
         waits.collect()
     }
 
-    fn begin(&mut self, Script { birth, age, stages, abort_at, group }: Script) {
+    fn begin(&mut self, script: Script) {
         self.txns.last_id += 1;
-        let host = &mut self.hosts[birth as usize];
-        let id = TxnId { birth, term: host.run, sequence: self.txns.last_id };
+        let host = &mut self.hosts[script.birth as usize];
+        let id = TxnId { birth: script.birth, term: host.run, sequence: self.txns.last_id };
         host.branches.active.insert(id);
-        let txn = Txn { age, stages: stages.into(), calls: Vec::new(), servers: Vec::new(), group };
-        self.txns.active.insert(id, txn);
-        if let Some(at) = abort_at {
+        if let Some(at) = script.abort_at {
             self.schedule(at, Event::Txn(TxnEvent::Abort(id)));
         }
+        let txn = Txn { script, next_stage: 0, calls: Vec::new(), servers: Vec::new() };
+        self.txns.active.insert(id, txn);
         self.proceed(id);
     }
 
     fn proceed(&mut self, id: TxnId) {
         while let Some(txn) = self.txns.active.get_mut(&id).filter(|txn| txn.calls.is_empty()) {
-            let Some((at, requests)) = txn.stages.pop_front() else { return self.end(id) };
+            let Some((at, requests)) = txn.script.stages.get(txn.next_stage).cloned() else {
+                return self.end(id);
+            };
             if at > self.now {
-                txn.stages.push_front((at, requests));
                 return self.schedule(at, Event::Txn(TxnEvent::Proceed(id)));
             }
-            let age = txn.age;
+            txn.next_stage += 1;
+            let age = txn.script.age;
             requests.into_iter().for_each(|request| self.call(Call { txn: id, age, request }));
         }
     }
