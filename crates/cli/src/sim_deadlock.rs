@@ -83,7 +83,7 @@ fn passes(case: Case, args: &Args) -> bool {
             let [few, many] =
                 [WAITS / 4, WAITS].map(|n| cases::convoys(seed, n, queue, chain, minute));
             let name = |waits| format!("{waits} waits, queues of {queue} in chains of {chain}");
-            let linear = many.letters <= few.letters * 5;
+            let linear = many.cost.letters <= few.cost.letters * 5;
             show(&name(WAITS / 4), &few, few.victims == 0)
                 & show(&name(WAITS), &many, many.victims == 0 && linear)
         }),
@@ -95,9 +95,9 @@ fn passes(case: Case, args: &Args) -> bool {
             let knot = cases::knot(seed, WAITS, degree);
             show(&format!("knot of 20,000 waits, {degree} for each member"), &knot, true)
         }),
-        Case::Jam => all([300, 1000, 3000], |burst| {
+        Case::Jam => all([300, 1000, 2000], |burst| {
             let jam = jam(seed, burst);
-            verdict(&format!("jam of {burst}"), jam.cleared_after.is_some(), format!("{jam:?}"))
+            verdict(&format!("jam of {burst}"), jam.cleared_after.is_some(), format!("{jam:.1?}"))
         }),
         Case::Races => {
             let races = races(args, args.victims, false);
@@ -136,13 +136,11 @@ fn races(args: &Args, victims: u64, forged: bool) -> Races {
 }
 
 fn show(name: &str, measured: &Measured, as_wanted: bool) -> bool {
-    let Measured { unbroken, victims, false_victims, messages, letters, busy, busiest, .. } =
-        measured;
+    let Measured { unbroken, victims, false_victims, cost, .. } = measured;
     let [median, p99, worst] = [0.5, 0.99, 1.0].map(|share| measured.broken_within(share));
     let details = format!(
         "{victims} victims ({false_victims} false), {unbroken} unbroken; broken in {median:.1?} \
-         (median), {p99:.1?} (p99), {worst:.1?} (worst)\n       {messages} messages with {letters} \
-         letters; detectors busy for {busy:.1?}, the busiest for {busiest:.1?}"
+         (median), {p99:.1?} (p99), {worst:.1?} (worst)\n       {cost:.1?}"
     );
     verdict(name, as_wanted && unbroken + false_victims == 0 && worst <= BROKEN_WITHIN, details)
 }

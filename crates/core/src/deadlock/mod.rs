@@ -148,9 +148,8 @@ impl Detector {
         report: Report,
         out: &mut Outbox,
     ) {
-        for wait in self.queues.apply(now, self.reporter(session), server, report, out) {
-            out.count("waits_reported");
-            self.searches.handle_wait(now, wait);
+        for claim in self.queues.apply(now, self.reporter(session), server, report, out) {
+            self.searches.handle_claim(now, claim);
         }
     }
 

@@ -33,9 +33,9 @@ fn place_of(claim: Claim) -> Place {
 
 const FRONT: Place = (Standing::Upgrading, 0, 0);
 
-/// Names a reported wait.
+/// Names a reported claim, for as long as its standing lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct WaitId {
+pub(super) struct ClaimId {
     queue: QueueId,
     place: Place,
 }
@@ -43,7 +43,7 @@ pub(super) struct WaitId {
 pub(super) struct Queues {
     host: HostId,
     copies: BTreeMap<QueueId, QueueCopy>,
-    waits: FxHashMap<TxnId, Vec<WaitId>>,
+    waits: FxHashMap<TxnId, Vec<ClaimId>>,
     claims: usize,
 }
 
@@ -70,7 +70,7 @@ impl Queues {
         Self { host, copies: BTreeMap::new(), waits: FxHashMap::default(), claims: 0 }
     }
 
-    /// Returns the waits that are new.
+    /// Returns the claims that have begun to wait, or that have waited and now hold.
     pub fn apply(
         &mut self,
         now: Time,
@@ -78,8 +78,8 @@ impl Queues {
         server: &str,
         Report { table, changes }: Report,
         out: &mut Outbox,
-    ) -> Vec<WaitId> {
-        let mut new_waits = Vec::new();
+    ) -> Vec<ClaimId> {
+        let mut moved = Vec::new();
         for change in changes {
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
             let full = self.copies.len() + self.claims >= ENTRIES_MAX;
@@ -90,13 +90,13 @@ impl Queues {
                     self.close(id);
                 }
                 Some(Kind::Open(open)) => self.open(now, id, server, open),
-                Some(Kind::Put(claim)) => new_waits.extend(self.put(id, claim)),
-                Some(Kind::Remove(claim)) => self.remove(id, claim),
+                Some(Kind::Put(claim)) => moved.extend(self.put(id, claim)),
+                Some(Kind::Remove(claim)) => _ = self.remove(id, claim),
                 Some(Kind::Close(_)) => self.close(id),
                 None => {}
             }
         }
-        new_waits
+        moved
     }
 
     pub fn forget(&mut self, reporter: u64) {
@@ -125,14 +125,18 @@ impl Queues {
         if sweep {
             sighting.queues = waits.map(|wait| wait.queue).collect();
         } else {
-            sighting.excerpts = waits.filter_map(|&wait| Some(self.excerpt(wait)?.1)).collect();
+            sighting.excerpts = waits.filter_map(|&wait| self.excerpt(wait)).collect();
         }
     }
 
-    /// The waiter, and a bounded part of what it waits for. The head of the queue is always among
+    pub fn claim(&self, ClaimId { queue, place }: ClaimId) -> Option<&Claim> {
+        self.copies.get(&queue)?.claims.get(&place)
+    }
+
+    /// A bounded part of what a claim waits for, and last the claim itself. The head of the queue is always among
     /// that, because it is the link from a reader to other readers who hold the lock.
-    pub fn excerpt(&self, WaitId { queue, place }: WaitId) -> Option<(TxnId, Queue)> {
-        let copy = self.copies.get(&queue)?;
+    pub fn excerpt(&self, ClaimId { queue, place }: ClaimId) -> Option<Queue> {
+        let copy = self.copies.get(&queue).filter(|_| place >= FRONT)?;
         let wait = copy.claims.get(&place)?;
         let holders_max = if copy.pool { usize::MAX } else { EXCERPT_HOLDERS_MAX };
         let holders = copy.claims.range(..FRONT).take(holders_max);
@@ -141,7 +145,7 @@ impl Queues {
         let nearest = ahead.rev().take(EXCERPT_AHEAD_MAX - 1);
         let nearest = nearest.filter(|(_, claim)| claim.exclusive || wait.exclusive);
         let claims = holders.chain(head).chain(nearest).map(|(_, claim)| claim).chain([wait]);
-        Some((wait.txn, copy.with_claims(queue, claims)))
+        Some(copy.with_claims(queue, claims))
     }
 
     /// Shows a sweep a whole queue, unless one of higher rank has just been here: that one goes on
@@ -189,28 +193,30 @@ impl Queues {
         }
     }
 
-    fn put(&mut self, queue: QueueId, claim: Claim) -> Option<WaitId> {
-        self.remove(queue, claim.id);
+    fn put(&mut self, queue: QueueId, claim: Claim) -> Option<ClaimId> {
+        let was_known = self.remove(queue, claim.id);
         let (copy, place) = (self.copies.get_mut(&queue)?, place_of(claim));
         copy.claims.insert(place, claim);
         copy.places.insert(claim.id, place);
         self.claims += 1;
-        let wait = (place >= FRONT).then_some(WaitId { queue, place })?;
-        self.waits.entry(claim.txn).or_default().push(wait);
-        Some(wait)
+        let id = ClaimId { queue, place };
+        if place < FRONT {
+            return was_known.then_some(id);
+        }
+        self.waits.entry(claim.txn).or_default().push(id);
+        Some(id)
     }
 
-    fn remove(&mut self, queue: QueueId, id: u64) {
-        let Some(copy) = self.copies.get_mut(&queue) else { return };
-        if let Some(claim) = copy.places.remove(&id).and_then(|place| copy.claims.remove(&place)) {
-            self.unlist(queue, claim);
-        }
+    fn remove(&mut self, queue: QueueId, id: u64) -> bool {
+        let Some(copy) = self.copies.get_mut(&queue) else { return false };
+        let claim = copy.places.remove(&id).and_then(|place| copy.claims.remove(&place));
+        claim.inspect(|&claim| self.unlist(queue, claim)).is_some()
     }
 
     fn unlist(&mut self, queue: QueueId, claim: Claim) {
         self.claims -= 1;
         let Some(waits) = self.waits.get_mut(&claim.txn) else { return };
-        waits.retain(|&wait| wait != WaitId { queue, place: place_of(claim) });
+        waits.retain(|&wait| wait != ClaimId { queue, place: place_of(claim) });
         if waits.is_empty() {
             self.waits.remove(&claim.txn);
         }

@@ -20,7 +20,7 @@ use crate::Time;
 /// A quick search stops at this many waits from its start, or at this many questions.
 const QUICK_DEPTH_MAX: u32 = 12;
 const QUICK_QUESTIONS_MAX: usize = 160;
-const AHEAD_DEPTH_MAX: u32 = 3;
+const AHEAD_QUESTIONS_MAX: usize = 24;
 const SWEEP_QUESTIONS_MAX: usize = 1 << 20;
 
 /// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
@@ -55,10 +55,13 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// Looks for short cycles through one wait.
-    pub fn quick(now: Time, id: u64, waiter: TxnId, excerpt: Queue, post: &mut Post) -> Self {
-        let mut search = Self::new(now, id, Kind::Quick { origin: waiter });
-        search.add_excerpt(waiter, excerpt, 0, post);
+    /// Looks for short cycles through `origin`: from one of its waits, or else from all of them.
+    pub fn quick(now: Time, id: u64, origin: TxnId, wait: Option<Queue>, post: &mut Post) -> Self {
+        let mut search = Self::new(now, id, Kind::Quick { origin });
+        match wait {
+            Some(excerpt) => search.add_excerpt(origin, excerpt, 0, post),
+            None => search.follow(origin, 0, post),
+        }
         search
     }
 
@@ -150,7 +153,7 @@ impl Search {
 
     /// The victims in what it has found, if that has changed.
     pub fn accusations(&mut self, now: Time) -> Vec<Accusation> {
-        // The origin is sought only when somebody turns out to wait for it.
+        // From a wait, the origin is sought only when somebody turns out to wait for it.
         let may_have_cycle = self.origin().is_none_or(|origin| self.active.contains_key(&origin));
         if !std::mem::take(&mut self.news) || !may_have_cycle {
             return Vec::new();
@@ -163,16 +166,19 @@ impl Search {
     }
 
     fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
-        // Those ahead matter only if they wait elsewhere too, or link a reader to other readers.
-        // Following them from every wait would walk up whole convoys.
-        let reads = excerpt.claims.last().is_some_and(|wait| !wait.exclusive);
-        let ahead = (depth < AHEAD_DEPTH_MAX || reads) && !self.queues.contains_key(&excerpt.id);
+        // Those ahead matter only if they wait elsewhere too, so they get a small part of the budget.
+        // A reader also needs a writer that links it to the readers who hold the lock.
+        let ahead =
+            self.asked.len() < AHEAD_QUESTIONS_MAX && !self.queues.contains_key(&excerpt.id);
+        let mut needs_writer = excerpt.claims.last().is_some_and(|wait| !wait.exclusive);
         for claim in &excerpt.claims {
             let holds = claim.standing() == Standing::Holding;
+            let links = claim.exclusive && std::mem::take(&mut needs_writer);
             let follow = if claim.txn == waiter {
                 holds && excerpt.pool
             } else {
-                Some(claim.txn) == self.origin() || (depth < QUICK_DEPTH_MAX && (holds || ahead))
+                let wanted = holds || links || ahead;
+                Some(claim.txn) == self.origin() || (wanted && depth < QUICK_DEPTH_MAX)
             };
             if follow {
                 self.follow(claim.txn, depth + 1, post);

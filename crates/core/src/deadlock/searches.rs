@@ -1,8 +1,10 @@
 //! Starts and ends this host's searches.
 //!
 //! Only a new wait can close a cycle, so each gets a quick search, which finds the usual short
-//! cycle within a few round trips. Whatever that misses, for its budget or for lost messages, is
-//! found by a sweep. A host with old waits sweeps once in every period, at a random moment.
+//! cycle within a few round trips. It cannot afford to look at everybody in a long queue, so there is
+//! another when a waiter is granted its lock: a cycle through it would now freeze that queue.
+//! Whatever these miss, for their budget or for lost messages, is found by a sweep. A host with old
+//! waits sweeps once in every period, at a random moment.
 //!
 //! A sweep stops where one of higher rank has just been, so the highest that touches a cycle goes
 //! all the way round. A later period outranks an earlier one, whose findings may be stale, and within
@@ -20,14 +22,14 @@ use rustc_hash::FxHashMap;
 
 use super::{
     post::Post,
-    queues::{Queues, WaitId},
+    queues::{ClaimId, Queues},
     search::Search,
 };
 use crate::{Outbox, Time};
 
 const SEARCHES_MAX: usize = 4096;
 
-/// A wait that was seen in a cycle and still stands is searched again: the accusation may have been
+/// A claim that was seen in a cycle and still stands is searched again: the accusation may have been
 /// lost or overtaken.
 const REPEAT_AFTER: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(30), Duration::from_millis(90)];
@@ -44,8 +46,8 @@ pub(super) struct Searches {
     random: SmallRng,
     running: FxHashMap<u64, Running>,
     timers: BTreeSet<(Time, u64)>,
-    /// Quick searches to begin, with how many each wait has had.
-    planned: BTreeSet<(Time, WaitId, usize)>,
+    /// Quick searches to begin, with how many each claim has had.
+    planned: BTreeSet<(Time, ClaimId, usize)>,
     sweeps: VecDeque<u64>,
     next_sweep: Option<Time>,
 }
@@ -53,8 +55,8 @@ pub(super) struct Searches {
 struct Running {
     search: Search,
     timer: Option<Time>,
-    /// Of a quick search: its wait, and how many went before it.
-    start: Option<(WaitId, usize)>,
+    /// Of a quick search: its claim, and how many went before it.
+    start: Option<(ClaimId, usize)>,
 }
 
 impl Searches {
@@ -69,8 +71,8 @@ impl Searches {
         }
     }
 
-    pub fn handle_wait(&mut self, now: Time, wait: WaitId) {
-        self.planned.insert((now, wait, 0));
+    pub fn handle_claim(&mut self, now: Time, claim: ClaimId) {
+        self.planned.insert((now, claim, 0));
         if self.next_sweep.is_none() {
             self.plan_sweep(now + SWEEP_AGE);
         }
@@ -81,16 +83,18 @@ impl Searches {
             self.timers.remove(&(due, id));
             self.handle_timer(now, id, post, out);
         }
-        while let Some(&(due, wait, tries)) = self.planned.first().filter(|(due, ..)| *due <= now) {
-            self.planned.remove(&(due, wait, tries));
-            let Some((waiter, excerpt)) = queues.excerpt(wait) else { continue };
+        while let Some(&(due, claim, tries)) = self.planned.first().filter(|(due, ..)| *due <= now)
+        {
+            self.planned.remove(&(due, claim, tries));
+            let Some(origin) = queues.claim(claim).map(|claim| claim.txn) else { continue };
             if self.running.len() >= SEARCHES_MAX {
                 out.count("searches_skipped");
                 continue;
             }
             out.count("searches");
-            let search = |id, post: &mut Post| Search::quick(now, id, waiter, excerpt, post);
-            self.begin(now, Some((wait, tries)), search, post, out);
+            let search =
+                |id, post: &mut Post| Search::quick(now, id, origin, queues.excerpt(claim), post);
+            self.begin(now, Some((claim, tries)), search, post, out);
         }
         if self.next_sweep.is_some_and(|due| due <= now) {
             self.sweep(now, queues, post, out);
@@ -133,7 +137,7 @@ impl Searches {
     fn begin(
         &mut self,
         now: Time,
-        start: Option<(WaitId, usize)>,
+        start: Option<(ClaimId, usize)>,
         search: impl FnOnce(u64, &mut Post) -> Search,
         post: &mut Post,
         out: &mut Outbox,
@@ -190,12 +194,12 @@ impl Searches {
     fn conclude(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {
         let Some(running) = self.running.get_mut(&id) else { return };
         let accusations = running.search.accusations(now);
-        if let Some((wait, tries)) = running.start
+        if let Some((claim, tries)) = running.start
             && let Some(&pause) = REPEAT_AFTER.get(tries)
             && !accusations.is_empty()
         {
-            self.planned.insert((now + pause, wait, tries + 1));
-            running.start = Some((wait, REPEAT_AFTER.len()));
+            self.planned.insert((now + pause, claim, tries + 1));
+            running.start = Some((claim, REPEAT_AFTER.len()));
         }
         for accusation in accusations {
             out.count(if running.start.is_some() { "accusations" } else { "sweep_accusations" });

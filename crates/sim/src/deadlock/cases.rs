@@ -6,7 +6,7 @@ use amalgam_core::Time;
 
 use super::{
     shapes::{Closing, Stagehand},
-    world::Weather,
+    world::{Cost, Weather},
 };
 
 /// One way, within a site and across the large fleet.
@@ -15,7 +15,6 @@ const FAR_US: u64 = 2_000;
 
 const BETWEEN_CYCLES: Duration = Duration::from_millis(5);
 
-/// Costs are counted until this long after the last cycle has closed.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// How much longer the survivors may take to end, one after another.
@@ -32,14 +31,8 @@ pub struct Measured {
     pub victims: usize,
     /// Those whose cycle was not real.
     pub false_victims: usize,
-    /// Between detectors.
-    pub messages: u64,
-    /// The questions and answers in those messages.
-    pub letters: u64,
-    /// The real time that all detectors took.
-    pub busy: Duration,
-    /// The real time that the busiest took.
-    pub busiest: Duration,
+    /// Until a little after the last shape closed.
+    pub cost: Cost,
 }
 
 impl Measured {
@@ -61,9 +54,7 @@ impl Measured {
 
     fn at(end: Time, Stagehand { mut world, closed_at, .. }: Stagehand) -> Self {
         world.run_until(end);
-        let (messages, letters) =
-            (world.count("detector_messages"), world.count("detector_letters"));
-        let busy: Vec<_> = world.hosts.iter().map(|host| host.busy).collect();
+        let cost = world.cost();
         while world.txns.unfinished_groups().next().is_some() && world.now < end + DRAIN {
             world.run_until(world.now + AFTERMATH);
         }
@@ -80,10 +71,7 @@ impl Measured {
             broken_after,
             victims: victims.len(),
             false_victims: victims.iter().filter(|victim| !victim.rightful).count(),
-            messages,
-            letters,
-            busy: busy.iter().sum(),
-            busiest: busy.into_iter().max().unwrap_or_default(),
+            cost,
         }
     }
 }

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::{
     script::{Request, Script},
-    world::{Weather, World},
+    world::{Cost, Weather, World},
 };
 
 const HOSTS: u32 = 8;
@@ -26,8 +26,8 @@ pub struct Jam {
     pub cleared_after: Option<Duration>,
     /// Tries that were aborted for a deadlock.
     pub victims: usize,
-    /// Between detectors.
-    pub letters: u64,
+    /// In all that time.
+    pub cost: Cost,
 }
 
 /// Each transaction takes 3 to 8 locks in up to three stages, and keeps them through a commit.
@@ -56,6 +56,6 @@ pub fn jam(seed: u64, transactions: usize) -> Jam {
     Jam {
         cleared_after: is_clear(&world).then(|| world.now.since(Time(0))),
         victims: world.txns.victims.len(),
-        letters: world.count("detector_letters"),
+        cost: world.cost(),
     }
 }

@@ -20,3 +20,4 @@ mod world;
 pub use jam::{Jam, jam};
 pub use race::{Races, race};
 pub use shapes::Closing;
+pub use world::Cost;

@@ -63,7 +63,7 @@ fn convoys_cost_no_victim_and_letters_in_proportion() {
         let run = |waits| cases::convoys(1, waits, queue, chain, PROMISED);
         let (few, many) = (run(1_000), run(4_000));
         assert_eq!(few.victims + many.victims, 0);
-        assert!(many.letters <= few.letters * 5, "{} and {}", few.letters, many.letters);
+        assert!(many.cost.letters <= few.cost.letters * 5, "{few:?} and {many:?}");
     }
 }
 

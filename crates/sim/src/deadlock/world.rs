@@ -46,6 +46,19 @@ impl Weather {
     }
 }
 
+/// What all detectors have spent.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    /// Between hosts.
+    pub messages: u64,
+    /// The questions and answers in those messages.
+    pub letters: u64,
+    /// Real time, which nothing in the simulation depends on.
+    pub busy: Duration,
+    /// The longest that one would have kept its host's event loop.
+    pub longest_turn: Duration,
+}
+
 const HELD_UP_US_MAX: u64 = 100_000;
 
 pub(super) enum Event {
@@ -66,8 +79,8 @@ pub(super) struct Host {
     pub branches: Branches,
     /// Counts restarts.
     pub run: u64,
-    /// The real time that its detector has taken. Nothing in the simulation depends on it.
-    pub busy: Duration,
+    busy: Duration,
+    longest_turn: Duration,
 }
 
 #[derive(Default)]
@@ -101,6 +114,7 @@ impl World {
             branches: Branches::default(),
             run: 0,
             busy: Duration::ZERO,
+            longest_turn: Duration::ZERO,
         };
         let hosts = (0..hosts).map(host).collect();
         let (txns, events) = Default::default();
@@ -127,6 +141,15 @@ impl World {
             self.handle(event);
         }
         self.now = end;
+    }
+
+    pub fn cost(&self) -> Cost {
+        Cost {
+            messages: self.count("detector_messages"),
+            letters: self.count("detector_letters"),
+            busy: self.hosts.iter().map(|host| host.busy).sum(),
+            longest_turn: self.hosts.iter().map(|host| host.longest_turn).max().unwrap_or_default(),
+        }
     }
 
     /// The sum of one of the detectors' counters.
@@ -190,7 +213,9 @@ impl World {
         let started = Instant::now();
         input(host);
         host.detector.flush(self.now, &host.branches, &mut host.out);
-        host.busy += started.elapsed();
+        let took = started.elapsed();
+        host.busy += took;
+        host.longest_turn = host.longest_turn.max(took);
         if let Some(due) = sooner(&mut host.wake_at, host.detector.wake_at(), self.now) {
             self.schedule(due, Event::WakeHost(id));
         }
