@@ -4,26 +4,26 @@
 //! taken oldest first, and each that closes a cycle among those kept is a victim; then no victim's
 //! cycle holds another victim, so none of them could be spared.
 
-use std::{
-    collections::{VecDeque, hash_map::Entry},
-    time::Duration,
-};
+use std::time::Duration;
 
 use amalgam_wire::{
     TxnId,
     deadlock::{Accusation, Edge, Precedence, Step},
 };
-use petgraph::{
-    Direction::{self, Incoming, Outgoing},
-    graph::NodeIndex,
-};
+use petgraph::{Direction::Incoming, graph::NodeIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::graph::{Graph, Node};
+use super::{
+    cycles::CycleFinder,
+    graph::{Graph, Node},
+};
 use crate::Time;
 
 /// How many members are tried as the only victim. Each try walks the whole knot.
 const SOLE_VICTIM_TRIES_MAX: usize = 16;
+
+/// Keeps a huge knot from holding up the host's event loop. What is left waits for the next search.
+const VISITS_MAX: usize = 16 << 20;
 
 /// From this age on, the oldest member is spared even if that takes more victims, so nobody starves.
 const SENIORITY: Duration = Duration::from_secs(1);
@@ -60,38 +60,57 @@ impl<'a> Knot<'a> {
     }
 
     pub fn accusations(&self, now: Time) -> Vec<Accusation> {
-        self.sole_victim(now).map_or_else(|| self.youngest_victims(), |only| vec![only])
+        let mut finder = CycleFinder::new(&self.graph);
+        let stuck = self.stuck(&vec![true; self.graph.node_count()]);
+        let mut accuse = |member, youngest| self.accuse(member, &stuck, youngest, &mut finder);
+        let Some(example) = self.members.iter().find_map(|&member| accuse(member, true)) else {
+            return Vec::new();
+        };
+        let suspects: FxHashSet<_> = example.steps.iter().map(|step| step.waiter).collect();
+        let suspects = || self.members.iter().rev().filter(|member| suspects.contains(&member.id));
+        if let Some(victim) = self.sole_victim(now, suspects()) {
+            return Vec::from_iter(accuse(victim, self.members.last() == Some(&victim)));
+        }
+        let accusations = self.youngest_victims();
+        if accusations.is_empty() {
+            // It ran out of time before the first.
+            return Vec::from_iter(suspects().find_map(|&member| accuse(member, true)));
+        }
+        accusations
     }
 
-    fn sole_victim(&self, now: Time) -> Option<Accusation> {
-        let mut present = vec![true; self.graph.node_count()];
-        let stuck = self.stuck(&present);
-        let example = self.members.iter().find_map(|&member| self.accuse(member, &stuck, true))?;
-        let suspects: FxHashSet<_> = example.steps.iter().map(|step| step.waiter).collect();
-        let senior = now.since(Time(self.members[0].age)) >= SENIORITY;
-        let eligible = self.members[usize::from(senior)..].iter().rev();
-        let candidates = eligible.filter(|member| suspects.contains(&member.id));
-        let victim = candidates.take(SOLE_VICTIM_TRIES_MAX).find(|member| {
-            present[member.node.index()] = false;
-            let frees_all = !self.stuck(&present).contains(&true);
-            present[member.node.index()] = true;
-            frees_all
-        })?;
-        self.accuse(*victim, &stuck, self.members.last() == Some(victim))
+    /// The first of `suspects` whose abort frees everybody.
+    fn sole_victim<'m>(
+        &self,
+        now: Time,
+        suspects: impl Iterator<Item = &'m Member>,
+    ) -> Option<Member> {
+        let senior = self.members.first().filter(|oldest| now.since(Time(oldest.age)) >= SENIORITY);
+        let mut candidates = suspects.filter(|&it| Some(it) != senior).take(SOLE_VICTIM_TRIES_MAX);
+        let frees_all = |member: &&Member| {
+            let others = self.graph.node_indices().map(|node| node != member.node).collect();
+            !self.stuck(&others).contains(&true)
+        };
+        candidates.find(frees_all).copied()
     }
 
     fn youngest_victims(&self) -> Vec<Accusation> {
         let has_pool = self.graph.node_weights().any(Node::is_pool);
         let mut kept: Nodes =
             self.graph.node_weights().map(|node| !matches!(node, Node::Txn { .. })).collect();
-        let mut accusations = Vec::new();
+        let (mut finder, mut accusations) = (CycleFinder::new(&self.graph), Vec::new());
+        let mut other_visits = 0;
         for &member in &self.members {
+            if finder.visits() + other_visits > VISITS_MAX {
+                break;
+            }
             kept[member.node.index()] = true;
             // Without a pool, any cycle is stuck.
-            let accusation = if has_pool && self.cycle(member.node, &kept).is_some() {
-                self.accuse(member, &self.stuck(&kept), true)
+            let accusation = if has_pool && finder.find(member.node, &kept).is_some() {
+                other_visits += kept.len();
+                self.accuse(member, &self.stuck(&kept), true, &mut finder)
             } else {
-                self.accuse(member, &kept, true)
+                self.accuse(member, &kept, true, &mut finder)
             };
             kept[member.node.index()] = accusation.is_none();
             accusations.extend(accusation);
@@ -122,27 +141,15 @@ impl<'a> Knot<'a> {
         needed.into_iter().map(|needed| needed > 0).collect()
     }
 
-    /// A short cycle through `start`, from `start` on. Looking both ways ends as soon as either way
-    /// does, which keeps a knot of thousands from taking seconds.
-    fn cycle(&self, start: NodeIndex, within: &Nodes) -> Option<Vec<NodeIndex>> {
-        let (mut ahead, mut behind) = (Walk::new(start, Outgoing), Walk::new(start, Incoming));
-        let (last_ahead, first_behind) = loop {
-            if let Some((node, next)) = ahead.advance(&self.graph, within, &behind)? {
-                break (node, next);
-            }
-            if let Some((node, before)) = behind.advance(&self.graph, within, &ahead)? {
-                break (before, node);
-            }
-        };
-        let mut cycle: Vec<_> = ahead.way_back(last_ahead).chain([start]).collect();
-        cycle.reverse();
-        cycle.extend(behind.way_back(first_behind));
-        Some(cycle)
-    }
-
     /// A cycle through the victim, and then a step for everybody else that its pools depend on.
-    fn accuse(&self, victim: Member, stuck: &Nodes, youngest: bool) -> Option<Accusation> {
-        let cycle = self.cycle(victim.node, stuck)?;
+    fn accuse(
+        &self,
+        victim: Member,
+        stuck: &Nodes,
+        youngest: bool,
+        finder: &mut CycleFinder,
+    ) -> Option<Accusation> {
+        let cycle = finder.find(victim.node, stuck).filter(|_| stuck[victim.node.index()])?;
         let turns: FxHashMap<_, _> = cycle.iter().zip(cycle.iter().cycle().skip(1)).collect();
         let onward = |node: NodeIndex| match turns.get(&node) {
             Some(&&next) => Some(next),
@@ -183,50 +190,5 @@ impl<'a> Knot<'a> {
         }
         let (server, key) = (queue.server.clone(), queue.key.clone());
         Some((Step { waiter: claim.txn, queue: queue.id, server, key, edges }, blockers))
-    }
-}
-
-/// A breadth-first walk that counts only transactions as steps, so that it reaches a lock's holder
-/// without passing through the bystanders in its queue.
-struct Walk {
-    start: NodeIndex,
-    direction: Direction,
-    came_from: FxHashMap<NodeIndex, NodeIndex>,
-    frontier: VecDeque<NodeIndex>,
-}
-
-type Meeting = Option<(NodeIndex, NodeIndex)>;
-
-impl Walk {
-    fn new(start: NodeIndex, direction: Direction) -> Self {
-        let came_from = FxHashMap::from_iter([(start, start)]);
-        Self { start, direction, came_from, frontier: VecDeque::from([start]) }
-    }
-
-    /// Goes on from one more transaction, if there is any, until an edge leads into `other`.
-    fn advance(&mut self, graph: &Graph, within: &Nodes, other: &Self) -> Option<Meeting> {
-        let mut pending = vec![self.frontier.pop_front()?];
-        while let Some(node) = pending.pop() {
-            let neighbors = graph.neighbors_directed(node, self.direction);
-            for next in neighbors.filter(|next| within[next.index()]) {
-                if other.came_from.contains_key(&next) {
-                    return Some(Some((node, next)));
-                }
-                if let Entry::Vacant(unseen) = self.came_from.entry(next) {
-                    unseen.insert(node);
-                    match graph[next] {
-                        Node::Txn { .. } => self.frontier.push_back(next),
-                        _ => pending.push(next),
-                    }
-                }
-            }
-        }
-        Some(None)
-    }
-
-    /// From `node` to just before the start.
-    fn way_back(&self, node: NodeIndex) -> impl Iterator<Item = NodeIndex> {
-        let steps = std::iter::successors(Some(node), |at| self.came_from.get(at).copied());
-        steps.take_while(|&node| node != self.start)
     }
 }

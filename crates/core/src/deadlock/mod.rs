@@ -8,7 +8,9 @@
 //!
 //! The first three steps work on stale copies and may be wrong. Only the last must be right.
 
+mod budget;
 mod confirm;
+mod cycles;
 mod graph;
 mod knot;
 mod patience;
@@ -112,9 +114,9 @@ impl Detector {
 
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
+        self.post.handle_time(now);
         self.searches.handle_time(now, &self.queues, &mut self.post, out);
         self.confirmations.handle_time(now, &mut self.post, out);
-        self.post.handle_time(now);
         while let Some(letter) = self.post.poll_local() {
             self.handle_letter(now, self.host, letter, txns, out);
         }

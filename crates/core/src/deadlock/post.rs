@@ -13,6 +13,7 @@ use amalgam_wire::{
 };
 use prost::Message as _;
 
+use super::budget::Budget;
 use crate::{Outbox, Time};
 
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
@@ -23,6 +24,7 @@ const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
 const LINGER: Duration = Duration::from_millis(1);
 
 pub(super) struct Post {
+    pub budget: Budget,
     host: HostId,
     hosts: u32,
     local: VecDeque<Letter>,
@@ -34,7 +36,7 @@ pub(super) struct Post {
 impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
         let (local, remote, lingering) = Default::default();
-        Self { host, hosts, local, remote, lingering, lingering_until: None }
+        Self { budget: Budget::new(), host, hosts, local, remote, lingering, lingering_until: None }
     }
 
     /// At the end of this turn.
@@ -48,6 +50,7 @@ impl Post {
     }
 
     pub fn handle_time(&mut self, now: Time) {
+        self.budget.earn(now);
         if self.lingering_until.take_if(|until| *until <= now).is_some() {
             for (to, letter) in std::mem::take(&mut self.lingering) {
                 self.route(to, letter);

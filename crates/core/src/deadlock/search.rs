@@ -14,14 +14,14 @@ use amalgam_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{graph, patience::Patience, post::Post};
+use super::{budget::Purpose, graph, patience::Patience, post::Post};
 use crate::Time;
 
 /// A quick search stops at this many waits from its start, or at this many questions.
 const QUICK_DEPTH_MAX: u32 = 12;
-const QUICK_QUESTIONS_MAX: usize = 160;
+const QUICK_QUESTIONS_MAX: usize = 96;
 const AHEAD_QUESTIONS_MAX: usize = 24;
-const SWEEP_QUESTIONS_MAX: usize = 1 << 20;
+const SWEEP_QUESTIONS_MAX: usize = 1 << 17;
 
 /// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
 const LEADS_AWAITED_MAX: u32 = 4;
@@ -93,6 +93,11 @@ impl Search {
         }
     }
 
+    /// Whether it began at a transaction that has turned out to be active.
+    pub fn has_active_origin(&self) -> bool {
+        self.origin().is_some_and(|origin| self.active.contains_key(&origin))
+    }
+
     pub fn is_complete(&self) -> bool {
         self.unanswered.is_empty()
     }
@@ -148,13 +153,13 @@ impl Search {
 
     pub fn ask_again(&mut self, post: &mut Post) {
         self.leads_awaited = 0;
-        self.unanswered.keys().for_each(|&question| self.send(question, post));
+        self.unanswered.keys().for_each(|&question| _ = self.send(question, post));
     }
 
     /// The victims in what it has found, if that has changed.
     pub fn accusations(&mut self, now: Time) -> Vec<Accusation> {
         // From a wait, the origin is sought only when somebody turns out to wait for it.
-        let may_have_cycle = self.origin().is_none_or(|origin| self.active.contains_key(&origin));
+        let may_have_cycle = self.origin().is_none() || self.has_active_origin();
         if !std::mem::take(&mut self.news) || !may_have_cycle {
             return Vec::new();
         }
@@ -168,8 +173,9 @@ impl Search {
     fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
         // Those ahead matter only if they wait elsewhere too, so they get a small part of the budget.
         // A reader also needs a writer that links it to the readers who hold the lock.
-        let ahead =
-            self.asked.len() < AHEAD_QUESTIONS_MAX && !self.queues.contains_key(&excerpt.id);
+        let ahead = post.budget.allows(Purpose::Ahead)
+            && self.asked.len() < AHEAD_QUESTIONS_MAX
+            && !self.queues.contains_key(&excerpt.id);
         let mut needs_writer = excerpt.claims.last().is_some_and(|wait| !wait.exclusive);
         for claim in &excerpt.claims {
             let holds = claim.standing() == Standing::Holding;
@@ -195,30 +201,30 @@ impl Search {
     }
 
     fn ask(&mut self, question: Question, depth: u32, post: &mut Post) {
-        let within_budget = match (self.origin(), question) {
+        let within_limit = match (self.origin(), question) {
             (None, _) => self.asked.len() < SWEEP_QUESTIONS_MAX,
             (Some(origin), Question::Seek(_, txn)) if txn == origin => true,
             (Some(_), _) => self.asked.len() < QUICK_QUESTIONS_MAX,
         };
-        if within_budget && self.asked.insert(question) {
+        if within_limit && self.asked.insert(question) && self.send(question, post) {
             self.unanswered.insert(question, depth);
-            self.send(question, post);
         }
     }
 
-    fn send(&self, question: Question, post: &mut Post) {
+    fn send(&self, question: Question, post: &mut Post) -> bool {
         match (self.kind, question) {
-            (Kind::Quick { .. }, Question::Seek(host, txn)) => {
-                post.send(host, self.id, Seek { txn, sweep: false });
-            }
-            (Kind::Quick { .. }, Question::Read(_)) => {}
             (Kind::Sweep { .. }, Question::Seek(host, txn)) => {
                 post.send_soon(host, self.id, Seek { txn, sweep: true });
             }
             (Kind::Sweep { rank }, Question::Read(id)) => {
                 post.send_soon(id.host, self.id, ReadQueue { id, rank });
             }
+            (_, Question::Seek(host, txn)) if post.budget.spend(Purpose::Continue) => {
+                post.send(host, self.id, Seek { txn, sweep: false });
+            }
+            (Kind::Quick { .. }, _) => return false,
         }
+        true
     }
 
     fn answered(&mut self, now: Time, question: Question) -> Option<u32> {

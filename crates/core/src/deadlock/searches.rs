@@ -21,18 +21,16 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
 use super::{
+    budget::Purpose,
     post::Post,
     queues::{ClaimId, Queues},
     search::Search,
 };
 use crate::{Outbox, Time};
 
-const SEARCHES_MAX: usize = 4096;
-
-/// A claim that was seen in a cycle and still stands is searched again: the accusation may have been
-/// lost or overtaken.
-const REPEAT_AFTER: [Duration; 3] =
-    [Duration::from_millis(10), Duration::from_millis(30), Duration::from_millis(90)];
+/// A search is repeated while its claim stands, if somebody waited for its origin: an accusation may
+/// have been lost or overtaken, or another host may have had no budget for the closing wait.
+const REPEAT_AFTER_MS: [u64; 5] = [4, 8, 16, 32, 64];
 
 /// Sweeps start only from queues this old, so an ordinary load has none.
 const SWEEP_AGE: Duration = Duration::from_millis(100);
@@ -87,13 +85,14 @@ impl Searches {
         {
             self.planned.remove(&(due, claim, tries));
             let Some(origin) = queues.claim(claim).map(|claim| claim.txn) else { continue };
-            if self.running.len() >= SEARCHES_MAX {
+            let wait = queues.excerpt(claim);
+            let purpose = if wait.is_some() { Purpose::FromWaiter } else { Purpose::FromHolder };
+            if !post.budget.spend(purpose) {
                 out.count("searches_skipped");
                 continue;
             }
             out.count("searches");
-            let search =
-                |id, post: &mut Post| Search::quick(now, id, origin, queues.excerpt(claim), post);
+            let search = |id, post: &mut Post| Search::quick(now, id, origin, wait, post);
             self.begin(now, Some((claim, tries)), search, post, out);
         }
         if self.next_sweep.is_some_and(|due| due <= now) {
@@ -195,11 +194,11 @@ impl Searches {
         let Some(running) = self.running.get_mut(&id) else { return };
         let accusations = running.search.accusations(now);
         if let Some((claim, tries)) = running.start
-            && let Some(&pause) = REPEAT_AFTER.get(tries)
-            && !accusations.is_empty()
+            && let Some(&pause_ms) = REPEAT_AFTER_MS.get(tries)
+            && running.search.has_active_origin()
         {
-            self.planned.insert((now + pause, claim, tries + 1));
-            running.start = Some((claim, REPEAT_AFTER.len()));
+            self.planned.insert((now + Duration::from_millis(pause_ms), claim, tries + 1));
+            running.start = Some((claim, REPEAT_AFTER_MS.len()));
         }
         for accusation in accusations {
             out.count(if running.start.is_some() { "accusations" } else { "sweep_accusations" });
