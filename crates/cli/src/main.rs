@@ -19,6 +19,7 @@ mod sim_deadlock;
 mod status;
 mod takeover;
 mod up;
+mod waits;
 
 use std::process::ExitCode;
 
@@ -41,6 +42,10 @@ enum Command {
     Shell(shell::Args),
     /// Show how the hosts on this machine are; exits 1 unless all are open
     Status(status::Args),
+    /// Show who waits for whom, on every host; exits 1 if a host does not answer
+    Waits(waits::WaitsArgs),
+    /// Show the latest deadlocks and their victims; exits 1 if a host does not answer
+    Deadlocks(waits::DeadlocksArgs),
     /// Ask what became of a transaction
     Outcome(outcome::Args),
     /// Make the files of a new cluster: placement, certificates and a directory for each host
@@ -81,6 +86,8 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Up(args) => up::up(args),
         Command::Down(args) => up::down(args),
         Command::Status(args) => status::run(args),
+        Command::Waits(args) => waits::waits(args),
+        Command::Deadlocks(args) => waits::deadlocks(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Init(args) => init::run(args),
         Command::Daemon(args) => daemon::run(args),

@@ -21,21 +21,27 @@ use crate::SocketPath;
 pub struct Probe {
     socket: Socket,
     received: BytesMut,
+    hosts: u32,
 }
 
 impl Probe {
     /// Connects and says hello. This and each later step may take up to `patience`.
     pub fn connect(path: &Path, patience: Duration) -> Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-        let mut probe = Self { socket, received: BytesMut::new() };
+        let mut probe = Self { socket, received: BytesMut::new(), hosts: 0 };
         probe.set_patience(patience)?;
         SocketPath::new(path)
             .and_then(|short| probe.socket.connect(&SockAddr::unix(short.as_path())?))
             .with_context(|| format!("no daemon listens at {}", path.display()))?;
         match probe.ask(Hello { version: VERSION })? {
-            Notice::Welcome(_) => Ok(probe),
+            Notice::Welcome(welcome) => Ok(Self { hosts: welcome.hosts, ..probe }),
             other => unexpected(other),
         }
+    }
+
+    /// The size of the cluster.
+    pub fn hosts(&self) -> u32 {
+        self.hosts
     }
 
     /// Changes how long a step may take.
