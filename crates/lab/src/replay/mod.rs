@@ -20,6 +20,7 @@ mod recorder;
 mod relay;
 mod run;
 mod saboteur;
+mod scratch;
 mod stage;
 mod worker;
 

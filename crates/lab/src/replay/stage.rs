@@ -10,9 +10,8 @@ use std::{
 
 use amalgam_daemon::{Cluster, Probe, setup::Layout};
 use anyhow::{Context, Result, ensure};
-use tempfile::TempDir;
 
-use super::{Options, relay, saboteur::needs_rig};
+use super::{Options, relay, saboteur::needs_rig, scratch::Scratch};
 use crate::{
     cells,
     cluster::{Hosts, LocalCluster, Spec},
@@ -32,7 +31,7 @@ pub struct Stage {
     pub replica_groups: Vec<Vec<u16>>,
     services: usize,
     /// Declared after the cluster, so that it is removed once the processes are gone.
-    scratch: Option<TempDir>,
+    scratch: Option<Scratch>,
 }
 
 impl Stage {
@@ -44,7 +43,7 @@ impl Stage {
         let (directory, scratch) = match (&options.cluster, &options.data) {
             (Some(directory), _) => (directory.clone(), None),
             (None, Some(data)) => (new_directory_in(data)?, None),
-            (None, None) => scratch_directory().map(|it| (it.path().to_owned(), Some(it)))?,
+            (None, None) => Scratch::new().map(|it| (it.path.clone(), Some(it)))?,
         };
         let services = header.services.len();
         let mut stage = Self {
@@ -64,7 +63,7 @@ impl Stage {
         }
         if options.owners_only {
             ensure!(faults.is_empty(), "faults cannot be applied to hosts on other machines");
-            let scratch = stage.scratch.insert(scratch_directory()?).path();
+            let scratch = &stage.scratch.insert(Scratch::new()?).path;
             stage.sockets =
                 share.iter().map(|&host| (host, scratch.join(host.to_string()))).collect();
             relay::start(relay::End::Owners, stage.routes(&directory)?)?;
@@ -123,8 +122,9 @@ impl Stage {
 
     /// Leaves the hosts' disks and output behind, for finding out what went wrong.
     pub fn keep_files(&mut self) {
-        if let Some(scratch) = self.scratch.take() {
-            eprintln!("the cluster's files and logs are in {}", scratch.keep().display());
+        if let Some(scratch) = &mut self.scratch {
+            scratch.keep();
+            eprintln!("the cluster's files and logs are in {}", scratch.path.display());
         }
     }
 
@@ -174,10 +174,6 @@ fn replica_groups(cluster: &Cluster) -> Vec<Vec<u16>> {
         names.filter_map(|name| Some(cluster.find(name)? as u16)).collect()
     };
     cluster.hosts.iter().map(group).collect()
-}
-
-fn scratch_directory() -> Result<TempDir> {
-    TempDir::with_prefix("amalgam-").context("cannot make a temporary directory")
 }
 
 /// Cells must start from nothing, and what is already in `parent` is not ours to delete.
