@@ -5,7 +5,7 @@ take 500 ms for an fsync.
 
 | option (reasoned) | |
 | --- | --- |
-| heartbeats every 50 ms | 240 packets a second for each idle host, and every hiccup of a machine deposes its wards, waited for or not |
+| heartbeats every 50 ms | each idle host sends 120 packets a second, and every hiccup of a machine deposes its wards, waited for or not |
 | a lease | the same traffic, and an assumption about clocks |
 | **elect only when somebody waits** | an idle group is silent. Detection starts only with the first doubt, so the asker's patience adds to it |
 

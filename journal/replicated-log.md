@@ -1,10 +1,10 @@
 # The replicated log, and how little of Raft's library it uses
 
-A host's log must outlive the host (its decisions) and the disk (its servers' records). Each of 400 hosts forces about 675
-times a second, so the cost is in packets and fsyncs, and hardly in instructions.
+A host's log must outlive the host (its decisions) and the disk (its servers' records). Each of 400 hosts forces several
+hundred times a second, so the cost is in packets and fsyncs, and hardly in instructions.
 
 ## Which library
-| option (reasoned from their sources and documentation; only the last was built) | |
+| option (reasoned; only the last was tried) | |
 | --- | --- |
 | write our own | one writer per log makes it tempting, but elections and log matching are where home-made versions go wrong |
 | `openraft` | better kept, but it brings its own tasks and timers, and the simulator needs a state machine that it can step |
@@ -44,4 +44,4 @@ A pause is enough for Raft to drop entries that servers have already built on.
 ## How good the fuzzer is
 6,000 seeds of `tests/replicas/fuzz.rs` (90,000 rebuilds, 23,000 takeovers, 27,000 batches proposed again) found nothing, and
 neither had its first run. That proves little, so we broke the code on purpose. The results are in [gate.md](gate.md): it
-caught four of ten mistakes. Both real bugs so far were found by reading.
+caught four of ten mistakes. The two serious bugs so far were found by reading.
