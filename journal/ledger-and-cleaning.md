@@ -32,7 +32,9 @@ Servers checkpoint when their records have doubled, so with this much slack a bu
 them. Only idle servers' records are copied. When the disk is short of space it cleans sooner, one segment at a time.
 
 Pulling and cleaning share one pace: steps of 512 KiB, two unsynced at most, 100 MB a second. A commit's fsync therefore carries
-little more than a megabyte of their data. `cargo bench --bench bulk` measures the effect.
+little more than a megabyte of their data. In one run of `cargo bench --bench bulk`, on a
+machine that was busy with other work, a host with 1 GB of files restarted in 2.9 s and was rebuilt in 15.5 s, while the p99 of its
+guardians' commits went from 19 ms to 26 ms. With 1 GB in five million rows it took 7.1 s and 17.4 s.
 
 ## Recovery starts in the middle
 Once segments are released, replay meets entries before it meets any snapshot, and they still hold live records.
