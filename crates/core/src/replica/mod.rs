@@ -1,8 +1,8 @@
 //! The replica groups on one host: its own, and those that it guards, on one shared log.
 //!
-//! A record's way: the [`writer`] gathers it into a batch, the host's own [`group`] replicates that
-//! as one entry of its [`consensus`] log, and each replica's [`store`] writes the entry to its
-//! [`disk`] and, once it is committed, applies it to the ledger. The [`cleaner`] wins back space.
+//! A record's way: the `writer` gathers it into a batch, the host's own `group` replicates that
+//! as one entry of its `consensus` log, and each replica's `store` writes the entry to its
+//! `disk` and, once it is committed, applies it to the ledger. The `cleaner` wins back space.
 
 mod cleaner;
 mod consensus;
