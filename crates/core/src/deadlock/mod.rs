@@ -8,6 +8,7 @@
 //!
 //! The first three steps work on stale copies and may be wrong. Only the last must be right.
 
+#[allow(dead_code, reason = "probes have the place of searches, to be compared with them")]
 mod budget;
 mod confirm;
 mod cycles;
@@ -15,8 +16,11 @@ mod graph;
 mod knot;
 mod patience;
 mod post;
+mod probes;
 mod queues;
+#[allow(dead_code)]
 mod search;
+#[allow(dead_code)]
 mod searches;
 
 use amalgam_wire::{
@@ -51,6 +55,7 @@ pub struct Detector {
     run: u64,
     queues: Queues,
     searches: Searches,
+    probes: probes::Probes,
     confirmations: Confirmations,
     post: Post,
 }
@@ -65,6 +70,7 @@ impl Detector {
             queues: Queues::new(config.host),
             searches: Searches::new(random.random()),
             confirmations: Confirmations::new(random.random()),
+            probes: probes::Probes::new(config.host, random.random()),
             post: Post::new(config.host, config.placement.hosts()),
         }
     }
@@ -115,7 +121,7 @@ impl Detector {
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
         self.post.handle_time(now);
-        self.searches.handle_time(now, &self.queues, &mut self.post, out);
+        self.probes.handle_time(now, &self.queues, &mut self.post);
         self.confirmations.handle_time(now, &mut self.post, out);
         while let Some(letter) = self.post.poll_local() {
             self.handle_letter(now, self.host, letter, txns, out);
@@ -130,7 +136,7 @@ impl Detector {
 
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
-        let times = [self.searches.wake_at(), self.confirmations.wake_at(), self.post.wake_at()];
+        let times = [self.probes.wake_at(), self.confirmations.wake_at(), self.post.wake_at()];
         times.into_iter().flatten().min()
     }
 
@@ -151,7 +157,7 @@ impl Detector {
         out: &mut Outbox,
     ) {
         for claim in self.queues.apply(now, self.reporter(session), server, report, out) {
-            self.searches.handle_claim(now, claim);
+            self.probes.handle_claim(now, claim);
         }
     }
 
@@ -175,6 +181,7 @@ impl Detector {
                 }
                 post.send(from, topic, sighting);
             }
+            Kind::Probe(probe) => self.probes.handle_probe(topic, probe, queues, txns, post),
             Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, from, read)),
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
