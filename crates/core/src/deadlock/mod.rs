@@ -8,7 +8,6 @@
 //!
 //! The first three steps work on stale copies and may be wrong. Only the last must be right.
 
-#[allow(dead_code, reason = "probes have the place of searches, to be compared with them")]
 mod budget;
 mod confirm;
 mod cycles;
@@ -16,11 +15,8 @@ mod graph;
 mod knot;
 mod patience;
 mod post;
-mod probes;
 mod queues;
-#[allow(dead_code)]
 mod search;
-#[allow(dead_code)]
 mod searches;
 
 use amalgam_wire::{
@@ -55,7 +51,6 @@ pub struct Detector {
     run: u64,
     queues: Queues,
     searches: Searches,
-    probes: probes::Probes,
     confirmations: Confirmations,
     post: Post,
 }
@@ -70,7 +65,6 @@ impl Detector {
             queues: Queues::new(config.host),
             searches: Searches::new(random.random()),
             confirmations: Confirmations::new(random.random()),
-            probes: probes::Probes::new(config.host, random.random()),
             post: Post::new(config.host, config.placement.hosts()),
         }
     }
@@ -121,7 +115,7 @@ impl Detector {
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
         self.post.handle_time(now);
-        self.probes.handle_time(now, &self.queues, &mut self.post);
+        self.searches.handle_time(now, &self.queues, &mut self.post, out);
         self.confirmations.handle_time(now, &mut self.post, out);
         while let Some(letter) = self.post.poll_local() {
             self.handle_letter(now, self.host, letter, txns, out);
@@ -136,7 +130,7 @@ impl Detector {
 
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
-        let times = [self.probes.wake_at(), self.confirmations.wake_at(), self.post.wake_at()];
+        let times = [self.searches.wake_at(), self.confirmations.wake_at(), self.post.wake_at()];
         times.into_iter().flatten().min()
     }
 
@@ -157,7 +151,7 @@ impl Detector {
         out: &mut Outbox,
     ) {
         for claim in self.queues.apply(now, self.reporter(session), server, report, out) {
-            self.probes.handle_claim(now, claim);
+            self.searches.handle_claim(now, claim);
         }
     }
 
@@ -181,7 +175,6 @@ impl Detector {
                 }
                 post.send(from, topic, sighting);
             }
-            Kind::Probe(probe) => self.probes.handle_probe(topic, probe, queues, txns, post),
             Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, from, read)),
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
