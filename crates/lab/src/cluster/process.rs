@@ -3,13 +3,16 @@
 use std::{
     fmt,
     fs::{self, File},
+    io,
     path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
+    thread,
 };
 
 use amalgam_wire::HostId;
 use anyhow::{Context, Result};
 use nix::{
+    libc,
     sys::{
         signal::{self, Signal},
         wait::{Id, WaitPidFlag, waitid},
@@ -130,7 +133,8 @@ impl Process {
     fn spawn(&mut self) -> Result<Child> {
         let output = File::options().create(true).append(true).open(&self.output)?;
         let input = self.rig.as_mut().map_or(Ok(Stdio::null()), Controller::connect)?;
-        let child = self.command.stdin(input).stdout(output.try_clone()?).stderr(output).spawn();
+        let child =
+            spawn_as_batch(self.command.stdin(input).stdout(output.try_clone()?).stderr(output));
         // A command keeps its files open, and there may be more commands than files are allowed.
         self.command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(child?)
@@ -151,4 +155,19 @@ impl Process {
         let last_words = lines[lines.len().saturating_sub(LAST_LINES)..].join("\n");
         self.exits.push(Exit { host: self.host, name: self.name.clone(), status, last_words });
     }
+}
+
+/// The hosts share this machine's cores. Under the batch policy a process that is woken waits for
+/// its turn, so a daemon does not lose its core to the first of several whom it writes to.
+/// `journal/wake-ups.md` has the figures.
+fn spawn_as_batch(command: &mut Command) -> io::Result<Child> {
+    // A child inherits the policy of the thread that starts it.
+    let spawn = || {
+        // SAFETY: the call only reads a structure of integers, for which zeros are valid. If it
+        // fails, the policy stays as it is, which is merely slower.
+        #[allow(unsafe_code)]
+        let _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+        command.spawn()
+    };
+    thread::scope(|scope| scope.spawn(spawn).join().expect("it does not panic"))
 }
