@@ -15,3 +15,4 @@
 | A late append from a dead ward spoilt the guardians' pre-votes, and the takeover took 37 ms | `guardians_take_over_at_once_…` | the first pre-vote is repeated within 10 ms |
 | After a crash between a snapshot and the entries that follow it, a later recovery could take a sound disk for damaged | review, then `replica::store::tests` | every start writes the unapplied entries again |
 | The peer's sessions read one cell and then wrote it while warming up, so with several client threads they deadlocked | the first comparison above 1,000 a second | they write first |
+| a timeout of 250 ms on unacknowledged data broke every busy link of a machine that stalled | the first run on several machines | 2 s, and a second dial beside a link that is stuck |
