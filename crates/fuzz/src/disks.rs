@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use amalgam::store::{Durability, Machine};
 use amalgam_core::{
-    Host, Input,
+    Config, Fatal, Host, Input, Output, Placement, SessionId, Time,
     ledger::Ledger,
     log::{Condition, MemoryStorage, SharedLog, Storage},
 };
 use amalgam_wire::{
-    TxnId,
-    local::{Attached, CheckpointWanted, End, LogRecord, Notice, Request, Scanned},
-    record::{Data, Decided, Ended, Forget, Record, Tail},
-    replica::{Content, Frame},
+    TxnId, VERSION,
+    local::{
+        Attach, Attached, CheckpointWanted, End, Hello, LogRecord, Notice, Request, Scanned, Write,
+    },
+    record::{Data, Decided, Ended, Forget, Prepared, Record, RecordFrame, Tail},
+    replica::{Batch, Content, Entry, Frame, NumberedEntry},
 };
 use bytes::Bytes;
 use prost::Message;
@@ -198,4 +200,53 @@ fn recover_store(records: Vec<LogRecord>, in_doubt: Vec<TxnId>) {
         assert!(store.is_serving() && store.locks().is_empty());
         while store.poll_request(Duration::ZERO).is_some() {}
     }
+}
+
+/// A host without guardians starts on a log of these records, and a server attaches and writes.
+fn start_on(records: Vec<Record>) -> Option<Fatal> {
+    let config = Config { placement: Placement::ring(1, 1), ..config(0) };
+    let mut disk = MemoryStorage::new();
+    Host::init(&config, &mut disk).unwrap();
+    let records = records.into_iter().map(|it| RecordFrame { record: Some(it) }).collect();
+    let entry =
+        Entry { term: 1, batch: Batch { records, ..Batch::default() }.encode_to_vec().into() };
+    let frame =
+        Frame { content: Some(NumberedEntry { index: 1, entry }.into()), ..Frame::default() };
+    let frames = [frames_on(&mut disk).unwrap(), vec![frame.encode_to_vec().into()]].concat();
+    SharedLog::erase(&config, &mut disk, &frames).unwrap();
+
+    let mut host = Host::recover(config, &mut disk, Time(0), 0).unwrap();
+    let mut requests = [
+        Request::from(Hello { version: VERSION }),
+        Attach { name: "disk".into(), ..Attach::default() }.into(),
+        Write::default().into(),
+    ]
+    .into_iter();
+    for now in (0..300).map(|step| Time(step * 1000)) {
+        host.flush(now);
+        match host.outbox().poll() {
+            Some(Output::Disk(request)) => {
+                host.handle(now, Input::Disk(request.execute(&mut disk)))
+            }
+            Some(Output::Stop(fatal)) => return Some(fatal),
+            None if now.0 % 50_000 == 0 => {
+                requests
+                    .next()
+                    .into_iter()
+                    .for_each(|it| host.handle(now, Input::Request(SessionId(0), it)));
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(host.replicas().ledger(0).unwrap().stream("disk").unwrap().next, 1);
+    None
+}
+
+/// Seeds stop meaning the same when the code changes, so these two are spelled out.
+#[test]
+fn what_took_millions_of_inputs_to_find_stays_fixed() {
+    let stranger = Prepared { txn: TxnId { birth: 9, term: 1, sequence: 1 } };
+    assert!(matches!(start_on(vec![stranger.into()]), Some(Fatal::Unusable(_))));
+    let huge = Tail { server: "disk".into(), lsn: 0, kept_bytes: u64::MAX };
+    assert!(start_on(vec![huge.into()]).is_none());
 }

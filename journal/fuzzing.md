@@ -1,0 +1,35 @@
+# Fuzzing
+
+Most of what can go wrong lies behind the parser: a message that decodes, and names a live transaction or the present
+incarnations, but makes no sense.
+
+| option (reasoned) | trouble |
+| --- | --- |
+| libFuzzer, guided by coverage | needs a nightly toolchain, so it would not run with the tests; and it would have to guess random ids |
+| a generator for each message | a second copy of the protocol, which falls behind |
+| **mutate the traffic of a working cluster, field by field, knowing only the wire format** | blind to coverage, and to messages that the cluster never sends |
+
+So `crates/fuzz` runs four hosts in memory with the SDK's store, deadlocks, checkpoints, crashes and wiped disks, and a test
+checks that it reaches those paths. A round fails on a panic (overflow checks are on), on a hang, on 100,000 inputs within one
+instant, or above 64 MiB of memory. The test command tries 20,000 inputs a target; `FUZZ_INPUTS` and `FUZZ_SEED` ask for more.
+
+| target | also checked | clean inputs | most memory in a round |
+| --- | --- | --- | --- |
+| frames of both protocols, as bytes | what is accepted reads back the same | 10,000,000 | 1.1 MB |
+| senseless requests, in a running host | no host stops, and all come to rest afterwards | 10,004,162 | 0.7 MB |
+| senseless peer messages, in a running host | | 10,003,569 | 0.7 MB |
+| log segments | a sound log holds only frames that were written | 10,000,000 | 0.6 MB |
+| senseless frames with good checksums | 1 in 100 goes on to run in the cluster | 10,000,000 | 1.1 MB |
+| ledger images | what is accepted can be applied and saved | 10,000,000 | 0.8 MB |
+| the store's redo and checkpoints | no lock is left | 10,000,000 | 0.6 MB |
+| config and cluster files | every error names a line, or an unreadable file | 10,000,000 | 0.4 MB |
+
+Peers are authenticated and trusted, so a lying one may cause a wrong answer or stop a host with an error. It may not crash it.
+Not fuzzed: the TLS handshake and the greeting on a link, and what a daemon says to the SDK beyond its framing and the store's records.
+
+The five bugs are in `bugs.md`. None could be reached by a local process or by damage that a checksum sees; all needed a lying
+peer or a senseless frame with a good checksum.
+
+**What we got wrong.** Peer messages first passed 4 million inputs, because a copied log travels under a checksum of its own and
+every mutation died there. Once the fuzzer repaired that checksum, five of six runs failed within 300,000. And the last two bugs took about
+2 million inputs each, so the bounded share would never see them again: they have a test of their own.
