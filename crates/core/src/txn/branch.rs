@@ -98,6 +98,8 @@ pub(super) struct Member {
     pub style: Style,
     pub state: Asking,
     pub wrote: bool,
+    /// The vote that came with its last reply, if it has done nothing since.
+    pub offer: Option<Vote>,
 }
 
 pub(super) struct Subordinate {
@@ -133,6 +135,17 @@ pub(super) enum Caller {
 pub(super) enum Callee {
     Server(ServerId),
     Peer(HostId),
+}
+
+impl Member {
+    pub fn new(server: ServerId, style: Style) -> Self {
+        Self { server, style, state: Asking::NotYet, wrote: false, offer: None }
+    }
+
+    /// Whatever it says, its records must be made safe.
+    pub fn strength(&self, vote: Vote) -> Vote {
+        if self.wrote { Vote::Recoverable } else { vote }
+    }
 }
 
 impl Asking {
@@ -204,6 +217,10 @@ impl Branch {
 
     pub fn subordinate(&mut self, host: HostId) -> Option<&mut Subordinate> {
         self.subordinates.iter_mut().find(|subordinate| subordinate.host == host)
+    }
+
+    pub fn is_calling(&self, server: ServerId) -> bool {
+        self.calls.iter().any(|call| call.callee == Callee::Server(server))
     }
 
     /// The hosts to which it has calls outstanding.

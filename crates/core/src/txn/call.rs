@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId,
+    Abort, Answer, CallResult, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId, Vote,
     local::{self, Invoke, Reply, Returned},
     peer::{self, Return},
 };
@@ -117,7 +117,8 @@ impl Manager {
     }
 
     /// A local server answers an invocation.
-    pub fn reply(&mut self, cx: &mut Context, session: SessionId, Reply { call, result }: Reply) {
+    pub fn reply(&mut self, cx: &mut Context, session: SessionId, reply: Reply) {
+        let (call, offer, result) = (reply.call, reply.offer(), reply.result);
         let Some(server) = cx.servers.of(session) else { return };
         let is_it = |tracked: &Call| tracked.callee == Callee::Server(server);
         let Some((caller, branch)) = self.untrack(cx, call, is_it) else { return };
@@ -135,7 +136,10 @@ impl Manager {
             Some(Answer::Reply(reply)) if reply.len() > PAYLOAD_BYTES_MAX => {
                 veto("a reply was too large")
             }
-            Some(answer) => return branch.answer(cx, caller, answer.into()),
+            Some(answer) => {
+                branch.take_offer(server, offer);
+                return branch.answer(cx, caller, answer.into());
+            }
             None => veto("a reply was empty"),
         };
         let txn = branch.txn;
@@ -171,7 +175,7 @@ impl Manager {
         let Some(server) = cx.servers.of(session) else { return false };
         match branch.member(server) {
             Some(member) if member.style == Style::TwoPhase && member.state != Asking::Answered => {
-                member.wrote = true;
+                (member.wrote, member.offer) = (true, None);
                 branch.records = Records::Unprepared;
                 true
             }
@@ -251,11 +255,20 @@ impl Branch {
         self.delayed |= style == Style::Delayed;
         match self.member(server) {
             Some(member) if member.state.is_awaited() => member.state = Asking::Overtaken,
-            Some(member) => member.state = Asking::NotYet,
+            Some(member) => (member.state, member.offer) = (Asking::NotYet, None),
             None if style == Style::Stateless => {}
-            None => {
-                self.members.push(Member { server, style, state: Asking::NotYet, wrote: false })
-            }
+            None => self.members.push(Member::new(server, style)),
+        }
+    }
+
+    /// An offer covers only the calls that the server has answered. No offer reads as "abort".
+    fn take_offer(&mut self, server: ServerId, offer: Vote) {
+        if offer != Vote::Abort
+            && !self.is_calling(server)
+            && let Some(member) = self.member(server)
+            && member.state == Asking::NotYet
+        {
+            member.offer = Some(offer);
         }
     }
 

@@ -130,8 +130,8 @@ impl Manager {
             for record in open.records {
                 let server = cx.servers.intern(&record.server);
                 if branch.member(server).is_none() {
-                    let (style, state) = (Style::TwoPhase, Asking::Answered);
-                    branch.members.push(Member { server, style, state, wrote: true });
+                    let member = Member::new(server, Style::TwoPhase);
+                    branch.members.push(Member { state: Asking::Answered, wrote: true, ..member });
                 }
             }
             self.branches.insert(txn, branch);

@@ -14,7 +14,7 @@ use amalgam_wire::{
 
 use super::{
     Manager, Proved,
-    branch::{Asking, Branch, Callee, Caller, Phase, Proof, Records, Round, Subordinate},
+    branch::{Asking, Branch, Caller, Phase, Proof, Records, Round, Subordinate},
     call::{DEADLINE_SLACK, lost_its_part},
 };
 use crate::{SessionId, context::Context};
@@ -77,7 +77,7 @@ impl Manager {
             let detail = format!("{name:?} on host {host} {did}");
             return self.fail(cx, txn, Abort::new(Reason::Vetoed, detail));
         }
-        let vote = if member.wrote { Vote::Recoverable } else { ballot.vote() };
+        let vote = member.strength(ballot.vote());
         match (member.state, vote) {
             (Asking::Overtaken, _) => member.state = Asking::NotYet,
             (_, Vote::ReadOnly) => branch.members.retain(|member| member.server != server),
@@ -202,29 +202,34 @@ impl Manager {
 }
 
 impl Branch {
-    /// Asks the two-phase servers that have work to vote on. True if there were any.
+    /// Has the two-phase servers vote on their new work, by their offers or by asking them. True
+    /// if there were any.
     fn ask_members(&mut self, cx: &mut Context) -> bool {
-        let Self { txn, ref calls, ref mut members, .. } = *self;
-        let mut asked = false;
+        let (txn, mut any) = (self.txn, false);
+        let mut members = std::mem::take(&mut self.members);
         members.retain_mut(|member| {
-            let busy = calls.iter().any(|call| call.callee == Callee::Server(member.server));
             let Some(session) = cx.servers[member.server].ready() else { return true };
-            match member.style {
-                _ if busy || member.state != Asking::NotYet => {}
-                Style::TwoPhase => {
-                    member.state = Asking::Asked;
-                    asked = true;
-                    cx.notify(session, local::Prepare { txn });
-                }
-                Style::Immediate => {
-                    cx.notify(session, End { txn, committed: false });
+            if member.state != Asking::NotYet || self.is_calling(member.server) {
+                return true;
+            }
+            any |= member.style == Style::TwoPhase;
+            member.state = Asking::Answered;
+            match (member.style, member.offer.take().map(|offer| member.strength(offer))) {
+                (Style::Immediate, _) | (Style::TwoPhase, Some(Vote::ReadOnly)) => {
+                    cx.servers.tell(member.server, End { txn, committed: false }, &mut cx.out);
                     return false;
                 }
-                _ => member.state = Asking::Answered,
+                (Style::TwoPhase, Some(vote)) => self.strongest = self.strongest.max(vote),
+                (Style::TwoPhase, None) => {
+                    member.state = Asking::Asked;
+                    cx.notify(session, local::Prepare { txn });
+                }
+                _ => {}
             }
             true
         });
-        asked
+        self.members = members;
+        any
     }
 
     fn has_unasked_work(&self) -> bool {

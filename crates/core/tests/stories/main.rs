@@ -2,5 +2,6 @@
 //! servers, and a network that the story can stop at any message.
 
 mod commit;
+mod offers;
 mod stage;
 mod survival;

@@ -40,6 +40,7 @@ pub struct Stage {
     hosts: Vec<Option<Host>>,
     notices: BTreeMap<SessionId, VecDeque<Notice>>,
     next_lsns: BTreeMap<SessionId, u64>,
+    offers: BTreeMap<SessionId, (TxnId, Vote)>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
     pub lost: Vec<(HostId, HostId, Message)>,
@@ -66,6 +67,7 @@ impl Stage {
             hosts: (0..hosts).map(|_| None).collect(),
             notices: BTreeMap::new(),
             next_lsns: BTreeMap::new(),
+            offers: BTreeMap::new(),
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
             counter: 0,
@@ -234,7 +236,23 @@ impl Stage {
     }
 
     pub fn reply(&mut self, server: Process, call: u64) {
-        self.ask(server, local::Reply { call, result: Answer::Reply(Default::default()).into() });
+        let offer = self.offers.get(&server.session).copied();
+        if let Some((txn, Vote::Recoverable)) = offer {
+            self.write(server, txn);
+        }
+        let result = Answer::Reply(Default::default()).into();
+        self.ask(server, local::Reply { call, result, offer: offer.map(|(_, vote)| vote.into()) });
+    }
+
+    /// From now on the server offers this vote with its replies.
+    pub fn offer(&mut self, server: Process, txn: TxnId, vote: Vote) {
+        self.offers.insert(server.session, (txn, vote));
+    }
+
+    fn write(&mut self, server: Process, txn: TxnId) {
+        let next = self.next_lsns.entry(server.session).or_default();
+        let lsn = std::mem::replace(next, *next + 1);
+        self.ask(server, local::Write { lsn, txn: Some(txn), data: "redo".into() });
     }
 
     /// The first process calls the second, which calls the third, and so on; then all reply.
@@ -270,9 +288,7 @@ impl Stage {
 
     pub fn cast(&mut self, server: Process, txn: TxnId, vote: Vote) {
         if vote == Vote::Recoverable {
-            let next = self.next_lsns.entry(server.session).or_default();
-            let lsn = std::mem::replace(next, *next + 1);
-            self.ask(server, local::Write { lsn, txn: Some(txn), data: "redo".into() });
+            self.write(server, txn);
         }
         self.ask(server, local::Ballot { txn, vote: vote.into() });
     }

@@ -33,12 +33,13 @@ pub(crate) struct Handlers<'a> {
 }
 
 impl<'a> Handlers<'a> {
-    /// Runs `handler`, and replies to `call` with what it returns.
+    /// Runs `handler`, and replies to `call` with what it returns, and with any `offer` of a vote.
     pub fn answer(
         &mut self,
         call: u64,
         caller: Caller,
         handler: impl Future<Output = Result<Bytes>> + Send + 'a,
+        offer: impl FnOnce() -> Option<Vote> + Send + 'a,
     ) {
         self.start(caller, handler, move |result| {
             let answer = match result {
@@ -47,7 +48,8 @@ impl<'a> Handlers<'a> {
                 }
                 None => Answer::Aborted(Abort::new(Reason::Failure, "it ended during the call")),
             };
-            Some(Reply { call, result: answer.into() }.into())
+            let offer = if matches!(answer, Answer::Aborted(_)) { None } else { offer() };
+            Some(Reply { call, result: answer.into(), offer: offer.map(Into::into) }.into())
         });
     }
 

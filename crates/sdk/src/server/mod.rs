@@ -40,9 +40,15 @@ pub trait Server: Sync {
         async { Vote::Abort }
     }
 
+    /// Saves a two-phase server the question, if it can vote as soon as a call is handled. Its
+    /// records must be written, and it keeps all its locks until [`Self::end`], a reader too.
+    fn offer(&self, _txn: TxnId) -> Option<Vote> {
+        None
+    }
+
     /// The transaction is over, and whatever it held must be let go. Not for a stateless server,
-    /// nor after a read-only vote. An immediate server hears this too early for `committed` to be
-    /// true.
+    /// nor after a read-only vote. An immediate server, and one that offered to vote read-only,
+    /// hears this too early for `committed` to be true.
     fn end(&self, _txn: TxnId, _committed: bool) -> impl Future<Output = ()> + Send {
         async {}
     }
@@ -109,7 +115,8 @@ async fn run(
             match notice {
                 Notice::Invoke(invoke) => {
                     let txn = Caller::for_handler(link.clone(), &invoke);
-                    handlers.answer(invoke.call, txn.clone(), server.handle(txn, invoke.payload));
+                    let reply = server.handle(txn.clone(), invoke.payload);
+                    handlers.answer(invoke.call, txn, reply, move || server.offer(invoke.txn));
                 }
                 Notice::Prepare(prepare) => {
                     let txn = Caller::for_voter(link.clone(), prepare.txn);

@@ -14,7 +14,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step};
 use crate::{
-    Caller, Error, Result,
+    Caller, Error, Result, Vote,
     link::{Link, lock},
     locks::Mode,
 };
@@ -87,6 +87,13 @@ impl Access {
             Error::Rejected(why) if self.0.wrote.load(Relaxed) => Error::veto(why),
             other => other,
         }
+    }
+
+    pub(super) fn offer(&self) -> Vote {
+        let mut shared = lock(&self.0.shared);
+        let vote = shared.machine.offer(self.id());
+        shared.flush(&self.link);
+        vote
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {

@@ -163,6 +163,20 @@ impl Machine {
         Step::Done(None)
     }
 
+    /// Writes the transaction's redo so far, and returns the vote to offer with a Reply. That must
+    /// follow what [`Self::poll_request`] now gives.
+    pub fn offer(&mut self, txn: TxnId) -> Vote {
+        let Some(part) = self.parts.get_mut(&txn).filter(|part| !part.doomed) else {
+            return Vote::Abort;
+        };
+        self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
+        match self.durability {
+            _ if part.writes.is_empty() => Vote::ReadOnly,
+            Durability::Volatile => Vote::Volatile,
+            Durability::Recoverable => Vote::Recoverable,
+        }
+    }
+
     /// An operation has stopped waiting for this hurdle.
     pub fn withdraw(&mut self, hurdle: Hurdle) {
         if let Hurdle::Lock(txn, ticket) = hurdle {
@@ -275,15 +289,9 @@ impl Machine {
     fn vote(&mut self, txn: TxnId) {
         let part = self.parts.entry(txn).or_default();
         (part.late, part.voted) = (true, true);
-        let vote = match self.durability {
-            _ if part.doomed => Vote::Abort,
-            _ if part.writes.is_empty() => Vote::ReadOnly,
-            Durability::Volatile => Vote::Volatile,
-            Durability::Recoverable => Vote::Recoverable,
-        };
-        match vote {
-            Vote::Abort | Vote::ReadOnly => self.end(txn, false),
-            _ => self.writer.write_redo(txn, &mut part.redo, &mut self.requests),
+        let vote = self.offer(txn);
+        if vote <= Vote::ReadOnly {
+            self.end(txn, false);
         }
         self.requests.push_back(Ballot { txn, vote: vote.into() }.into());
     }

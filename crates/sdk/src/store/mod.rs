@@ -135,7 +135,8 @@ impl<'a> Driver<'a> {
         let caller = Caller::for_handler(self.link.clone(), &invoke);
         let access = Access::new(caller.clone(), self.shared.clone());
         let reply = handler(access.clone(), invoke.payload);
+        let voter = access.clone();
         let reply = async move { reply.await.map_err(|error| access.escalate(error)) };
-        self.handlers.answer(invoke.call, caller, reply);
+        self.handlers.answer(invoke.call, caller, reply, move || Some(voter.offer()));
     }
 }

@@ -1,6 +1,6 @@
 //! What a store writes to the log, and when: redo, checkpoints, and the pace of both.
 //!
-//! **Pace.** Small redo is written at the vote. Bulk data, which is the redo of a large transaction
+//! **Pace.** Small redo is written with each reply. Bulk data, which is the redo of a large transaction
 //! and the chunks of a checkpoint, takes turns: one batch, one force, and then the next.
 //!
 //! **Checkpoints** stop nothing. One picks a *base* at or below all undecided redo, copies the

@@ -141,7 +141,24 @@ impl Server {
             }
             (None, _) => Answer::Reply(encode(&task.accesses)).into(),
         };
-        cx.send(Reply { call, result });
+        let offer = self.offer(task.txn, cx).map(Into::into);
+        cx.send(Reply { call, result, offer });
+    }
+
+    /// The store always offers its vote. Other servers do not, so this one mostly does.
+    fn offer(&mut self, txn: TxnId, cx: &mut Context) -> Option<Vote> {
+        self.parts.get(&txn).filter(|part| part.quirks.is_empty() && cx.dice.chance(800))?;
+        let vote = self.store.as_mut()?.offer(txn);
+        self.send_requests(cx);
+        if vote > Vote::ReadOnly {
+            self.promise(txn, cx);
+        }
+        Some(vote)
+    }
+
+    fn promise(&mut self, txn: TxnId, cx: &mut Context) {
+        cx.truth.promise(txn);
+        self.part(txn, cx.now).promised = true;
     }
 
     /// Works off the quirks, and then lets the store vote.
@@ -179,10 +196,7 @@ impl Server {
             &Request::Ballot(ballot @ Ballot { txn, .. }) => match ballot.vote() {
                 Vote::Abort => cx.truth.object(txn, Reason::Vetoed),
                 Vote::ReadOnly => drop(self.parts.remove(&txn)),
-                Vote::Volatile | Vote::Recoverable => {
-                    cx.truth.promise(txn);
-                    self.part(txn, cx.now).promised = true;
-                }
+                Vote::Volatile | Vote::Recoverable => self.promise(txn, cx),
             },
             _ => {}
         }
@@ -196,11 +210,15 @@ impl Server {
             let calls: Vec<_> = waiting.map(|(&call, _)| call).collect();
             calls.into_iter().for_each(|call| self.access(call, cx));
         }
-        while let Some(request) = self.store.as_mut().and_then(|store| store.poll_request(cx)) {
-            self.send(request, cx);
-        }
+        self.send_requests(cx);
         if let Some(delay) = self.store.as_mut().and_then(|store| store.settle(cx)) {
             cx.after(delay, ALARM);
+        }
+    }
+
+    fn send_requests(&mut self, cx: &mut Context) {
+        while let Some(request) = self.store.as_mut().and_then(|store| store.poll_request(cx)) {
+            self.send(request, cx);
         }
     }
 }

@@ -7,7 +7,7 @@ use amalgam::{
     store::{Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
-    Abort, TxnId,
+    Abort, TxnId, Vote,
     local::{Notice, Request},
 };
 use bytes::Bytes;
@@ -75,6 +75,10 @@ impl Store {
             Step::Wait(hurdle) => Err(Setback::Wait(hurdle)),
             Step::Aborted(abort) => Err(Setback::Aborted(abort)),
         }
+    }
+
+    pub fn offer(&mut self, txn: TxnId) -> Vote {
+        self.machine.offer(txn)
     }
 
     pub fn poll_cleared(&mut self) -> Option<Hurdle> {
