@@ -2,31 +2,48 @@
 
 mod streams;
 
-use amalgam_wire::{Style, local::End};
+use std::{collections::VecDeque, time::Duration};
+
+use amalgam_wire::{
+    Style,
+    local::{Attach, End, Invoke},
+};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::streams::Streams;
-use crate::{Outbox, SessionId};
+use crate::{Outbox, SessionId, Time};
 
 const NAMES_MAX: usize = 4096;
 const NAME_BYTES_MAX: usize = 128;
+/// How long an end that nobody is waiting for waits for a call to take it along.
+const END_LINGER: Duration = Duration::from_millis(200);
 
 /// A recovery name. It stays the same when the server restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ServerId(usize);
 
+#[derive(Default)]
 pub(crate) struct Server {
     pub name: String,
     pub style: Style,
     presence: Presence,
+    ends_can_wait: bool,
+    /// The calls that it has yet to answer.
+    calls: usize,
+    /// The ends that it has yet to hear.
+    ends: Vec<End>,
+    /// When it must hear them at the latest.
+    ends_due: Time,
 }
 
+#[derive(Clone, Copy, Default)]
 enum Presence {
+    #[default]
     Absent,
     /// Holds the name, and waits for the host to open.
     Claimed(SessionId),
     /// Knows what it is in doubt about. It hears those ends once it has taken their locks again.
-    Recovering(SessionId, Vec<End>),
+    Recovering(SessionId),
     Ready(SessionId),
 }
 
@@ -35,6 +52,8 @@ pub(crate) struct Servers {
     servers: Vec<Server>,
     by_name: FxHashMap<String, ServerId>,
     by_session: FxHashMap<SessionId, ServerId>,
+    /// Those that were left with ends, in order of `ends_due`. Most have been called since.
+    lingering: VecDeque<(Time, ServerId)>,
 }
 
 impl std::ops::Index<ServerId> for Servers {
@@ -51,6 +70,12 @@ impl Server {
         match self.presence {
             Presence::Ready(session) => Some(session),
             _ => None,
+        }
+    }
+
+    fn hear_ends(&mut self, out: &mut Outbox) {
+        if let Some(session) = self.ready() {
+            self.ends.drain(..).for_each(|end| out.notify(session, end));
         }
     }
 }
@@ -72,15 +97,15 @@ impl Servers {
     pub fn intern(&mut self, name: &str) -> ServerId {
         self.named(name).unwrap_or_else(|| {
             let id = ServerId(self.servers.len());
-            let (style, presence) = (Style::TwoPhase, Presence::Absent);
-            self.servers.push(Server { name: name.into(), style, presence });
+            self.servers.push(Server { name: name.into(), ..Server::default() });
             self.by_name.insert(name.into(), id);
             id
         })
     }
 
     /// Gives a name to a session, or says why not.
-    pub fn claim(&mut self, session: SessionId, name: &str, style: Style) -> Result<(), String> {
+    pub fn claim(&mut self, session: SessionId, attach: &Attach) -> Result<(), String> {
+        let name = &attach.name;
         if name.is_empty() || name.len() > NAME_BYTES_MAX {
             return Err(format!("a server's name has 1 to {NAME_BYTES_MAX} bytes"));
         }
@@ -95,7 +120,7 @@ impl Servers {
         let Presence::Absent = server.presence else {
             return Err(format!("another process is already the server {name:?}"));
         };
-        server.style = style;
+        (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);
         Ok(())
@@ -104,31 +129,69 @@ impl Servers {
     pub fn start_recovery(&mut self, id: ServerId) {
         let presence = &mut self.servers[id.0].presence;
         if let Presence::Claimed(session) = *presence {
-            *presence = Presence::Recovering(session, Vec::new());
+            *presence = Presence::Recovering(session);
         }
     }
 
     pub fn finish_recovery(&mut self, id: ServerId, out: &mut Outbox) {
-        let presence = &mut self.servers[id.0].presence;
-        if let Presence::Recovering(session, held) = presence {
-            held.drain(..).for_each(|end| out.notify(*session, end));
-            *presence = Presence::Ready(*session);
+        let server = &mut self.servers[id.0];
+        if let Presence::Recovering(session) = server.presence {
+            server.presence = Presence::Ready(session);
+            server.hear_ends(out);
         }
     }
 
     /// Frees the name that a session held.
     pub fn release(&mut self, session: SessionId) -> Option<ServerId> {
         let id = self.by_session.remove(&session)?;
-        self.servers[id.0].presence = Presence::Absent;
+        let server = &mut self.servers[id.0];
+        *server = Server { name: std::mem::take(&mut server.name), ..Server::default() };
         Some(id)
     }
 
+    /// Calls a server that is ready. The call sees every commit that came before it.
+    pub fn invoke(&mut self, id: ServerId, invoke: Invoke, out: &mut Outbox) {
+        let server = &mut self.servers[id.0];
+        let Some(session) = server.ready() else { return };
+        server.hear_ends(out);
+        server.calls += 1;
+        out.notify(session, invoke);
+    }
+
+    pub fn note_reply(&mut self, id: ServerId) {
+        let server = &mut self.servers[id.0];
+        server.calls = server.calls.saturating_sub(1);
+    }
+
     /// Tells a server of an end. One that is away reads it from the log when it returns.
-    pub fn tell(&mut self, id: ServerId, end: End, out: &mut Outbox) {
-        match &mut self.servers[id.0].presence {
-            Presence::Absent | Presence::Claimed(_) => {}
-            Presence::Recovering(_, held) => held.push(end),
-            Presence::Ready(session) => out.notify(*session, end),
+    pub fn tell(&mut self, now: Time, id: ServerId, end: End, out: &mut Outbox) {
+        let server = &mut self.servers[id.0];
+        if let Presence::Absent | Presence::Claimed(_) = server.presence {
+            return;
         }
+        server.ends.push(end);
+        if server.calls > 0 || !server.ends_can_wait {
+            server.hear_ends(out);
+        } else if server.ends.len() == 1 {
+            server.ends_due = now + END_LINGER;
+            self.lingering.push_back((server.ends_due, id));
+        }
+    }
+
+    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        while let Some(&(due, id)) = self.lingering.front() {
+            let server = &mut self.servers[id.0];
+            if server.ends_due == due && !server.ends.is_empty() {
+                if now < due {
+                    return;
+                }
+                server.hear_ends(out);
+            }
+            self.lingering.pop_front();
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.lingering.front().map(|&(due, _)| due)
     }
 }

@@ -49,7 +49,7 @@ pub(crate) struct Streams {
 
 impl Streams {
     pub fn attach(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, attach: Attach) {
-        match cx.servers.claim(session, &attach.name, attach.style()) {
+        match cx.servers.claim(session, &attach) {
             Err(why) => cx.refuse(session, attach.tag, why),
             Ok(()) if txns.has_opened() => self.settle(cx, txns, session, attach.tag),
             Ok(()) => self.early.push((session, attach.tag)),

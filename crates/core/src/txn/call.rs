@@ -98,8 +98,7 @@ impl Manager {
     fn invoke(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, name: &str, payload: Bytes) {
         let host = cx.config.host;
         let server = cx.servers.named(name);
-        let Some((server, session)) = server.and_then(|id| Some((id, cx.servers[id].ready()?)))
-        else {
+        let Some(server) = server.filter(|&id| cx.servers[id].ready().is_some()) else {
             let logged = cx.replicas.ledger(host).is_some_and(|log| log.stream(name).is_some());
             if server.is_some() || logged {
                 let detail = format!("the service {name:?} on host {host} is not running");
@@ -113,13 +112,15 @@ impl Manager {
         };
         branch.enlist(server, cx.servers[server].style);
         let Branch { age, late, .. } = *branch;
-        cx.notify(session, Invoke { call: stamp.sequence, txn, age, payload, late });
+        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late };
+        cx.servers.invoke(server, invoke, &mut cx.out);
     }
 
     /// A local server answers an invocation.
     pub fn reply(&mut self, cx: &mut Context, session: SessionId, reply: Reply) {
         let (call, offer, result) = (reply.call, reply.offer(), reply.result);
         let Some(server) = cx.servers.of(session) else { return };
+        cx.servers.note_reply(server);
         let is_it = |tracked: &Call| tracked.callee == Callee::Server(server);
         let Some((caller, branch)) = self.untrack(cx, call, is_it) else { return };
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);

@@ -184,7 +184,7 @@ impl Branch {
 
     fn tell_members(&mut self, cx: &mut Context, committed: bool, now: impl Fn(Style) -> bool) {
         for member in self.members.extract_if(.., |member| now(member.style)) {
-            cx.servers.tell(member.server, End { txn: self.txn, committed }, &mut cx.out);
+            cx.servers.tell(cx.now, member.server, End { txn: self.txn, committed }, &mut cx.out);
         }
     }
 }

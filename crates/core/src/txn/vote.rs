@@ -216,7 +216,12 @@ impl Branch {
             member.state = Asking::Answered;
             match (member.style, member.offer.take().map(|offer| member.strength(offer))) {
                 (Style::Immediate, _) | (Style::TwoPhase, Some(Vote::ReadOnly)) => {
-                    cx.servers.tell(member.server, End { txn, committed: false }, &mut cx.out);
+                    cx.servers.tell(
+                        cx.now,
+                        member.server,
+                        End { txn, committed: false },
+                        &mut cx.out,
+                    );
                     return false;
                 }
                 (Style::TwoPhase, Some(vote)) => self.strongest = self.strongest.max(vote),

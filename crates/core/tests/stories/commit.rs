@@ -6,7 +6,7 @@ use amalgam_wire::{
     peer::{Message, Voted},
 };
 
-use crate::stage::{Stage, hears};
+use crate::stage::{PATIENT, Stage, hears};
 
 #[test]
 fn a_deep_tree_commits_and_a_reader_hears_no_more() {
@@ -243,4 +243,28 @@ fn a_vote_that_comes_before_its_call_has_returned_aborts() {
     let early = Voted { txn, round: 1, vote: Vote::ReadOnly.into(), ..Voted::default() };
     stage.input(0, Input::Message(1, early.into()));
     assert_eq!(stage.finished(owner), Err(Reason::Failure));
+}
+
+#[test]
+fn an_end_waits_for_the_next_call_but_no_call_waits_for_it() {
+    let mut stage = Stage::new(4);
+    let (owner, server) = (stage.owner(0), stage.server(1, PATIENT));
+    let [first, second, third] = [(); 3].map(|()| stage.begin(owner));
+    stage.call(first, &[owner, server]);
+    stage.commit(owner, first);
+    stage.vote(server, Vote::Volatile);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stage.next(server), None);
+
+    stage.send_call(owner, None, second, server);
+    assert!(stage.ended(server));
+    let waiting = hears!(stage, server, Invoke).call;
+    stage.call(third, &[owner, server]);
+    stage.ask(owner, local::Cancel { txn: third });
+    assert!(!stage.ended(server), "the second may be waiting for its locks");
+
+    stage.reply(server, waiting);
+    stage.ask(owner, local::Cancel { txn: second });
+    stage.pass_ms(250);
+    assert!(!stage.ended(server));
 }

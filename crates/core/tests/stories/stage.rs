@@ -23,6 +23,9 @@ macro_rules! hears {
 }
 pub(crate) use hears;
 
+/// The name of a server whose ends can wait.
+pub const PATIENT: &str = "patient";
+
 /// A process on some host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
@@ -212,7 +215,8 @@ impl Stage {
         style: Style,
     ) -> (Process, Vec<TxnId>) {
         let server = Process { name, ..self.owner(host) };
-        self.ask(server, local::Attach { tag: 1, name: name.into(), style: style.into() });
+        let (style, ends_can_wait) = (style.into(), Some(name == PATIENT));
+        self.ask(server, local::Attach { tag: 1, name: name.into(), style, ends_can_wait });
         let attached = hears!(self, server, Attached);
         self.next_lsns.insert(server.session, attached.next);
         (server, attached.in_doubt)

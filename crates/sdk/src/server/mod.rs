@@ -85,7 +85,8 @@ where
 {
     let recover = &recover;
     let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
-        let attach = |tag| Attach { tag, name: name.to_owned(), style: style.into() };
+        let attach =
+            |tag| Attach { tag, name: name.to_owned(), style: style.into(), ends_can_wait: None };
         let attached = match socket.run_until(link.ask(attach)).await? {
             Notice::Attached(attached) => attached,
             other => return Err(unexpected(other)),

@@ -55,7 +55,7 @@ pub enum Hurdle {
 /// Its driver says Hello, gives it every notice after Welcome, and sends what
 /// [`Self::poll_request`] gives after every change and at [`Self::wake_at`]. The driver also runs
 /// the handlers: it starts one for each Invoke, lets it [`Self::execute`] operations, sends its
-/// Reply, and stops it at its transaction's End. `now` is the time since any fixed moment.
+/// Reply, and stops it at its transaction's End, when it still replies. `now` is the time since any fixed moment.
 pub struct Machine {
     durability: Durability,
     phase: Phase,
@@ -90,7 +90,8 @@ struct Part {
 impl Machine {
     /// An empty store, whose first request attaches as `name`.
     pub fn new(name: &str, durability: Durability) -> Self {
-        let attach = Attach { tag: TAG, name: name.to_owned(), style: Style::TwoPhase.into() };
+        let (name, style) = (name.to_owned(), Style::TwoPhase.into());
+        let attach = Attach { tag: TAG, name, style, ends_can_wait: Some(true) };
         Self {
             durability,
             phase: Phase::Attaching,

@@ -38,7 +38,12 @@ impl Diary {
     fn attach(&mut self, cx: &mut Context) {
         self.phase = Phase::Attaching(cx.truth.forced_below(cx.host));
         let service = Service::Diary;
-        cx.send(Attach { tag: 1, name: service.name().into(), style: service.style().into() });
+        cx.send(Attach {
+            tag: 1,
+            name: service.name().into(),
+            style: service.style().into(),
+            ends_can_wait: None,
+        });
     }
 
     fn handle_attached(&mut self, Attached { tail, next, .. }: Attached, cx: &mut Context) {

@@ -185,7 +185,10 @@ impl Server {
         }
         // The immediate style hears of the end while late calls can still come.
         if self.service.style() != Style::Immediate {
-            self.tasks.retain(|_, task| task.txn != txn);
+            for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
+                let result = Abort::new(Reason::Failure, "it ended during the call").into();
+                cx.send(Reply { call, result, offer: None });
+            }
             self.calls.retain(|_, (of, _)| *of != txn);
         }
     }
@@ -227,9 +230,12 @@ impl Actor for Server {
     fn connected(&mut self, cx: &mut Context) {
         match self.service.style() {
             Style::TwoPhase => self.store = Some(Store::open(self.service, cx)),
-            style => {
-                cx.send(Attach { tag: 1, name: self.service.name().into(), style: style.into() })
-            }
+            style => cx.send(Attach {
+                tag: 1,
+                name: self.service.name().into(),
+                style: style.into(),
+                ends_can_wait: None,
+            }),
         }
         self.drive_store(cx);
     }
