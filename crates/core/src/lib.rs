@@ -5,6 +5,7 @@
 mod config;
 mod context;
 pub mod deadlock;
+mod hedge;
 mod host;
 pub mod ledger;
 pub mod log;

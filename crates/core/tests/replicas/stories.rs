@@ -88,6 +88,21 @@ fn a_force_costs_one_message_each_way_for_each_guardian_and_then_all_is_quiet() 
 }
 
 #[test]
+fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
+    for host in 0..4 {
+        let mut world = open(0, 4);
+        let usual = (0..50).map(|_| world.force(1)).max().unwrap();
+        let before = world.messages_sent;
+        (0..100).for_each(|_| _ = world.force(1));
+        assert!(world.messages_sent - before < 100 * 9 / 2, "{}", world.messages_sent - before);
+
+        world.weather.slow_disks.insert(host, ms(500));
+        assert!(world.force(1) < usual * 3, "host {host}");
+        assert!((0..50).all(|_| world.force(1) <= usual), "host {host}");
+    }
+}
+
+#[test]
 fn one_slow_disk_delays_no_force_not_even_the_wards() {
     for host in 0..4 {
         let mut world = open(0, 4);

@@ -4,7 +4,10 @@
 
 use amalgam_wire::replica::{Appended, InCharge, Poll, Polled};
 
-use super::{Group, RETRY, backoff};
+use super::{
+    Group, RETRY, backoff,
+    thrift::{Progress, Thrift},
+};
 use crate::{
     Time,
     replica::{Seat, Turn},
@@ -21,6 +24,7 @@ pub struct Leader {
     round: u64,
     /// By seat; the leader's own is unused.
     followers: Vec<Follower>,
+    pub thrift: Thrift,
 }
 
 #[derive(Clone, Default)]
@@ -39,15 +43,20 @@ struct Follower {
 
 impl Leader {
     pub fn new(seats: usize) -> Self {
-        Self { round: 0, followers: vec![Follower::default(); seats] }
+        Self { round: 0, followers: vec![Follower::default(); seats], thrift: Thrift::default() }
     }
 
     pub fn forget(&mut self, seat: Seat) {
         self.followers[seat] = Follower::default();
+        self.thrift.forget(seat);
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.followers.iter().filter_map(|follower| follower.retry_at).min()
+        self.followers
+            .iter()
+            .filter_map(|follower| follower.retry_at)
+            .chain(self.thrift.wake_at())
+            .min()
     }
 }
 
@@ -75,13 +84,24 @@ impl Group {
         rounds().filter(is_confirmed).max().unwrap_or(0)
     }
 
+    pub(super) fn asked(&self) -> Progress {
+        let round = self.leader.as_ref().map_or(0, |leader| leader.round);
+        Progress { index: self.node.last().index, round }
+    }
+
+    pub(super) fn reached_by(&self, seat: Seat) -> Progress {
+        let round = self.leader.as_ref().map_or(0, |leader| leader.followers[seat].round);
+        Progress { index: self.node.matched(seat), round }
+    }
+
+    pub(super) fn reached_by_majority(&self) -> Progress {
+        Progress { index: self.node.committed(), round: self.confirmed_round() }
+    }
+
     /// It leads and waits for something, and too few followers answer.
     pub(super) fn has_lost_majority(&self) -> bool {
-        let Some(leader) = &self.leader else { return false };
         let answering = self.others().filter(|&seat| self.silences(seat) < SILENCES_UNTIL_LOST);
-        answering.count() + 1 < self.majority()
-            && (self.node.committed() < self.node.last().index
-                || self.confirmed_round() < leader.round)
+        answering.count() + 1 < self.majority() && self.reached_by_majority() != self.asked()
     }
 
     pub(super) fn tick_leader(&mut self, turn: &mut Turn) {
@@ -155,7 +175,7 @@ impl Group {
     fn poll(&mut self, seat: Seat, turn: &mut Turn) {
         let Some(leader) = &self.leader else { return };
         let commit = self.node.committed().min(self.node.matched(seat));
-        self.send(seat, Poll { round: leader.round, commit }, turn);
+        self.send_thriftily(seat, Poll { round: leader.round, commit }.into(), turn);
     }
 
     fn answer_probes(&mut self, turn: &mut Turn) {

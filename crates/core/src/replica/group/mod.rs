@@ -4,6 +4,7 @@
 //! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
 //! - [`election`]: when it campaigns, and whom it hears out;
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
+//! - [`thrift`]: asking only a majority promptly;
 //! - [`pull`] and [`holder`]: copying a better log from another replica.
 
 mod election;
@@ -12,6 +13,7 @@ mod holder;
 mod leader;
 mod post;
 mod pull;
+mod thrift;
 
 use std::time::Duration;
 
@@ -153,6 +155,7 @@ impl Group {
         self.tick_pull(turn);
         self.tick_election(turn);
         self.tick_leader(turn);
+        self.tick_thrift(turn);
         self.expire_offers(turn.now);
     }
 
@@ -253,7 +256,7 @@ impl Group {
             self.apply(turn);
         }
         for (to, body) in self.node.take_messages() {
-            self.send(to, body, turn);
+            self.send_thriftily(to, body, turn);
         }
     }
 
