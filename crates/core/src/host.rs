@@ -221,6 +221,8 @@ impl Host {
             Message::Return(returned) => txns.handle_return(cx, from, returned),
             Message::Prepare(prepare) => txns.handle_prepare(cx, from, prepare),
             Message::Voted(voted) => txns.handle_voted(cx, from, voted),
+            Message::Witness(witness) => txns.handle_witness(cx, from, witness),
+            Message::Witnessed(witnessed) => txns.handle_witnessed(cx, from, witnessed),
             Message::Commit(commit) => txns.handle_commit(cx, from, commit),
             Message::Abort(abort) => txns.handle_abort(cx, from, abort),
             Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),

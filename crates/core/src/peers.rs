@@ -60,7 +60,10 @@ impl Peers {
     /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) {
         let peer = &mut self.peers[host as usize];
-        if matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_)) {
+        if matches!(
+            message,
+            Message::Pong(_) | Message::Return(_) | Message::Voted(_) | Message::Witnessed(_)
+        ) {
             *peer = Peer { answered_at: Some(now), ..Peer::default() };
             self.suspects.remove(&host);
         } else {
@@ -80,6 +83,11 @@ impl Peers {
     pub fn is_down(&mut self, now: Time, host: HostId) -> bool {
         self.peers[host as usize].wanted_at = now;
         self.health(host) == Health::Down
+    }
+
+    /// Whether somebody has waited for this host, and it has not answered since.
+    pub fn is_suspect(&self, host: HostId) -> bool {
+        self.suspects.contains(&host)
     }
 
     /// The health of a host that somebody has been waiting for, for a while.
@@ -112,7 +120,7 @@ impl Peers {
         self.suspects.iter().map(|&host| self.peers[host as usize].ping_at).min()
     }
 
-    fn health(&self, host: HostId) -> Health {
+    pub fn health(&self, host: HostId) -> Health {
         let peer = &self.peers[host as usize];
         let factor = if peer.answered_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
         if peer.link_lost || peer.unanswered > self.pings_max * factor {

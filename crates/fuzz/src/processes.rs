@@ -104,9 +104,8 @@ impl Store {
         let mut requests = Vec::new();
         match &notice {
             Notice::Welcome(_) => {}
-            Notice::Returned(it) => {
-                requests.push(Reply { call: it.tag, result: it.result.clone() }.into())
-            }
+            Notice::Returned(it) => requests
+                .push(Reply { call: it.tag, result: it.result.clone(), ..Reply::default() }.into()),
             notice => self.machine.handle_notice(notice).ok()?,
         }
         match notice {
@@ -139,6 +138,6 @@ impl Store {
                 return None;
             }
         };
-        Some(Reply { call: invoke.call, result: answer.into() }.into())
+        Some(Reply { call: invoke.call, result: answer.into(), ..Reply::default() }.into())
     }
 }

@@ -194,6 +194,20 @@ impl Replicas {
         }
     }
 
+    /// Tells this run of the host from all others, once it has opened. Later ones are greater.
+    pub fn incarnation(&self) -> u64 {
+        self.groups[OWN].store.promises.incarnations[WARD]
+    }
+
+    /// This host guards `ward`, has passed the gate, and knows of no later incarnation of it.
+    pub fn knows_no_successor(&self, ward: HostId, incarnation: u64) -> bool {
+        let group = self.groups[OWN + 1..].iter().find(|group| group.store.group == ward);
+        group.is_some_and(|group| {
+            group.is_caught_up(&self.shared.disk)
+                && group.store.promises.incarnations[WARD] <= incarnation
+        })
+    }
+
     /// Whether this host can commit.
     pub fn standing(&self) -> Standing {
         self.groups[OWN].standing()

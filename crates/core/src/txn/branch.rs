@@ -2,6 +2,7 @@
 
 use amalgam_wire::{HostId, Stamp, Style, TxnId, Vote};
 
+use super::witness::Hearing;
 use crate::{SessionId, Time, servers::ServerId};
 
 pub(super) struct Branch {
@@ -30,6 +31,10 @@ pub(super) struct Branch {
     /// Its subtree has a server of the delayed style.
     pub delayed: bool,
     pub records: Records,
+    pub early_forces: u8,
+    /// The forces and confirmations that its vote must wait for.
+    pub proofs_pending: u32,
+    pub hearings: Vec<Hearing>,
     pub inquiry: Inquiry,
 }
 
@@ -62,19 +67,10 @@ pub(super) enum Phase {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Round {
     pub number: u32,
-    pub proof: Proof,
+    /// This host's servers have voted, and nothing shows yet that it is not an old copy.
+    pub needs_proof: bool,
     /// Calls were made during this round, so it cannot be the last.
     pub again: bool,
-}
-
-/// What this host owes for its own servers' votes: a force, or the word of its group that this
-/// copy is the current one.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Proof {
-    Needless,
-    Needed,
-    Pending,
-    Done,
 }
 
 /// What the log holds of this branch.
@@ -100,12 +96,16 @@ pub(super) struct Member {
     pub wrote: bool,
     /// The vote that came with its last reply, if it has done nothing since.
     pub offer: Option<Vote>,
+    /// As it said with that offer.
+    pub locks_are_logged: bool,
 }
 
 pub(super) struct Subordinate {
     pub host: HostId,
     pub stamp: Stamp,
     pub state: Asking,
+    /// Set if it would like its guardians to be asked about it.
+    pub incarnation: Option<u64>,
 }
 
 /// Where a member or a subordinate stands in a round of questions.
@@ -139,7 +139,14 @@ pub(super) enum Callee {
 
 impl Member {
     pub fn new(server: ServerId, style: Style) -> Self {
-        Self { server, style, state: Asking::NotYet, wrote: false, offer: None }
+        Self {
+            server,
+            style,
+            state: Asking::NotYet,
+            wrote: false,
+            offer: None,
+            locks_are_logged: false,
+        }
     }
 
     /// Whatever it says, its records must be made safe.
@@ -182,6 +189,9 @@ impl Branch {
             strongest: Vote::ReadOnly,
             delayed: false,
             records: Records::None,
+            early_forces: 0,
+            proofs_pending: 0,
+            hearings: Vec::new(),
             inquiry: Inquiry::default(),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId, Vote,
     local::{self, Invoke, Reply, Returned},
-    peer::{self, Return},
+    peer::{self, Joined, Return},
 };
 use bytes::Bytes;
 
@@ -105,7 +105,7 @@ impl Manager {
                 return self.fail_call(cx, txn, caller, Abort::new(Reason::Failure, detail));
             }
             let unknown = Answer::Rejected(format!("host {host} has no service named {name:?}"));
-            return self.branches[&txn].answer(cx, caller, unknown.into());
+            return self.answer(cx, txn, caller, unknown.into());
         };
         let Some((stamp, branch)) = self.track(cx, txn, caller, Callee::Server(server)) else {
             return;
@@ -118,14 +118,15 @@ impl Manager {
 
     /// A local server answers an invocation.
     pub fn reply(&mut self, cx: &mut Context, session: SessionId, reply: Reply) {
-        let (call, offer, result) = (reply.call, reply.offer(), reply.result);
+        let (call, offer, locks_are_logged) = (reply.call, reply.offer(), reply.locks_are_logged());
         let Some(server) = cx.servers.of(session) else { return };
         cx.servers.note_reply(server);
         let is_it = |tracked: &Call| tracked.callee == Callee::Server(server);
         let Some((caller, branch)) = self.untrack(cx, call, is_it) else { return };
+        let txn = branch.txn;
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
         let nested = |other: &Call| matches!(other.caller, Caller::Session { within, .. } if within == Some(call));
-        let abort = match result.answer {
+        let abort = match reply.result.answer {
             // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
             Some(Answer::Aborted(abort)) if abort.reason() == Reason::Deadlock => {
                 veto(&abort.detail)
@@ -138,12 +139,11 @@ impl Manager {
                 veto("a reply was too large")
             }
             Some(answer) => {
-                branch.take_offer(server, offer);
-                return branch.answer(cx, caller, answer.into());
+                branch.take_offer(server, offer, locks_are_logged);
+                return self.answer(cx, txn, caller, answer.into());
             }
             None => veto("a reply was empty"),
         };
-        let txn = branch.txn;
         self.fail_call(cx, txn, caller, abort);
     }
 
@@ -157,17 +157,20 @@ impl Manager {
         if let Some(Answer::Aborted(abort)) = returned.result.answer {
             return self.fail_call(cx, txn, caller, abort);
         }
-        match (returned.branch, branch.subordinate(from)) {
-            (Some(stamp), Some(known)) if known.stamp != stamp => {
-                cx.out.count("branches_lost_between_calls");
-                return self.fail_call(cx, txn, caller, lost_its_part(from));
+        if let Some(Joined { branch: stamp, incarnation }) = returned.joined {
+            match branch.subordinate(from) {
+                Some(known) if known.stamp == stamp => known.incarnation = incarnation,
+                Some(_) => {
+                    cx.out.count("branches_lost_between_calls");
+                    return self.fail_call(cx, txn, caller, lost_its_part(from));
+                }
+                None => {
+                    let state = Asking::NotYet;
+                    branch.subordinates.push(Subordinate { host: from, stamp, state, incarnation });
+                }
             }
-            (Some(stamp), None) => {
-                branch.subordinates.push(Subordinate { host: from, stamp, state: Asking::NotYet });
-            }
-            _ => {}
         }
-        branch.answer(cx, caller, returned.result);
+        self.answer(cx, txn, caller, returned.result);
     }
 
     /// A server writes a record for a transaction. False if the record cannot count.
@@ -263,28 +266,22 @@ impl Branch {
     }
 
     /// An offer covers only the calls that the server has answered. No offer reads as "abort".
-    fn take_offer(&mut self, server: ServerId, offer: Vote) {
+    fn take_offer(&mut self, server: ServerId, offer: Vote, locks_are_logged: bool) {
         if offer != Vote::Abort
             && !self.is_calling(server)
             && let Some(member) = self.member(server)
             && member.state == Asking::NotYet
         {
-            member.offer = Some(offer);
+            (member.offer, member.locks_are_logged) = (Some(offer), locks_are_logged);
         }
-    }
-
-    fn answer(&self, cx: &mut Context, caller: Caller, result: CallResult) {
-        let from_superior =
-            matches!(caller, Caller::Peer { host, .. } if Some(host) == self.superior());
-        caller.answer(cx, result, from_superior.then_some(self.stamp));
     }
 }
 
 impl Caller {
-    pub(super) fn answer(self, cx: &mut Context, result: CallResult, branch: Option<Stamp>) {
+    pub(super) fn answer(self, cx: &mut Context, result: CallResult, joined: Option<Joined>) {
         match self {
             Self::Session { session, tag, .. } => cx.notify(session, Returned { tag, result }),
-            Self::Peer { host, call } => cx.send(host, Return { call, result, branch }),
+            Self::Peer { host, call } => cx.send(host, Return { call, result, joined }),
         }
     }
 }

@@ -2,17 +2,20 @@
 //!
 //! Each host keeps a [`Branch`] for every transaction that has touched it, and the files follow its
 //! life: [`owner`] begins it, [`call`] grows the tree, [`vote`] collects the votes, and [`end`]
-//! commits or aborts. When that walk is interrupted, [`watch`] notices, and [`inquiry`] asks the
+//! commits or aborts. [`early`] and [`witness`] each take a wait off that walk. When it is
+//! interrupted, [`watch`] notices, and [`inquiry`] asks the
 //! birth group what happened. [`forget`] trims the record of old commits.
 
 mod branch;
 mod call;
+mod early;
 mod end;
 mod forget;
 mod inquiry;
 mod owner;
 mod vote;
 mod watch;
+mod witness;
 
 use amalgam_wire::{Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, record::Ended};
 use rustc_hash::FxHashMap;
@@ -21,6 +24,7 @@ use self::{
     branch::{Asking, Branch, Member, Phase, Records, Role},
     forget::Forgetter,
     inquiry::Questions,
+    witness::Hearings,
 };
 use crate::{
     Fatal, Output, SessionId, Time,
@@ -48,6 +52,7 @@ pub(crate) struct Manager {
 
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,
+    hearings: Hearings,
     questions: Questions,
     forgetter: Forgetter,
     watch_at: Time,
@@ -135,6 +140,9 @@ impl Manager {
                 }
             }
             self.branches.insert(txn, branch);
+            // If it was forced early and never voted on, it could run on for long and still fail.
+            let abort = call::lost_its_part(cx.config.host);
+            cx.send(txn.birth, amalgam_wire::peer::Abort { txn, abort });
             cx.out.count("recovered_in_doubt");
         }
     }
@@ -197,13 +205,16 @@ impl Manager {
         if self.watch_at <= cx.now {
             self.watch(cx);
         }
+        self.hedge_hearings(cx);
         self.send_inquiries(cx);
         self.tend_milestones(cx);
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         let busy = !self.branches.is_empty() || !self.questions.is_empty();
-        busy.then_some(self.watch_at).into_iter().chain(self.forgetter.wake_at()).min()
+        let times =
+            [busy.then_some(self.watch_at), self.hearings.wake_at(), self.forgetter.wake_at()];
+        times.into_iter().flatten().min()
     }
 
     fn select(&self, wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {

@@ -66,7 +66,7 @@ impl Manager {
             );
         }
         branch.role = Role::Root { owner: Some(session), commit: Some(tag) };
-        self.start_round(cx, txn, 1);
+        self.start_round(cx, txn, 1, false);
     }
 
     pub fn cancel(&mut self, cx: &mut Context, session: SessionId, txn: TxnId) {

@@ -14,7 +14,7 @@ use amalgam_wire::{
 
 use super::{
     Manager, Proved,
-    branch::{Asking, Branch, Caller, Phase, Proof, Records, Round, Subordinate},
+    branch::{Asking, Branch, Caller, Phase, Records, Round, Subordinate},
     call::{DEADLINE_SLACK, lost_its_part},
 };
 use crate::{SessionId, context::Context};
@@ -30,9 +30,9 @@ impl Manager {
             branch.stamp == prepare.branch && branch.superior() == Some(from) && !branch.doomed
         };
         match self.branches.get(&txn).filter(is_it).map(|branch| branch.phase) {
-            Some(Phase::Working) => self.start_round(cx, txn, prepare.round),
-            Some(Phase::Voted(round)) if round < prepare.round => {
-                self.start_round(cx, txn, prepare.round);
+            Some(Phase::Voted(round)) if round >= prepare.round => {}
+            Some(Phase::Working | Phase::Voted(_)) => {
+                self.start_round(cx, txn, prepare.round, prepare.witnessed);
             }
             Some(_) => {}
             None => {
@@ -42,7 +42,13 @@ impl Manager {
         }
     }
 
-    pub(super) fn start_round(&mut self, cx: &mut Context, txn: TxnId, round: u32) {
+    pub(super) fn start_round(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        round: u32,
+        is_witnessed: bool,
+    ) {
         let Some(branch) = self.branches.get_mut(&txn) else { return };
         let slack = if branch.is_root() { Duration::ZERO } else { DEADLINE_SLACK };
         branch.deadline = branch.deadline.min(cx.now + VOTING_TIME + slack);
@@ -50,13 +56,17 @@ impl Manager {
         branch.late = true;
         for subordinate in &mut branch.subordinates {
             subordinate.state = Asking::Asked;
-            cx.send(subordinate.host, peer::Prepare { txn, branch: subordinate.stamp, round });
+            let Subordinate { host, stamp, .. } = *subordinate;
+            let incarnation = subordinate.incarnation.take();
+            let hearing = incarnation.and_then(|it| self.hearings.open(cx, txn, host, it));
+            let witnessed = hearing.is_some();
+            branch.hearings.extend(hearing);
+            cx.send(host, peer::Prepare { txn, branch: stamp, round, witnessed });
         }
-        let proof = if branch.ask_members(cx) { Proof::Needed } else { Proof::Needless };
         // The root proves itself only once, after the last round.
-        let owed = matches!(branch.phase, Phase::Voting(last) if last.proof == Proof::Needed);
-        let proof = if owed { Proof::Needed } else { proof };
-        branch.phase = Phase::Voting(Round { number: round, proof, again: false });
+        let owed = matches!(branch.phase, Phase::Voting(last) if last.needs_proof);
+        let needs_proof = (branch.ask_members(cx) && !is_witnessed) || owed;
+        branch.phase = Phase::Voting(Round { number: round, needs_proof, again: false });
         self.advance(cx, txn);
     }
 
@@ -110,56 +120,64 @@ impl Manager {
     pub(super) fn handle_proof(&mut self, cx: &mut Context, txn: TxnId, stamp: Stamp) {
         if let Some(branch) = self.branches.get_mut(&txn)
             && branch.stamp == stamp
-            && let Phase::Voting(round) = &mut branch.phase
         {
-            round.proof = Proof::Done;
+            branch.proofs_pending -= 1;
             self.advance(cx, txn);
         }
     }
 
     /// Takes a round as far as the answers so far allow.
-    fn advance(&mut self, cx: &mut Context, txn: TxnId) {
+    pub(super) fn advance(&mut self, cx: &mut Context, txn: TxnId) {
         let Some(branch) = self.branches.get_mut(&txn) else { return };
         let Phase::Voting(round) = branch.phase else { return };
         if branch.doomed || branch.members.iter().any(|member| member.state.is_awaited()) {
             return;
         }
-        let is_root = branch.is_root();
-        let all_voted = !branch.subordinates.iter().any(|below| below.state.is_awaited());
-        let again = round.again || branch.has_unasked_work();
-        match round.proof {
-            // A subordinate's force runs while its own subordinates are still voting.
-            Proof::Needed if !is_root => self.prove(cx, txn),
-            _ if !all_voted => {}
-            Proof::Pending => {}
-            _ if !is_root => self.send_vote(cx, txn, Round { again, ..round }),
+        // A subordinate's force runs while its own subordinates are still voting.
+        if !branch.is_root() && (round.needs_proof || branch.records == Records::Unprepared) {
+            return self.prove(cx, txn);
+        }
+        if branch.proofs_pending > 0
+            || !branch.hearings.is_empty()
+            || branch.subordinates.iter().any(|below| below.state.is_awaited())
+        {
+            return;
+        }
+        let round = Round { again: round.again || branch.has_unasked_work(), ..round };
+        if branch.is_root() { self.decide(cx, txn, round) } else { self.send_vote(cx, txn, round) }
+    }
+
+    /// Everybody has agreed in this round.
+    fn decide(&mut self, cx: &mut Context, txn: TxnId, round: Round) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        if !branch.calls.is_empty() {
             // Nobody votes while it waits for a call, so no round would ever end this one.
-            _ if !branch.calls.is_empty() => {
-                self.fail(cx, txn, Abort::new(Reason::Failure, "a call outlived every vote"));
-            }
-            _ if again => {
-                cx.out.count("extra_rounds");
-                self.start_round(cx, txn, round.number.saturating_add(1));
-            }
+            self.fail(cx, txn, Abort::new(Reason::Failure, "a call outlived every vote"));
+        } else if round.again {
+            cx.out.count("extra_rounds");
+            self.start_round(cx, txn, round.number.saturating_add(1), false);
+        } else if branch.strongest > Vote::ReadOnly {
             // Volatile changes need a decision too, or a root that died while telling them would
             // leave a mix.
-            _ if branch.strongest > Vote::ReadOnly => {
-                branch.phase = Phase::Deciding;
-                branch.since = cx.now;
-                cx.replicas.write(Decided { txn }.into());
-                self.forces.push(cx.replicas.force(), Proved::Decision(txn));
-            }
-            Proof::Needed => self.prove(cx, txn),
-            Proof::Needless | Proof::Done => self.commit_branch(cx, txn, true),
+            branch.phase = Phase::Deciding;
+            branch.since = cx.now;
+            cx.replicas.write(Decided { txn }.into());
+            self.forces.push(cx.replicas.force(), Proved::Decision(txn));
+        } else if round.needs_proof {
+            self.prove(cx, txn);
+        } else {
+            self.commit_branch(cx, txn, true);
         }
     }
 
     /// Without records there is nothing to force, but an old copy of a host that has been replaced
     /// would be voting on stale state. Its group will not confirm it.
-    fn prove(&mut self, cx: &mut Context, txn: TxnId) {
+    pub(super) fn prove(&mut self, cx: &mut Context, txn: TxnId) {
         let Some(branch) = self.branches.get_mut(&txn) else { return };
-        let Phase::Voting(round) = &mut branch.phase else { return };
-        round.proof = Proof::Pending;
+        if let Phase::Voting(round) = &mut branch.phase {
+            round.needs_proof = false;
+        }
+        branch.proofs_pending += 1;
         let proved = Proved::Vote { txn, branch: branch.stamp };
         if branch.records == Records::Unprepared {
             branch.records = Records::Prepared;
@@ -203,7 +221,7 @@ impl Manager {
 
 impl Branch {
     /// Has the two-phase servers vote on their new work, by their offers or by asking them. True
-    /// if there were any.
+    /// if any of those votes needs proof.
     fn ask_members(&mut self, cx: &mut Context) -> bool {
         let (txn, mut any) = (self.txn, false);
         let mut members = std::mem::take(&mut self.members);
@@ -212,7 +230,7 @@ impl Branch {
             if member.state != Asking::NotYet || self.is_calling(member.server) {
                 return true;
             }
-            any |= member.style == Style::TwoPhase;
+            any |= member.needs_proof();
             member.state = Asking::Answered;
             match (member.style, member.offer.take().map(|offer| member.strength(offer))) {
                 (Style::Immediate, _) | (Style::TwoPhase, Some(Vote::ReadOnly)) => {

@@ -9,7 +9,7 @@ use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
 
 use super::{
     Manager,
-    branch::{Branch, Phase, Proof, Role},
+    branch::{Branch, Phase, Role},
     call::unreachable,
 };
 use crate::{context::Context, peers::Health, replica::Standing};
@@ -46,9 +46,9 @@ impl Manager {
             Phase::Lingering if overdue => self.finish(cx, txn),
             Phase::Lingering => {}
             Phase::Deciding => branch.give_up_on_decision_if_due(cx),
-            Phase::Voting(round)
+            Phase::Voting(_)
                 if !branch.promised
-                    && round.proof == Proof::Pending
+                    && branch.proofs_pending > 0
                     && cx.replicas.standing() == Standing::NoMajority =>
             {
                 let detail =
@@ -74,6 +74,7 @@ impl Manager {
                 if let Some(host) = down {
                     self.fail(cx, txn, unreachable(host));
                 }
+                self.ask_all_witnesses(cx, txn);
             }
         }
     }

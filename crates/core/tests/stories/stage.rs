@@ -245,7 +245,8 @@ impl Stage {
             self.write(server, txn);
         }
         let result = Answer::Reply(Default::default()).into();
-        self.ask(server, local::Reply { call, result, offer: offer.map(|(_, vote)| vote.into()) });
+        let (offer, locks_are_logged) = (offer.map(|(_, vote)| vote.into()), Some(true));
+        self.ask(server, local::Reply { call, result, offer, locks_are_logged });
     }
 
     /// From now on the server offers this vote with its replies.

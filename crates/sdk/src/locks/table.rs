@@ -125,6 +125,11 @@ impl LockTable {
         self.locks.get(key).and_then(|lock| lock.held_by(txn)) >= Some(mode)
     }
 
+    /// How many keys the transaction has locked.
+    pub fn held(&self, txn: TxnId) -> usize {
+        self.parties.get(&txn).map_or(0, |party| party.held.len())
+    }
+
     /// Withdraws a request that nobody waits for any more. If it has been granted, the lock stays.
     pub fn cancel(&mut self, txn: TxnId, ticket: Ticket) {
         let Some(party) = self.parties.get_mut(&txn) else { return };

@@ -10,7 +10,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, Answer, Reason, TxnId, Vote,
-    local::{Ballot, Reply, Request},
+    local::{Ballot, Request},
 };
 use bytes::Bytes;
 use futures::{
@@ -19,6 +19,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 
+use super::Offer;
 use crate::{Caller, Result, caller::within_limit};
 
 /// A handler's transaction, and its number among all handlers.
@@ -39,7 +40,7 @@ impl<'a> Handlers<'a> {
         call: u64,
         caller: Caller,
         handler: impl Future<Output = Result<Bytes>> + Send + 'a,
-        offer: impl FnOnce() -> Option<Vote> + Send + 'a,
+        offer: impl FnOnce() -> Option<Offer> + Send + 'a,
     ) {
         self.start(caller, handler, move |result| {
             let answer = match result {
@@ -49,7 +50,7 @@ impl<'a> Handlers<'a> {
                 None => Answer::Aborted(Abort::new(Reason::Failure, "it ended during the call")),
             };
             let offer = if matches!(answer, Answer::Aborted(_)) { None } else { offer() };
-            Some(Reply { call, result: answer.into(), offer: offer.map(Into::into) }.into())
+            Some(Offer::reply(call, answer.into(), offer).into())
         });
     }
 

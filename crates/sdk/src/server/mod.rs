@@ -13,8 +13,8 @@ mod waits;
 use std::{convert::Infallible, path::Path, task::Poll};
 
 use amalgam_wire::{
-    HostId, Style, TxnId, Vote,
-    local::{Attach, Notice, Ready, Welcome},
+    CallResult, HostId, Style, TxnId, Vote,
+    local::{Attach, Notice, Ready, Reply, Welcome},
 };
 use bytes::Bytes;
 
@@ -42,7 +42,7 @@ pub trait Server: Sync {
 
     /// Saves a two-phase server the question, if it can vote as soon as a call is handled. Its
     /// records must be written, and it keeps all its locks until [`Self::end`], a reader too.
-    fn offer(&self, _txn: TxnId) -> Option<Vote> {
+    fn offer(&self, _txn: TxnId) -> Option<Offer> {
         None
     }
 
@@ -56,6 +56,30 @@ pub trait Server: Sync {
     /// The server's records take too much room: write a checkpoint, force it, and move the tail.
     fn checkpoint(&self) -> impl Future<Output = Result<()>> + Send {
         async { Ok(()) }
+    }
+}
+
+/// A vote that comes with a reply, and stands until the server is called again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Offer {
+    /// How it would vote if it were asked now.
+    pub vote: Vote,
+    /// After a crash it would take every one of the transaction's locks again from its records, as
+    /// none is for a key that was only read. That saves its host some messages.
+    pub locks_are_logged: bool,
+}
+
+impl From<Vote> for Offer {
+    fn from(vote: Vote) -> Self {
+        Self { vote, locks_are_logged: false }
+    }
+}
+
+impl Offer {
+    /// The reply to a call, with or without an offer, for those who speak the protocol themselves.
+    pub fn reply(call: u64, result: CallResult, offer: Option<Self>) -> Reply {
+        let locks_are_logged = offer.map(|offer| offer.locks_are_logged);
+        Reply { call, result, offer: offer.map(|offer| offer.vote.into()), locks_are_logged }
     }
 }
 

@@ -14,9 +14,10 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step};
 use crate::{
-    Caller, Error, Result, Vote,
+    Caller, Error, Result,
     link::{Link, lock},
     locks::Mode,
+    server::Offer,
 };
 
 /// What a connection's handlers share with its driver.
@@ -89,11 +90,11 @@ impl Access {
         }
     }
 
-    pub(super) fn offer(&self) -> Vote {
+    pub(super) fn offer(&self) -> Offer {
         let mut shared = lock(&self.0.shared);
-        let vote = shared.machine.offer(self.id());
+        let offer = shared.machine.offer(self.id());
         shared.flush(&self.link);
-        vote
+        offer
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {

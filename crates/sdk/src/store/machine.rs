@@ -18,6 +18,7 @@ use crate::{
     Error, Result,
     link::unexpected,
     locks::{Acquired, LockTable, Mode, Reporter, Ticket},
+    server::Offer,
 };
 
 /// What a handler asks of the store. The store keeps the bytes that it is given.
@@ -166,16 +167,17 @@ impl Machine {
 
     /// Writes the transaction's redo so far, and returns the vote to offer with a Reply. That must
     /// follow what [`Self::poll_request`] now gives.
-    pub fn offer(&mut self, txn: TxnId) -> Vote {
+    pub fn offer(&mut self, txn: TxnId) -> Offer {
         let Some(part) = self.parts.get_mut(&txn).filter(|part| !part.doomed) else {
-            return Vote::Abort;
+            return Vote::Abort.into();
         };
         self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
-        match self.durability {
+        let vote = match self.durability {
             _ if part.writes.is_empty() => Vote::ReadOnly,
             Durability::Volatile => Vote::Volatile,
             Durability::Recoverable => Vote::Recoverable,
-        }
+        };
+        Offer { vote, locks_are_logged: self.locks.held(txn) == part.writes.len() }
     }
 
     /// An operation has stopped waiting for this hurdle.
@@ -290,7 +292,7 @@ impl Machine {
     fn vote(&mut self, txn: TxnId) {
         let part = self.parts.entry(txn).or_default();
         (part.late, part.voted) = (true, true);
-        let vote = self.offer(txn);
+        let vote = self.offer(txn).vote;
         if vote <= Vote::ReadOnly {
             self.end(txn, false);
         }

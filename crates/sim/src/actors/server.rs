@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use amalgam::store::Hurdle;
+use amalgam::{server::Offer, store::Hurdle};
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, Style, TxnId, Vote,
-    local::{Attach, Ballot, End, Invoke, Notice, Prepare, Ready, Reply, Request, Returned},
+    local::{Attach, Ballot, End, Invoke, Notice, Prepare, Ready, Request, Returned},
 };
 
 use super::{
@@ -141,19 +141,19 @@ impl Server {
             }
             (None, _) => Answer::Reply(encode(&task.accesses)).into(),
         };
-        let offer = self.offer(task.txn, cx).map(Into::into);
-        cx.send(Reply { call, result, offer });
+        let offer = self.offer(task.txn, cx);
+        cx.send(Offer::reply(call, result, offer));
     }
 
     /// The store always offers its vote. Other servers do not, so this one mostly does.
-    fn offer(&mut self, txn: TxnId, cx: &mut Context) -> Option<Vote> {
+    fn offer(&mut self, txn: TxnId, cx: &mut Context) -> Option<Offer> {
         self.parts.get(&txn).filter(|part| part.quirks.is_empty() && cx.dice.chance(800))?;
-        let vote = self.store.as_mut()?.offer(txn);
+        let offer = self.store.as_mut()?.offer(txn);
         self.send_requests(cx);
-        if vote > Vote::ReadOnly {
+        if offer.vote > Vote::ReadOnly {
             self.promise(txn, cx);
         }
-        Some(vote)
+        Some(offer)
     }
 
     fn promise(&mut self, txn: TxnId, cx: &mut Context) {
@@ -187,7 +187,7 @@ impl Server {
         if self.service.style() != Style::Immediate {
             for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
                 let result = Abort::new(Reason::Failure, "it ended during the call").into();
-                cx.send(Reply { call, result, offer: None });
+                cx.send(Offer::reply(call, result, None));
             }
             self.calls.retain(|_, (of, _)| *of != txn);
         }

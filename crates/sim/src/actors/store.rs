@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use amalgam::{
     locks::Mode,
+    server::Offer,
     store::{Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
-    Abort, TxnId, Vote,
+    Abort, TxnId,
     local::{Notice, Request},
 };
 use bytes::Bytes;
@@ -77,7 +78,7 @@ impl Store {
         }
     }
 
-    pub fn offer(&mut self, txn: TxnId) -> Vote {
+    pub fn offer(&mut self, txn: TxnId) -> Offer {
         self.machine.offer(txn)
     }
 

@@ -1,0 +1,69 @@
+//! Getting ready to vote before being asked.
+//!
+//! When a subordinate has answered its calls and all its servers have offered their votes, it forces
+//! their records while the answer is on its way. It promises nothing yet, and may still abort. But
+//! when the question comes it can usually vote at once.
+
+use amalgam_wire::{CallResult, Style, TxnId, Vote, peer::Joined};
+
+use super::{
+    Manager,
+    branch::{Branch, Caller, Member, Phase, Records},
+};
+use crate::context::Context;
+
+/// A branch that is called again and again would pay for a force each time.
+const EARLY_FORCES_MAX: u8 = 3;
+
+impl Manager {
+    /// Answers a call that leaves the transaction running.
+    pub(super) fn answer(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        caller: Caller,
+        result: CallResult,
+    ) {
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let Caller::Peer { host, .. } = caller else { return caller.answer(cx, result, None) };
+        let is_ready = branch.has_all_offers();
+        let forces = is_ready
+            && branch.records == Records::Unprepared
+            && branch.early_forces < EARLY_FORCES_MAX;
+        // A force that comes after the question is proof enough that this copy is the current one.
+        let needs_witness = is_ready
+            && (forces || branch.records != Records::Unprepared)
+            && branch.members.iter().any(Member::needs_proof);
+        let joined = (branch.superior() == Some(host)).then(|| Joined {
+            branch: branch.stamp,
+            incarnation: needs_witness.then(|| cx.replicas.incarnation()),
+        });
+        caller.answer(cx, result, joined);
+        if forces {
+            branch.early_forces += 1;
+            cx.out.count("early_forces");
+            self.prove(cx, txn);
+        }
+    }
+}
+
+impl Branch {
+    fn has_all_offers(&self) -> bool {
+        let has_offered =
+            |member: &Member| member.style != Style::TwoPhase || member.offer.is_some();
+        !self.is_root()
+            && self.phase == Phase::Working
+            && self.calls.is_empty()
+            && self.members.iter().all(has_offered)
+    }
+}
+
+impl Member {
+    /// Whether its vote would be worthless from an old copy of the host. It is not, if a successor
+    /// must find its records and take all its locks again.
+    pub(super) fn needs_proof(&self) -> bool {
+        let is_logged =
+            self.wrote && self.offer == Some(Vote::Recoverable) && self.locks_are_logged;
+        self.style == Style::TwoPhase && !is_logged
+    }
+}

@@ -1,0 +1,122 @@
+//! Checking that a subordinate is the current copy of its host, while it is asked for its vote.
+//!
+//! An old copy that was replaced knows nothing of what its successor has written since, so its read
+//! locks and its volatile state prove nothing. It could ask its own guardians before it votes, but
+//! that is a round trip more. So its superior asks them instead, at the same time as it asks for
+//! the vote. A successor passes the gate only once enough guardians know it that one of any
+//! majority does. If none of those knows one now, when every lock has been taken, there was none.
+
+use std::collections::VecDeque;
+
+use amalgam_wire::{
+    HostId, TxnId,
+    peer::{Witness, Witnessed},
+};
+
+use super::{Manager, branch::Branch, call::unreachable};
+use crate::{Time, context::Context, hedge::Hedge, peers::Health};
+
+/// The question about one subordinate, until enough of its guardians have answered.
+pub(super) struct Hearing {
+    ward: HostId,
+    incarnation: u64,
+    since: Time,
+    /// The guardians that have yet to answer, those that were asked first.
+    silent: Vec<HostId>,
+    missing: usize,
+}
+
+/// Only as many guardians are asked as must answer, until an answer is late.
+#[derive(Default)]
+pub(super) struct Hearings {
+    hedge: Hedge,
+    due: VecDeque<(Time, TxnId)>,
+}
+
+impl Hearings {
+    pub fn wake_at(&self) -> Option<Time> {
+        self.due.front().map(|&(due, _)| due)
+    }
+
+    /// Asks the guardians of a subordinate, unless too few of them look well from here.
+    pub fn open(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        ward: HostId,
+        incarnation: u64,
+    ) -> Option<Hearing> {
+        let mut silent = cx.config.placement.guardians(ward).to_vec();
+        silent.sort_by_key(|&host| (host != cx.config.host, cx.peers.is_suspect(host)));
+        let missing = silent.len().div_ceil(2);
+        if cx.peers.health(*silent[..missing].last()?) != Health::Fine {
+            return None;
+        }
+        silent[..missing]
+            .iter()
+            .for_each(|&host| cx.send(host, Witness { txn, ward, incarnation }));
+        self.due.push_back((cx.now + self.hedge.delay(), txn));
+        Some(Hearing { ward, incarnation, since: cx.now, silent, missing })
+    }
+}
+
+impl Manager {
+    /// A guardian answers only in favour.
+    pub fn handle_witness(&self, cx: &mut Context, from: HostId, witness: Witness) {
+        let Witness { txn, ward, incarnation } = witness;
+        if cx.replicas.knows_no_successor(ward, incarnation) {
+            cx.send(from, Witnessed { txn, ward });
+        } else {
+            cx.out.count("witness_refused");
+        }
+    }
+
+    pub fn handle_witnessed(&mut self, cx: &mut Context, from: HostId, witnessed: Witnessed) {
+        let Witnessed { txn, ward } = witnessed;
+        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let Some(at) = branch.hearings.iter().position(|it| it.ward == ward) else { return };
+        let hearing = &mut branch.hearings[at];
+        hearing.missing -= hearing.silent.extract_if(.., |host| *host == from).count();
+        if hearing.missing == 0 {
+            self.hearings.hedge.note(cx.now.since(hearing.since));
+            branch.hearings.swap_remove(at);
+            self.advance(cx, txn);
+        }
+    }
+
+    pub(super) fn hedge_hearings(&mut self, cx: &mut Context) {
+        while let Some(&(due, txn)) = self.hearings.due.front() {
+            if self.branches.get(&txn).is_some_and(|branch| !branch.hearings.is_empty()) {
+                if cx.now < due {
+                    return;
+                }
+                cx.out.count("witness_hedges");
+                self.ask_all_witnesses(cx, txn);
+            }
+            self.hearings.due.pop_front();
+        }
+    }
+
+    /// Asks all that are silent, and gives up if too many of them are down.
+    pub(super) fn ask_all_witnesses(&mut self, cx: &mut Context, txn: TxnId) {
+        let hopeless = self.branches.get(&txn).and_then(|branch| branch.ask_all_witnesses(cx));
+        if let Some(host) = hopeless {
+            self.fail(cx, txn, unreachable(host));
+        }
+    }
+}
+
+impl Branch {
+    fn ask_all_witnesses(&self, cx: &mut Context) -> Option<HostId> {
+        for &Hearing { ward, incarnation, ref silent, missing, .. } in &self.hearings {
+            let (down, up): (Vec<_>, Vec<_>) =
+                silent.iter().partition(|&&host| cx.peers.watch(cx.now, host) == Health::Down);
+            if up.len() < missing {
+                return down.first().copied();
+            }
+            let txn = self.txn;
+            up.into_iter().for_each(|host| cx.send(host, Witness { txn, ward, incarnation }));
+        }
+        None
+    }
+}
