@@ -63,7 +63,17 @@ impl Outbox {
 
     /// Queues a message for another host.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
-        self.push(Output::Message(to, message.into()));
+        let message = message.into();
+        self.count(match message {
+            Message::Call(_) | Message::Return(_) => "messages_calls",
+            Message::Witness(_) | Message::Witnessed(_) => "messages_witnesses",
+            Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
+            Message::Ping(_) | Message::Pong(_) => "messages_pings",
+            Message::Replica(_) => "messages_replicas",
+            Message::Deadlock(_) => "messages_detectors",
+            _ => "messages_commit",
+        });
+        self.push(Output::Message(to, message));
     }
 
     /// Takes the oldest output.
