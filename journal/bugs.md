@@ -16,3 +16,4 @@
 | After a crash between a snapshot and the entries that follow it, a later recovery could take a sound disk for damaged | review, then `replica::store::tests` | every start writes the unapplied entries again |
 | The peer's sessions read one cell and then wrote it while warming up, so with several client threads they deadlocked | the first comparison above 1,000 a second | they write first |
 | a timeout of 250 ms on unacknowledged data broke every busy link of a machine that stalled | the first run on several machines | 2 s, and a second dial beside a link that is stuck |
+| Offering a vote wrote the redo with every reply, so a large upload never filled a batch and lost its pace | the test of a 100 MB file | a transaction over 128 KiB offers nothing, and takes turns as before |

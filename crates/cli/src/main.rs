@@ -81,8 +81,16 @@ enum Command {
     RiggedDaemon(daemon::Args),
 }
 
-fn main() -> anyhow::Result<ExitCode> {
-    match Command::parse() {
+/// An error is for the user, who has no use for a backtrace.
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("Error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
         Command::Demo => demo::run(),
         Command::Shell(args) => shell::run(args),
         Command::Freight(args) => freight::run(args),

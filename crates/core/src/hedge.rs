@@ -19,7 +19,7 @@ impl Default for Hedge {
 
 impl Hedge {
     pub fn delay(&self) -> Duration {
-        DELAY_MIN.max(self.mean + 4 * self.deviation)
+        DELAY_MIN.max(self.mean + (4 * self.deviation).max(self.mean / 8))
     }
 
     /// One stall must not teach it to sit through the next, so it grows only step by step.

@@ -90,7 +90,7 @@ impl Access {
         }
     }
 
-    pub(super) fn offer(&self) -> Offer {
+    pub(super) fn offer(&self) -> Option<Offer> {
         let mut shared = lock(&self.0.shared);
         let offer = shared.machine.offer(self.id());
         shared.flush(&self.link);

@@ -33,6 +33,10 @@ impl Batch {
         self.0.extend_from_slice(value.unwrap_or_default());
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

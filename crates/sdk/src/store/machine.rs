@@ -166,18 +166,12 @@ impl Machine {
     }
 
     /// Writes the transaction's redo so far, and returns the vote to offer with a Reply. That must
-    /// follow what [`Self::poll_request`] now gives.
-    pub fn offer(&mut self, txn: TxnId) -> Offer {
-        let Some(part) = self.parts.get_mut(&txn).filter(|part| !part.doomed) else {
-            return Vote::Abort.into();
-        };
+    /// follow what [`Self::poll_request`] now gives. A large transaction keeps to its pace instead.
+    pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {
+        let part = self.parts.get_mut(&txn).filter(|part| !part.doomed && part.redo.is_small())?;
         self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
-        let vote = match self.durability {
-            _ if part.writes.is_empty() => Vote::ReadOnly,
-            Durability::Volatile => Vote::Volatile,
-            Durability::Recoverable => Vote::Recoverable,
-        };
-        Offer { vote, locks_are_logged: self.locks.held(txn) == part.writes.len() }
+        let locks_are_logged = self.locks.held(txn) == part.writes.len();
+        Some(Offer { vote: part.vote(self.durability), locks_are_logged })
     }
 
     /// An operation has stopped waiting for this hurdle.
@@ -292,9 +286,10 @@ impl Machine {
     fn vote(&mut self, txn: TxnId) {
         let part = self.parts.entry(txn).or_default();
         (part.late, part.voted) = (true, true);
-        let vote = self.offer(txn).vote;
-        if vote <= Vote::ReadOnly {
-            self.end(txn, false);
+        let vote = part.vote(self.durability);
+        match vote {
+            Vote::Abort | Vote::ReadOnly => self.end(txn, false),
+            _ => self.writer.write_redo(txn, &mut part.redo, &mut self.requests),
         }
         self.requests.push_back(Ballot { txn, vote: vote.into() }.into());
     }
@@ -329,6 +324,15 @@ impl Machine {
 }
 
 impl Part {
+    fn vote(&self, durability: Durability) -> Vote {
+        match durability {
+            _ if self.doomed => Vote::Abort,
+            _ if self.writes.is_empty() => Vote::ReadOnly,
+            Durability::Volatile => Vote::Volatile,
+            Durability::Recoverable => Vote::Recoverable,
+        }
+    }
+
     fn doom(&mut self, why: &str) -> Step {
         self.doomed = true;
         Step::Aborted(Abort::new(Reason::Vetoed, why))

@@ -137,6 +137,6 @@ impl<'a> Driver<'a> {
         let reply = handler(access.clone(), invoke.payload);
         let voter = access.clone();
         let reply = async move { reply.await.map_err(|error| access.escalate(error)) };
-        self.handlers.answer(invoke.call, caller, reply, move || Some(voter.offer()));
+        self.handlers.answer(invoke.call, caller, reply, move || voter.offer());
     }
 }

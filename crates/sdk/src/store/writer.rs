@@ -23,12 +23,22 @@ use super::{Values, batch::Batch};
 /// The machine has one question open at most, so it needs only one tag.
 pub(super) const TAG: u64 = 1;
 
+/// So much of a transaction's redo may be written without taking turns.
+const SMALL_BYTES: usize = 128 << 10;
+
 /// One transaction's writes on their way to the log.
 #[derive(Default)]
 pub(super) struct Redo {
     pub unwritten: Batch,
     /// Its first record, if it has one.
     pub first: Option<Lsn>,
+    pub written_bytes: usize,
+}
+
+impl Redo {
+    pub fn is_small(&self) -> bool {
+        self.written_bytes + self.unwritten.len() <= SMALL_BYTES
+    }
 }
 
 /// Who may write a batch.
@@ -69,6 +79,7 @@ impl Writer {
     pub fn write_redo(&mut self, txn: TxnId, redo: &mut Redo, out: &mut VecDeque<Request>) {
         if !redo.unwritten.is_empty() {
             self.undecided.insert(*redo.first.get_or_insert(self.next));
+            redo.written_bytes += redo.unwritten.len();
             self.write(Some(txn), &mut redo.unwritten, out);
         }
     }

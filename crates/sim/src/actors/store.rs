@@ -78,7 +78,7 @@ impl Store {
         }
     }
 
-    pub fn offer(&mut self, txn: TxnId) -> Offer {
+    pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {
         self.machine.offer(txn)
     }
 
