@@ -5,7 +5,7 @@
 //! The way out is to keep those queues very short until the backlog is gone, and to let it wait elsewhere,
 //! holding nothing.
 //!
-//! A queue is *jammed* if it is long, moves, and keeps losing waiters to aborts. A convoy behind one slow
+//! A queue is *jammed* if it is long, moves, and loses waiters to aborts. A convoy behind one slow
 //! holder does not move, and one that is merely slow loses nobody, so neither is ever cut short. Nobody who
 //! already waits is turned away: it may be in a cycle, and that must end as a deadlock.
 
@@ -14,13 +14,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-const WAITERS_MIN: usize = 8;
+const WAITERS_MIN: usize = 4;
 const GRANTS_MIN: u64 = 2;
-const LOSSES_MIN: u64 = 2;
-const GRANTS_PER_LOSS_MAX: u64 = 16;
+const GRANTS_PER_LOSS_MAX: u64 = 64;
 
-/// A jam is over when nobody has been turned away for this long.
-const CALM: Duration = Duration::from_millis(200);
+/// Each newcomer that is turned away adds one, and each that is let in takes one off. So a jam ends soon
+/// after most are let in, and an ordinary load on a busy lock cannot keep it up.
+const PRESSURE_MAX: u32 = 64;
+
+/// A jam also ends when nobody has been turned away for this long.
+const CALM: Duration = Duration::from_secs(1);
 
 /// How waiters have left a queue since it was last empty.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,12 +32,18 @@ pub(super) struct Departures {
     pub lost: u64,
 }
 
-/// The locks that are jammed, and until when. A jam outlasts the moments in which its lock is free.
+/// The locks that are jammed. A jam outlasts the moments in which its lock is free.
 #[derive(Debug, Default)]
-pub(super) struct Jams(FxHashMap<Bytes, Duration>);
+pub(super) struct Jams(FxHashMap<Bytes, Jam>);
+
+#[derive(Debug)]
+struct Jam {
+    pressure: u32,
+    until: Duration,
+}
 
 impl Jams {
-    /// Whether a newcomer must not join the `waiters` for `key`, of which there is at least one.
+    /// Whether a newcomer must not join the `waiters` for `key`. In a jam only one may wait.
     pub fn turns_away(
         &mut self,
         now: Duration,
@@ -42,17 +51,27 @@ impl Jams {
         waiters: usize,
         left: Departures,
     ) -> bool {
-        if let Some(until) = self.0.get_mut(key).filter(|until| now < **until) {
-            *until = now + CALM;
+        if waiters >= WAITERS_MIN
+            && (GRANTS_MIN..=left.lost * GRANTS_PER_LOSS_MAX).contains(&left.granted)
+        {
+            if self
+                .0
+                .insert(key.clone(), Jam { pressure: PRESSURE_MAX, until: now + CALM })
+                .is_none()
+            {
+                self.0.retain(|_, jam| now < jam.until);
+            }
             return true;
         }
-        let is_jammed = waiters >= WAITERS_MIN
-            && left.lost >= LOSSES_MIN
-            && (GRANTS_MIN..=left.lost * GRANTS_PER_LOSS_MAX).contains(&left.granted);
-        if is_jammed {
-            self.0.retain(|_, until| now < *until);
-            self.0.insert(key.clone(), now + CALM);
+        let Some(jam) = self.0.get_mut(key).filter(|jam| jam.pressure > 0 && now < jam.until)
+        else {
+            return false;
+        };
+        if waiters == 0 {
+            jam.pressure -= 1;
+        } else {
+            *jam = Jam { pressure: PRESSURE_MAX.min(jam.pressure + 1), until: now + CALM };
         }
-        is_jammed
+        waiters > 0
     }
 }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Acquired, Blocked, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
-    jam::Jams,
+    jam::{Departures, Jams},
     lock::{Lock, Place},
     reports::Reports,
 };
@@ -107,8 +107,8 @@ impl LockTable {
     /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
     /// because that is jammed. A server that asks before [`Self::acquire`] recovers from any backlog.
     pub fn turns_away(&mut self, now: Duration, txn: TxnId, key: &Bytes) -> bool {
-        let Some(lock) = self.locks.get(key).filter(|lock| lock.waiters() > 0) else {
-            return false;
+        let Some(lock) = self.locks.get(key) else {
+            return self.jams.turns_away(now, key, 0, Departures::default());
         };
         let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
         let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);

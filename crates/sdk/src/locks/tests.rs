@@ -162,7 +162,7 @@ fn convoy() -> LockTable {
 fn an_honest_convoy_turns_nobody_away() {
     let (mut stands_still, mut loses_few) = (convoy(), convoy());
     (50..60).for_each(|who| _ = release(&mut stands_still, who));
-    (0..40).chain([50, 51]).for_each(|who| _ = release(&mut loses_few, who));
+    (0..70).chain([80]).for_each(|who| _ = release(&mut loses_few, who));
     assert!(!stands_still.turns_away(START, txn(100), &KEY));
     assert!(!loses_few.turns_away(START, txn(100), &KEY));
 }
@@ -170,7 +170,7 @@ fn an_honest_convoy_turns_nobody_away() {
 #[test]
 fn a_jammed_queue_stays_short_until_newcomers_stop_coming() {
     let (mut table, ms) = (convoy(), Duration::from_millis);
-    [0, 1, 50, 51].into_iter().for_each(|who| _ = release(&mut table, who));
+    [0, 1, 50].into_iter().for_each(|who| _ = release(&mut table, who));
     assert!(table.turns_away(ms(0), txn(100), &KEY));
     assert!(!table.turns_away(ms(0), txn(2), &KEY), "it holds the lock");
     assert!(!table.turns_away(ms(0), txn(3), &KEY), "it waits already");
@@ -179,9 +179,21 @@ fn a_jammed_queue_stays_short_until_newcomers_stop_coming() {
     hold(&mut table, 101, Exclusive);
     assert!(!table.turns_away(ms(100), txn(102), &KEY), "one may wait");
     wait(&mut table, 102, Exclusive);
-    assert!(table.turns_away(ms(150), txn(103), &KEY));
-    assert!(table.turns_away(ms(300), txn(103), &KEY));
-    assert!(!table.turns_away(ms(600), txn(103), &KEY));
+    assert!(table.turns_away(ms(900), txn(103), &KEY));
+    assert!(table.turns_away(ms(1800), txn(103), &KEY));
+    assert!(!table.turns_away(ms(2900), txn(103), &KEY));
+}
+
+#[test]
+fn a_jam_ends_once_most_newcomers_find_room() {
+    let mut table = convoy();
+    [0, 1, 50].into_iter().for_each(|who| _ = release(&mut table, who));
+    assert!(table.turns_away(START, txn(100), &KEY));
+    (2..100).for_each(|who| _ = release(&mut table, who));
+    assert!((100..200).all(|who| !table.turns_away(START, txn(who), &KEY)));
+    hold(&mut table, 200, Exclusive);
+    wait(&mut table, 201, Exclusive);
+    assert!(!table.turns_away(START, txn(202), &KEY));
 }
 
 #[test]
