@@ -69,6 +69,8 @@ pub struct Workload {
 #[derive(Clone, Debug, Default)]
 pub struct Weather {
     pub storm: Duration,
+    /// A few storms are as long and as busy as this many others, for the faults that need a past.
+    pub rounds: u32,
     pub noise: Noise,
     /// The faults to draw from; none in a fair-weather run.
     pub kinds: Vec<Kind>,
@@ -95,7 +97,7 @@ impl Mix {
         let hosts = hosts.unwrap_or(drawn);
         let config = draw_config(dice, hosts);
         let weather = Weather::draw(dice, &config);
-        let workload = Workload::draw(dice, &config, weather.storm);
+        let workload = Workload::draw(dice, &config, &weather);
         Self { config, speeds: Speeds::draw(dice), workload, weather }
     }
 
@@ -137,7 +139,7 @@ impl Speeds {
 }
 
 impl Workload {
-    fn draw(dice: &mut Dice, config: &Config, storm: Duration) -> Self {
+    fn draw(dice: &mut Dice, config: &Config, weather: &Weather) -> Self {
         let hosts = config.placement.hosts();
         let mut services = vec![Service::Stock];
         services.extend(Service::OPTIONAL.into_iter().filter(|_| dice.chance(400)));
@@ -149,7 +151,7 @@ impl Workload {
         Self {
             services,
             owners,
-            rest: storm / transactions_each,
+            rest: weather.storm / weather.rounds / transactions_each,
             hosts_called: if dice.chance(300) { dice.spread(1, hosts) } else { hosts },
             keys,
             stages_max: dice.between(1, 5),
@@ -169,9 +171,10 @@ impl Workload {
 
 impl Weather {
     fn draw(dice: &mut Dice, config: &Config) -> Self {
-        let storm = dice.span(ms(300), ms(12_000));
+        let rounds = if config.placement.hosts() < 6 && dice.chance(80) { 8 } else { 1 };
+        let storm = dice.span(ms(300), ms(12_000)) * rounds;
         if dice.chance(50) {
-            return Self { storm, ..Self::default() };
+            return Self { storm, rounds, ..Self::default() };
         }
         let reckless = dice.chance(50);
         let replicated = !config.placement.guardians(0).is_empty();
@@ -185,16 +188,17 @@ impl Weather {
             Kind::ALL.into_iter().filter(survivable).filter(|_| dice.chance(350)).collect();
         kinds.push(if reckless && replicated { Kind::Wipe } else { Kind::KillDaemon });
         let noise = Noise {
-            lost: dice.sometimes(100),
-            late: dice.sometimes(100),
-            repeated: dice.sometimes(100),
+            lost: dice.sometimes(200),
+            late: dice.sometimes(200),
+            repeated: dice.sometimes(200),
             noticed: dice.pick(&[0, 500, 1000]),
         };
         Self {
             storm,
+            rounds,
             noise,
             kinds,
-            gap: storm / dice.spread(4, 60 + config.placement.hosts() / 4),
+            gap: storm / rounds / dice.spread(4, 60 + config.placement.hosts() / 4),
             spell_min: dice.pick(&[ms(1), ms(1), ms(64), ms(256)]),
             aimed: dice.pick(&[0, 500, 900]),
             wild_clocks: dice.chance(300),
