@@ -17,3 +17,4 @@
 | The peer's sessions read one cell and then wrote it while warming up, so with several client threads they deadlocked | the first comparison above 1,000 a second | they write first |
 | a timeout of 250 ms on unacknowledged data broke every busy link of a machine that stalled | the first run on several machines | 2 s, and a second dial beside a link that is stuck |
 | Offering a vote wrote the redo with every reply, so a large upload never filled a batch and lost its pace | the test of a 100 MB file | a transaction over 128 KiB offers nothing, and takes turns as before |
+| A guardian that raised the term, failed to win and lost interest told nobody. Its idle ward found out with its next transaction, however much later, was deposed, and aborted all that it had running. | The simulator, on 1,000 hosts: an abort as `failure` in a healthy cluster | A doubt lasts until somebody leads the term (`replica/group/election.rs`) |

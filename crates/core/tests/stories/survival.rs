@@ -6,6 +6,7 @@ use amalgam_core::Input;
 use amalgam_wire::{
     Outcome, Reason, Style, TxnId, Vote, local,
     peer::{Message, Ping},
+    replica::{Body, GroupMessage},
 };
 
 use crate::stage::{Process, Stage, hears};
@@ -196,6 +197,30 @@ fn a_call_fails_soon_if_its_host_talks_but_does_not_hear() {
         stage.pass_ms(50);
     }
     assert_eq!(stage.returned(owner), Err(Reason::Failure));
+}
+
+#[test]
+fn a_takeover_that_failed_long_ago_aborts_nothing() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    let txn = stage.begin(owner);
+    stage.pass_ms(500);
+    stage.lose(|from, to, message| {
+        let Message::Replica(GroupMessage { body, .. }) = message else { return to == 0 };
+        from == 0 || to == 0 || matches!(body, Some(Body::Canvass(canvass)) if !canvass.trial)
+    });
+    assert_eq!(stage.outcome(5, txn), Outcome::Undecided);
+    stage.pass_ms(5_000);
+    stage.heal();
+    stage.pass_ms(2_000);
+
+    for txn in [stage.begin(owner), stage.begin(owner)] {
+        stage.call(txn, &[owner, server]);
+        stage.commit(owner, txn);
+        stage.vote(server, Vote::Recoverable);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        assert!(stage.ended(server));
+    }
 }
 
 #[test]

@@ -60,6 +60,7 @@ impl World {
     }
 
     /// Whether all other hosts that share a group with this one hold what they have acknowledged.
+    /// This asks more than the fault model promises, which also counts an old copy while it runs.
     fn are_partners_sound(&self, host: HostId) -> bool {
         let placement = &self.mix.config.placement;
         let groups = placement.wards(host).chain([host]);

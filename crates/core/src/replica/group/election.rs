@@ -139,7 +139,9 @@ impl Group {
 
     pub(super) fn tick_election(&mut self, turn: &mut Turn) {
         let now = turn.now;
-        self.election.doubt.take_if(|doubt| doubt.until <= now);
+        // A term that nobody leads would depose an idle ward when it next has work, and abort that.
+        let is_led = self.election.led_term == self.node.term();
+        self.election.doubt.take_if(|doubt| doubt.until <= now && is_led);
         if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
             doubt.probe_at = now + backoff(self.election.attempts / 2);
             if self.gate.is_none() && self.election.presumed != self.seat {
