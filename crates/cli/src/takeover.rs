@@ -42,7 +42,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let rate = 150.0 * f64::from(args.hosts);
     let workload = Workload::new(args.hosts, args.services, rate, 1.0, args.seed);
-    let options = Options { peak_rate: rate, ..Options::default() };
+    let options = Options { peak_rate: rate, note_groups: true, ..Options::default() };
     println!(
         "| fault | host | caught committing | locks free | definite answer \
          | bystanders' worst p99 | healthy p99 | commits again |"

@@ -25,7 +25,7 @@ pub fn record(workload: &Workload, options: &Options, history: &mut History) -> 
     for line in &faults {
         line.check(&header).map_err(|why| anyhow::anyhow!("bad fault: {why}"))?;
     }
-    let options = Options { peak_rate: workload.rate, ..options.clone() };
+    let options = Options { peak_rate: workload.rate, note_groups: true, ..options.clone() };
     replay(Trace { header, faults, transactions: transactions.map(Ok) }, &options, history)
 }
 

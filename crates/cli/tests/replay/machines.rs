@@ -36,7 +36,7 @@ fn the_histories_of_two_machines_merge_with_their_cycle_and_their_fault() {
     let start = init(directory.path(), 4);
     let machines = [("0-1", "a"), ("2-3", "b")].map(|(share, history)| {
         let args = format!("--cluster c --share {share} --start-at {start} --history {history}");
-        spawn(directory.path(), &format!("replay trace.jsonl {args}"))
+        spawn(directory.path(), &format!("replay trace.jsonl --note-groups {args}"))
     });
     machines.into_iter().for_each(|it| _ = succeeded(it.wait_with_output().unwrap()));
     succeeded(amalgam(directory.path(), "merge a b --history all").output().unwrap());

@@ -49,7 +49,7 @@ fn write_trace(directory: &Path, hosts: u16, mut lines: Vec<Value>) {
 fn replay(hosts: u16, lines: Vec<Value>) -> History {
     let directory = tempfile::tempdir().unwrap();
     write_trace(directory.path(), hosts, lines);
-    let args = "replay trace.jsonl --history history.jsonl --data data";
+    let args = "replay trace.jsonl --history history.jsonl --data data --note-groups";
     succeeded(amalgam(directory.path(), args).output().unwrap());
     checked(History::load(&[directory.path().join("history.jsonl")]).unwrap())
 }

@@ -13,7 +13,7 @@ pub struct Header {
     /// The version of the format.
     pub trace: u32,
     /// What the trace calls itself.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub name: String,
     /// How many hosts there are.
     pub hosts: u16,

@@ -82,13 +82,16 @@ pub struct Summary {
 
 /// Runs `trace`, on this binary's daemon and cell service. After an error `sink` has all that happened.
 pub fn replay(
-    trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
+    mut trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
     options: &Options,
     sink: &mut impl Sink,
 ) -> Result<Summary> {
     let shared = options.share.as_ref().is_some_and(|it| it.0.len() < trace.header.hosts.into());
     ensure!(!shared || options.start_at.is_some(), "a share of the hosts needs --start-at");
     let mut stage = Stage::start(&trace.header, &trace.faults, options)?;
+    if options.note_groups {
+        trace.header.replica_groups = Some(stage.replica_groups.clone());
+    }
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let driver = Driver { stage: &stage, options, runtime };
     let summary =
@@ -113,10 +116,9 @@ struct Driver<'a> {
 impl Driver<'_> {
     fn run_alone(
         &self,
-        mut trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
+        trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
         sink: &mut impl Sink,
     ) -> Result<Summary> {
-        trace.header.replica_groups = Some(self.stage.replica_groups.clone());
         sink.header(&trace.header)?;
         let (summary, written) = self.load(trace, Reading::local(), sink)?;
         self.read_finals(written, sink)?;
@@ -134,7 +136,6 @@ impl Driver<'_> {
         meet(Milestone::Ready, RECOVERY_PATIENCE)?;
         let first_reading = self.runtime.block_on(machines.read_clock())?;
 
-        trace.header.replica_groups = Some(self.stage.replica_groups.clone());
         trace.header.clock_error_us = Some(CLOCK_ERROR_US_UNKNOWN);
         let mut header = trace.header.clone();
         sink.header(&header)?;

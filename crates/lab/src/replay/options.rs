@@ -16,6 +16,9 @@ pub struct Options {
     /// The least time between the starts of two fsyncs on a host [default: the daemon's]
     #[arg(long)]
     pub force_pace_us: Option<u64>,
+    /// Add to the history's header which hosts guard which, so that `check` can excuse fewer delays
+    #[arg(long)]
+    pub note_groups: bool,
     /// Threads for the owners [default: by the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
