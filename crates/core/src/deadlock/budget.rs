@@ -1,48 +1,69 @@
-//! A bound on the questions that one host's quick searches ask, so that a jam of locks cannot become
-//! a storm of messages. As it runs low, what matters least is given up first.
+//! Bounds on what one host's detector sends, so that a jam of locks cannot become a storm of packets.
+//!
+//! As the questions run low, the quick searches that matter least are given up. When the messages
+//! have run out, all letters wait, and then travel in fewer and larger ones.
 
 use crate::Time;
 
-const QUESTIONS_PER_MS: u64 = 6;
-const SAVED_MAX: u64 = 2048;
+const QUESTIONS_PER_MS: i64 = 6;
+const QUESTIONS_SAVED_MAX: i64 = 2048;
+const MESSAGES_PER_MS: i64 = 3;
+const MESSAGES_SAVED_MAX: i64 = 2048;
 
-/// What a question is for, and the savings below which it is not asked.
+/// More is forgiven, so no letter waits over 14 ms. A sweep over hundreds of hosts needs that.
+const MESSAGES_OWED_MAX: i64 = 40;
+
+/// Why a question would be asked, in order of importance. Each needs another quarter of the savings.
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
     /// To go on with a search that has begun.
-    Continue = 0,
+    Continue,
     /// To search from a lock's holder, on whom a whole queue depends.
-    FromHolder = SAVED_MAX as isize / 4,
+    FromHolder,
     /// To search from a waiter, whom perhaps nobody waits for.
-    FromWaiter = SAVED_MAX as isize / 2,
+    FromWaiter,
     /// To look at those who are ahead in a queue, but do not hold its lock yet.
-    Ahead = SAVED_MAX as isize * 3 / 4,
+    Ahead,
 }
 
 pub(super) struct Budget {
-    saved: u64,
+    questions: i64,
+    messages: i64,
     earned_until_ms: u64,
 }
 
 impl Budget {
     pub fn new() -> Self {
-        Self { saved: SAVED_MAX, earned_until_ms: 0 }
+        Self { questions: QUESTIONS_SAVED_MAX, messages: MESSAGES_SAVED_MAX, earned_until_ms: 0 }
     }
 
     pub fn earn(&mut self, now: Time) {
         let now_ms = now.0 / 1000;
-        let earned = now_ms.saturating_sub(self.earned_until_ms) * QUESTIONS_PER_MS;
-        (self.saved, self.earned_until_ms) = ((self.saved + earned).min(SAVED_MAX), now_ms);
+        let elapsed_ms = now_ms.saturating_sub(self.earned_until_ms) as i64;
+        self.questions = (self.questions + elapsed_ms * QUESTIONS_PER_MS).min(QUESTIONS_SAVED_MAX);
+        self.messages = (self.messages + elapsed_ms * MESSAGES_PER_MS).min(MESSAGES_SAVED_MAX);
+        self.earned_until_ms = now_ms;
     }
 
     pub fn allows(&self, purpose: Purpose) -> bool {
-        self.saved > purpose as u64
+        self.questions > purpose as i64 * QUESTIONS_SAVED_MAX / 4
     }
 
     /// Pays for one question, if it can.
     pub fn spend(&mut self, purpose: Purpose) -> bool {
         let allowed = self.allows(purpose);
-        self.saved -= u64::from(allowed);
+        self.questions -= i64::from(allowed);
         allowed
+    }
+
+    /// May go into debt, so that every peer has its turn.
+    pub fn pay_for_message(&mut self) {
+        self.messages = (self.messages - 1).max(-MESSAGES_OWED_MAX);
+    }
+
+    /// When the debt for messages will be paid, if there is one.
+    pub fn silent_until(&self) -> Option<Time> {
+        let debt = u64::try_from(-self.messages).ok()?;
+        Some(Time((self.earned_until_ms + 1 + debt / MESSAGES_PER_MS as u64) * 1000))
     }
 }

@@ -25,6 +25,11 @@ impl Patience {
         self.due
     }
 
+    /// For one who has many questions out, and is in no hurry to repeat them all.
+    pub fn long(now: Time) -> Self {
+        Self { due: now + FIRST_SILENCE * 2, silences: 1 }
+    }
+
     /// Notes that nothing came in time, and says whether to ask again.
     pub fn persist(&mut self, now: Time) -> bool {
         self.silences += 1;

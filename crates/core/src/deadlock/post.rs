@@ -39,7 +39,7 @@ impl Post {
         Self { budget: Budget::new(), host, hosts, local, remote, lingering, lingering_until: None }
     }
 
-    /// At the end of this turn.
+    /// At the end of this turn, if the budget allows.
     pub fn send(&mut self, to: HostId, topic: u64, kind: impl Into<Kind>) {
         self.route(to, Letter { topic, kind: Some(kind.into()) });
     }
@@ -66,11 +66,15 @@ impl Post {
         if !self.lingering.is_empty() {
             self.lingering_until.get_or_insert(now + LINGER);
         }
+        if self.budget.silent_until().is_some() {
+            return;
+        }
         while let Some((to, letters)) = self.remote.pop_first() {
             out.add("detector_letters", letters.len() as u64);
             let mut letters =
                 letters.into_iter().filter(|letter| letter.encoded_len() <= LETTER_BYTES_MAX);
             while let Some(message) = next_batch(&mut letters) {
+                self.budget.pay_for_message();
                 out.count("detector_messages");
                 out.send(to, message);
             }
@@ -78,7 +82,8 @@ impl Post {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.lingering_until
+        let held = self.budget.silent_until().filter(|_| !self.remote.is_empty());
+        held.into_iter().chain(self.lingering_until).min()
     }
 
     fn route(&mut self, to: HostId, letter: Letter) {

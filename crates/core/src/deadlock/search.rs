@@ -39,6 +39,15 @@ enum Kind {
     Sweep { rank: u64 },
 }
 
+impl Kind {
+    fn patience(self, now: Time) -> Patience {
+        match self {
+            Self::Quick { .. } => Patience::new(now),
+            Self::Sweep { .. } => Patience::long(now),
+        }
+    }
+}
+
 pub(super) struct Search {
     id: u64,
     kind: Kind,
@@ -82,7 +91,7 @@ impl Search {
             queues: FxHashMap::default(),
             active: FxHashMap::default(),
             news: false,
-            patience: Patience::new(now),
+            patience: kind.patience(now),
         }
     }
 
@@ -230,7 +239,7 @@ impl Search {
     fn answered(&mut self, now: Time, question: Question) -> Option<u32> {
         let depth = self.unanswered.remove(&question)?;
         self.news = true;
-        self.patience = Patience::new(now);
+        self.patience = self.kind.patience(now);
         Some(depth)
     }
 }
