@@ -72,7 +72,8 @@ fn campaign(args: &Args) -> anyhow::Result<bool> {
         total("sim_faults"),
         campaign.violations.len(),
     );
-    let missed = campaign.missed_paths();
+    // Clusters of one size cannot reach them all.
+    let missed = if args.hosts.is_none() { campaign.missed_paths() } else { Vec::new() };
     if !missed.is_empty() {
         println!("no seed reached: {}", missed.join(", "));
     }

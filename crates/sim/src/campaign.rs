@@ -28,10 +28,12 @@ pub const RARE_PATHS: &[&str] = &[
     "confirmations_refuted",
     "decisions_too_late",
     "depositions",
+    "early_forces",
     "extra_rounds",
     "failures_after_promise",
     "forgettings",
     "gate_copies",
+    "hedges",
     "log_disk_full",
     "log_segments_removed",
     "log_segments_reused",
@@ -58,6 +60,8 @@ pub const RARE_PATHS: &[&str] = &[
     "sweep_accusations",
     "takeovers",
     "unprepared_records_aborted",
+    "witness_hedges",
+    "witness_refused",
 ];
 
 /// So many seeds reach every one of [`RARE_PATHS`] many times over.
