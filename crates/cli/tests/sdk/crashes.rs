@@ -3,6 +3,8 @@
 //! An owner on host 0 moves one crate from a server on host 1 to a server on host 2. All three are
 //! real processes behind tripwires. After each crash both servers are read at once, and must agree
 //! with each other, with `outcome`, and with whatever the owner was told.
+//!
+//! Every test runs on both of the paths that a vote can take.
 
 use std::time::Duration;
 
@@ -21,10 +23,22 @@ const SOURCE: HostId = 1;
 const SINK: HostId = 2;
 const CRATES: u64 = 1000;
 
-const SCRIPT: &str = "begin\ncall 1 inventory take tea 1\ncall 2 inventory add tea 1\ncommit\n";
+const MOVE: &str = "call 1 inventory take tea 1\ncall 2 inventory add tea 1\n";
+const READ: &str = "call 1 inventory count coffee\n";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Votes {
+    /// The servers are asked at commit, and write their redo then.
+    Asked,
+    /// They come with the replies, so both hosts force early. The source also reads, so it needs
+    /// witnesses. The sink is asked only for the step that holds its ballot.
+    Offered,
+}
+
+const BOTH_PATHS: [Votes; 2] = [Votes::Asked, Votes::Offered];
 
 /// Whose frame is on its way. While the sink's ballot is, the source's host has promised.
-const COMMIT_STEPS: [(HostId, &str); 13] = [
+const ASKED_STEPS: [(HostId, &str); 13] = [
     (OWNER, "Begun"),
     (OWNER, "Call"),
     (SOURCE, "Invoke"),
@@ -35,6 +49,22 @@ const COMMIT_STEPS: [(HostId, &str); 13] = [
     (SOURCE, "Prepare"),
     (SOURCE, "Write"),
     (SOURCE, "Ballot"),
+    (SINK, "Ballot"),
+    (OWNER, "Finished"),
+    (SOURCE, "End"),
+];
+
+/// From `Returned` to `Commit` the source's host has forced, and has not promised.
+const OFFERED_STEPS: [(HostId, &str); 12] = [
+    (OWNER, "Begun"),
+    (OWNER, "Call"),
+    (SOURCE, "Invoke"),
+    (SOURCE, "Write"),
+    (SOURCE, "Reply"),
+    (OWNER, "Returned"),
+    (SINK, "Write"),
+    (SINK, "Reply"),
+    (OWNER, "Commit"),
     (SINK, "Ballot"),
     (OWNER, "Finished"),
     (SOURCE, "End"),
@@ -57,18 +87,22 @@ const EVERYTHING: Victims = Victims { processes: &[OWNER, SOURCE, SINK], daemons
 
 struct Stage {
     fleet: Fleet,
+    votes: Votes,
     wires: [Tripwire; 3],
     processes: [Option<Child>; 3],
     moved: u64,
 }
 
 impl Stage {
-    async fn new() -> Self {
+    async fn new(votes: Votes) -> Self {
+        println!("{votes:?}");
         let fleet = Fleet::start(&[]).await;
         let wire = |host| Tripwire::new(fleet.path(&format!("{host}")), fleet.cluster.socket(host));
         let wires = [OWNER, SOURCE, SINK].map(wire);
-        std::fs::write(fleet.path("script"), SCRIPT).unwrap();
-        let mut stage = Self { fleet, wires, processes: Default::default(), moved: 0 };
+        wires.iter().for_each(|wire| wire.strip_offers(votes == Votes::Asked));
+        let read = if votes == Votes::Offered { READ } else { "" };
+        std::fs::write(fleet.path("script"), format!("begin\n{MOVE}{read}commit\n")).unwrap();
+        let mut stage = Self { fleet, votes, wires, processes: Default::default(), moved: 0 };
         for host in [SOURCE, SINK] {
             stage.spawn(host);
             stage.fleet.wait_for_server(host, "inventory").await;
@@ -89,11 +123,18 @@ impl Stage {
 
     /// Starts the owner, and returns when all has stopped behind this frame.
     async fn run_until(&mut self, (host, kind): (HostId, &'static str)) -> Held {
+        let holds_ballot = (host, kind) == (SINK, "Ballot");
+        self.wires[SINK as usize].strip_offers(self.votes == Votes::Asked || holds_ballot);
+        let early_forces = self.fleet.counter(SOURCE, "early_forces").await;
         let held = self.wires[host as usize].hold(kind);
         self.spawn(OWNER);
         let held = held.await;
-        if (host, kind) == (SINK, "Ballot") {
+        if holds_ballot {
             self.fleet.wait_for(SOURCE, |status| !status.in_doubt.is_empty()).await;
+        }
+        if holds_ballot || kind == "Commit" {
+            let has_forced = self.fleet.counter(SOURCE, "early_forces").await > early_forces;
+            assert_eq!(has_forced, self.votes == Votes::Offered, "it took the other path");
         }
         sleep(Duration::from_millis(20)).await;
         held
@@ -149,20 +190,22 @@ impl Stage {
 }
 
 async fn crash_at_every_step_of_commit(victims: Victims) {
-    let mut stage = Stage::new().await;
-    let mut fates = Vec::new();
-    for step in COMMIT_STEPS {
-        println!("{step:?}");
-        let held = stage.run_until(step).await;
-        stage.crash(victims, step.0, held).await;
-        fates.push(stage.verify().await);
+    for (votes, steps) in [(Votes::Asked, &ASKED_STEPS[..]), (Votes::Offered, &OFFERED_STEPS)] {
+        let mut stage = Stage::new(votes).await;
+        let mut fates = Vec::new();
+        for &step in steps {
+            println!("{step:?}");
+            let held = stage.run_until(step).await;
+            stage.crash(victims, step.0, held).await;
+            fates.push(stage.verify().await);
+        }
+        assert!(fates.contains(&false) && fates.ends_with(&[true, true]), "{fates:?}");
     }
-    assert!(fates.contains(&false) && fates.ends_with(&[true, true]), "{fates:?}");
 }
 
 /// The source dies in doubt, and the victims die while it recovers.
-async fn crash_at_every_step_of_recovery(victims: Victims) {
-    let mut stage = Stage::new().await;
+async fn crash_at_every_step_of_recovery(victims: Victims, votes: Votes) {
+    let mut stage = Stage::new(votes).await;
     for step in RECOVERY_STEPS {
         println!("{step}");
         let ballot = stage.run_until((SINK, "Ballot")).await;
@@ -204,15 +247,23 @@ async fn everything_dies_during_commit() {
 async fn something_dies_during_recovery() {
     for victims in [A_SERVER, THE_ROOT, A_SUBORDINATE, EVERYTHING] {
         println!("{victims:?}");
-        crash_at_every_step_of_recovery(victims).await;
+        for votes in BOTH_PATHS {
+            crash_at_every_step_of_recovery(victims, votes).await;
+        }
     }
 }
 
 #[tokio::test]
 async fn daemons_die_again_and_again_while_they_start() {
-    let mut stage = Stage::new().await;
+    for votes in BOTH_PATHS {
+        crash_again_and_again(votes).await;
+    }
+}
+
+async fn crash_again_and_again(votes: Votes) {
+    let mut stage = Stage::new(votes).await;
     for victims in [THE_ROOT, A_SUBORDINATE, EVERYTHING] {
-        for step in [(SINK, "Ballot"), (SOURCE, "End")] {
+        for step in [(OWNER, "Commit"), (SINK, "Ballot"), (SOURCE, "End")] {
             let held = stage.run_until(step).await;
             stage.crash(victims, step.0, held).await;
             for ms in [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32] {
@@ -226,7 +277,13 @@ async fn daemons_die_again_and_again_while_they_start() {
 
 #[tokio::test]
 async fn something_dies_during_a_checkpoint() {
-    let mut stage = Stage::new().await;
+    for votes in BOTH_PATHS {
+        crash_at_every_step_of_a_checkpoint(votes).await;
+    }
+}
+
+async fn crash_at_every_step_of_a_checkpoint(votes: Votes) {
+    let mut stage = Stage::new(votes).await;
     // Long names make a state of several chunks, and each round of writes about doubles the log.
     let skus = ["a", "b", "c", "d"].map(|letter| letter.repeat(150 << 10));
     let mut added = 0;

@@ -1,5 +1,5 @@
 //! A relay between a process and its daemon that holds up a chosen frame, so that a test can kill
-//! at an exact step.
+//! at an exact step. It can also make a store look like a server that never offers its vote.
 
 use std::{
     fmt::Debug,
@@ -24,12 +24,16 @@ use tokio::{
 
 use crate::fleet::LIMIT;
 
-/// The kind of frame to hold, and whom to tell.
-type Trap = Arc<Mutex<Option<(&'static str, oneshot::Sender<Held>)>>>;
-
 pub struct Tripwire {
     pub socket: PathBuf,
-    trap: Trap,
+    orders: Arc<Mutex<Orders>>,
+}
+
+#[derive(Default)]
+struct Orders {
+    /// The kind of frame to hold, and whom to tell.
+    trap: Option<(&'static str, oneshot::Sender<Held>)>,
+    strips_offers: bool,
 }
 
 /// A frame on its way. If this is dropped, the frame is lost and the connection closes.
@@ -44,48 +48,76 @@ impl Held {
 impl Tripwire {
     pub fn new(socket: PathBuf, daemon: PathBuf) -> Self {
         let listener = UnixListener::bind(&socket).unwrap();
-        let tripwire = Self { socket, trap: Trap::default() };
-        let trap = tripwire.trap.clone();
+        let tripwire = Self { socket, orders: Arc::default() };
+        let orders = tripwire.orders.clone();
         tokio::spawn(async move {
             while let Ok((process, _)) = listener.accept().await {
-                let (daemon, trap) = (daemon.clone(), trap.clone());
-                tokio::spawn(async move { relay(process, &daemon, &trap).await });
+                let (daemon, orders) = (daemon.clone(), orders.clone());
+                tokio::spawn(async move { relay(process, &daemon, &orders).await });
             }
         });
         tripwire
     }
 
     /// Holds the next frame of this kind, such as "Ballot", and all that follow in its direction.
+    /// "End" is that of a commit, since those of earlier readers may still be to come.
     pub fn hold(&self, kind: &'static str) -> impl Future<Output = Held> + use<> {
         let (sender, held) = oneshot::channel();
-        *self.trap.lock().unwrap() = Some((kind, sender));
+        self.orders.lock().unwrap().trap = Some((kind, sender));
         async move {
             let held = tokio::time::timeout(LIMIT, held).await;
             held.unwrap_or_else(|_| panic!("no {kind} came")).unwrap()
         }
     }
+
+    /// While this is on, the store is asked for its vote, and writes its redo only then.
+    pub fn strip_offers(&self, strips: bool) {
+        self.orders.lock().unwrap().strips_offers = strips;
+    }
 }
 
-async fn relay(mut process: UnixStream, daemon: &Path, trap: &Trap) -> io::Result<()> {
+async fn relay(mut process: UnixStream, daemon: &Path, orders: &Mutex<Orders>) -> io::Result<()> {
     let mut daemon = UnixStream::connect(daemon).await?;
     let ((requests, to_process), (notices, to_daemon)) = (process.split(), daemon.split());
+    let mut redo = Vec::new();
+    let rewrite = |request| match orders.lock().unwrap().strips_offers {
+        true => without_offer(request, &mut redo),
+        false => redo.drain(..).chain([request]).collect(),
+    };
     tokio::select! {
-        closed = pass::<Request>(requests, to_daemon, trap) => closed,
-        closed = pass::<Notice>(notices, to_process, trap) => closed,
+        closed = pass(requests, to_daemon, orders, rewrite) => closed,
+        closed = pass(notices, to_process, orders, |notice: Notice| vec![notice]) => closed,
     }
+}
+
+/// What a server that waits to be asked would send now. Its `redo` lets only replies overtake it.
+fn without_offer(mut request: Request, redo: &mut Vec<Request>) -> Vec<Request> {
+    match &mut request {
+        Request::Write(write) if write.txn.is_some() => {
+            redo.push(request);
+            return Vec::new();
+        }
+        Request::Reply(reply) => {
+            (reply.offer, reply.locks_are_logged) = (None, None);
+            return vec![request];
+        }
+        Request::Attach(attach) => attach.ends_can_wait = None,
+        _ => {}
+    }
+    redo.drain(..).chain([request]).collect()
 }
 
 async fn pass<F: Framed + Debug>(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
-    trap: &Trap,
+    orders: &Mutex<Orders>,
+    mut rewrite: impl FnMut(F) -> Vec<F>,
 ) -> io::Result<()> {
     let mut incoming = BytesMut::new();
     while from.read_buf(&mut incoming).await? > 0 {
-        while let Some(frame) = F::read(&mut incoming).unwrap() {
-            let is_it =
-                |(kind, _): &mut (&str, _)| format!("{frame:?}").split('(').next() == Some(kind);
-            let sprung = trap.lock().unwrap().take_if(is_it);
+        let frames = std::iter::from_fn(|| F::read(&mut incoming).unwrap());
+        for frame in frames.flat_map(&mut rewrite).collect::<Vec<_>>() {
+            let sprung = orders.lock().unwrap().trap.take_if(|(kind, _)| is_of(&frame, kind));
             if let Some((_, test)) = sprung {
                 let (held, released) = oneshot::channel();
                 _ = test.send(Held(held));
@@ -97,4 +129,9 @@ async fn pass<F: Framed + Debug>(
         }
     }
     Ok(())
+}
+
+fn is_of(frame: &impl Debug, kind: &str) -> bool {
+    let text = format!("{frame:?}");
+    text.split('(').next() == Some(kind) && (kind != "End" || text.contains("committed: true"))
 }
