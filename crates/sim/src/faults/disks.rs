@@ -60,7 +60,7 @@ impl World {
     }
 
     /// Whether all other hosts that share a group with this one hold what they have acknowledged.
-    /// This asks more than the fault model promises, which also counts an old copy while it runs.
+    /// An old copy is a bad disk while it runs: two of them may be a majority that has seen nothing.
     fn are_partners_sound(&self, host: HostId) -> bool {
         let placement = &self.mix.config.placement;
         let groups = placement.wards(host).chain([host]);
@@ -68,6 +68,9 @@ impl World {
         let is_sound = |other| {
             self.machine_of(other).soundness == Soundness::Sound
                 && !self.nemesis.contested.contains(&other)
+                && !self.machines[..self.current[other as usize]]
+                    .iter()
+                    .any(|old| old.host == other && old.daemon.is_some())
         };
         partners.all(|other| other == host || is_sound(other))
     }
