@@ -47,7 +47,11 @@ fn probes(hosts: u16, victim: u16, nth: u64) -> [Transaction; 2] {
     let id = PROBE_ID_FIRST + 2 * nth;
     [
         Transaction::new(id, FAULT_AT_US - HOLDER_LEAD_US, victim, vec![adds.clone(), hold]),
-        Transaction::new(id + 1, FAULT_AT_US - WAITER_LEAD_US, other(nth), vec![adds]),
+        // Only its last try counts, so a false alarm makes the figure worse but not void.
+        Transaction {
+            retries: 16,
+            ..Transaction::new(id + 1, FAULT_AT_US - WAITER_LEAD_US, other(nth), vec![adds])
+        },
     ]
 }
 
@@ -79,9 +83,12 @@ pub fn cost(mut history: History) -> Option<Cost> {
 
     let is_caught = |it: &&Attempt| it.commit_us.is_some_and(|us| us < at_us) && it.end_us > at_us;
     let caught_committing = born().filter(is_caught).count();
-    let waits =
-        attempts().filter(|it| it.id >= PROBE_ID_FIRST && it.id % 2 == 1).flat_map(|it| &it.ops);
-    let locks_free_us = waits.map(|op| since(at_us, op.done_us)).max()?;
+    let freed = |nth| {
+        let waiter = attempts().filter(|it| it.id == PROBE_ID_FIRST + 2 * nth + 1);
+        let ops = &waiter.max_by_key(|it| it.try_index)?.ops;
+        ops.iter().map(|op| since(at_us, op.done_us)).max()
+    };
+    let locks_free_us = (0..HOLDERS).map(|nth| freed(nth).unwrap_or(NEVER)).max()?;
     let answer = |it: &Attempt| since(it.begin_us.max(at_us), it.decided().map(|(_, us)| us));
     let answer_us = attempts().map(answer).max()?;
     let again = born().filter(|it| it.begin_us >= healed_us).filter_map(Attempt::committed_us);

@@ -10,6 +10,11 @@ use std::{
 
 use amalgam_daemon::{Cluster, Probe, setup::Layout};
 use anyhow::{Context, Result, ensure};
+use nix::{
+    fcntl::{FcntlArg, fcntl},
+    sys::resource::{Resource, getrlimit, setrlimit},
+    unistd::close,
+};
 
 use super::{Options, relay, saboteur::needs_rig, scratch::Scratch};
 use crate::{
@@ -37,6 +42,7 @@ pub struct Stage {
 impl Stage {
     /// Starts this machine's hosts, or the relays to them, and waits until they are ready.
     pub fn start(header: &Header, faults: &[FaultLine], options: &Options) -> Result<Self> {
+        make_room_for_files();
         let all = || (0..header.hosts).collect();
         let share: Vec<u16> = options.share.clone().map_or_else(all, |share| share.0);
         ensure!(!share.is_empty(), "the share has no hosts");
@@ -162,6 +168,15 @@ fn spec(
             .service(&cells::service_name(index), ["cells", &number].into_iter().chain(volatile));
     }
     Ok(spec)
+}
+
+/// Owners may need thousands of descriptors. The kernel's table for them grows on demand, and each time
+/// stops the thread that asks for many milliseconds, so it is grown now. Without this a run is only slower.
+fn make_room_for_files() -> Option<()> {
+    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE).ok()?;
+    setrlimit(Resource::RLIMIT_NOFILE, limit, limit).ok()?;
+    let highest = limit.min(1 << 15) as i32 - 1;
+    close(fcntl(std::io::stderr(), FcntlArg::F_DUPFD_CLOEXEC(highest)).ok()?).ok()
 }
 
 fn load_cluster(directory: &Path) -> Result<Cluster> {
