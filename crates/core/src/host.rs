@@ -2,6 +2,7 @@
 
 use amalgam_wire::{
     Abort, HostId, Reason, TxnId, VERSION,
+    deadlock::to_detector,
     local::{Refused, Request, Status, Welcome},
     peer::{Message, Pong},
 };
@@ -203,6 +204,9 @@ impl Host {
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
 
             Request::Deadlock(request) => {
+                if let Some(to_detector::Kind::Report(report)) = &request.kind {
+                    txns.note_waits(report);
+                }
                 let view = View { txns, servers: &cx.servers };
                 detector.handle_request(cx.now, session, request, &view, &mut cx.out);
             }
@@ -223,6 +227,7 @@ impl Host {
             Message::Voted(voted) => txns.handle_voted(cx, from, voted),
             Message::Witness(witness) => txns.handle_witness(cx, from, witness),
             Message::Witnessed(witnessed) => txns.handle_witnessed(cx, from, witnessed),
+            Message::Hurry(hurry) => txns.hurry(hurry.txn),
             Message::Commit(commit) => txns.handle_commit(cx, from, commit),
             Message::Abort(abort) => txns.handle_abort(cx, from, abort),
             Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),

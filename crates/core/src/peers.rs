@@ -14,17 +14,19 @@ use crate::{Config, Outbox, Time};
 
 /// A peer that has answered this recently needs no ping.
 const FRESH: Duration = Duration::from_millis(80);
-const PING_INTERVAL: Duration = Duration::from_millis(50);
+const PING_INTERVAL: Duration = Duration::from_millis(25);
+/// A peer is quiet after this share of the time after which it is down.
+const QUIET_DIVISOR: u32 = 5;
 const PING_INTERVAL_DOWN: Duration = Duration::from_millis(200);
 /// A peer that is down is pinged for this long after anybody last cared.
 const INTEREST: Duration = Duration::from_secs(30);
 /// The first ping to a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Fine,
-    /// Worth asking others about.
+    /// Worth asking others about, and aborting for if others are waiting.
     Quiet,
     /// Worth aborting for.
     Down,
@@ -125,7 +127,7 @@ impl Peers {
         let factor = if peer.answered_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
         if peer.link_lost || peer.unanswered > self.pings_max * factor {
             Health::Down
-        } else if peer.unanswered > 1 {
+        } else if peer.unanswered > (self.pings_max / QUIET_DIVISOR).max(1) * factor {
             Health::Quiet
         } else {
             Health::Fine

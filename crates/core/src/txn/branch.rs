@@ -36,6 +36,7 @@ pub(super) struct Branch {
     pub proofs_pending: u32,
     pub hearings: Vec<Hearing>,
     pub inquiry: Inquiry,
+    pub haste: Haste,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,6 +80,14 @@ pub(super) enum Records {
     None,
     Unprepared,
     Prepared,
+}
+
+/// Whether others wait for the transaction's locks, and its other hosts have been told.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Haste {
+    None,
+    Felt,
+    Spread,
 }
 
 /// The last question to the birth group.
@@ -193,6 +202,7 @@ impl Branch {
             proofs_pending: 0,
             hearings: Vec::new(),
             inquiry: Inquiry::default(),
+            haste: Haste::None,
         }
     }
 

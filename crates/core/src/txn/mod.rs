@@ -11,6 +11,7 @@ mod call;
 mod early;
 mod end;
 mod forget;
+mod hurry;
 mod inquiry;
 mod owner;
 mod vote;

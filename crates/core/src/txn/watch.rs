@@ -9,14 +9,15 @@ use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
 
 use super::{
     Manager,
-    branch::{Branch, Phase, Role},
+    branch::{Branch, Haste, Phase, Role},
     call::unreachable,
 };
-use crate::{context::Context, peers::Health, replica::Standing};
+use crate::{Time, context::Context, peers::Health, replica::Standing};
 
-const WATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// A branch that moved this recently is left alone.
+const WATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// A branch that moved this recently is left alone: in general, and if others wait for it.
 const STALLED: Duration = Duration::from_millis(50);
+const STALLED_IN_HASTE: Duration = Duration::from_millis(15);
 /// How often a branch asks for its outcome: when its birth host is in doubt, when it has voted,
 /// and when it only wants to be sure that it is no orphan.
 const ASK_URGENTLY: Duration = Duration::from_millis(100);
@@ -32,9 +33,7 @@ impl Manager {
         self.watch_at = cx.now + WATCH_INTERVAL;
         self.expire_questions(cx);
         let now = cx.now;
-        for txn in
-            self.select(|branch| now.since(branch.since) >= STALLED || branch.deadline <= now)
-        {
+        for txn in self.select(|branch| branch.is_stalled(now) || branch.deadline <= now) {
             self.look_at(cx, txn);
         }
     }
@@ -64,8 +63,9 @@ impl Manager {
                 self.fail(cx, txn, Abort::new(Reason::Timeout, late));
             }
             _ => {
-                let down =
-                    branch.depends_on().find(|&host| cx.peers.watch(cx.now, host) == Health::Down);
+                branch.spread_haste(cx);
+                let fatal = if branch.haste == Haste::None { Health::Down } else { Health::Quiet };
+                let down = branch.depends_on().find(|&host| cx.peers.watch(cx.now, host) >= fatal);
                 if !branch.is_root()
                     && let Some(widely) = branch.inquiry_due(cx)
                 {
@@ -94,6 +94,10 @@ impl Manager {
 }
 
 impl Branch {
+    fn is_stalled(&self, now: Time) -> bool {
+        now.since(self.since) >= if self.haste == Haste::None { STALLED } else { STALLED_IN_HASTE }
+    }
+
     /// Whether it is time to ask for the outcome, and if so, whether to ask the guardians too.
     fn inquiry_due(&mut self, cx: &mut Context) -> Option<bool> {
         let is_quiet = cx.peers.watch(cx.now, self.txn.birth) != Health::Fine;

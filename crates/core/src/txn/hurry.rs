@@ -1,0 +1,49 @@
+//! A transaction that others wait for does not wait for a silent host.
+//!
+//! Whoever queues behind it holds locks too, so the number of stuck transactions doubles every few
+//! tens of milliseconds. By the time that a host counts as down, every hot lock in the fleet would
+//! be taken. A transaction that is in nobody's way can afford to see whether it was only a stall.
+
+use amalgam_wire::{
+    TxnId,
+    deadlock::{Report, Standing, change::Kind},
+    peer::Hurry,
+};
+
+use super::{
+    Manager,
+    branch::{Branch, Haste},
+};
+use crate::context::Context;
+
+impl Manager {
+    /// A server reports the holders of a lock once somebody has waited for it for a while.
+    pub fn note_waits(&mut self, report: &Report) {
+        for change in &report.changes {
+            if let Some(Kind::Put(claim)) = &change.kind
+                && claim.standing() == Standing::Holding
+            {
+                self.hurry(claim.txn);
+            }
+        }
+    }
+
+    pub fn hurry(&mut self, txn: TxnId) {
+        if let Some(branch) = self.branches.get_mut(&txn) {
+            branch.haste = branch.haste.max(Haste::Felt);
+        }
+    }
+}
+
+impl Branch {
+    /// Tells the hosts where it may be stuck. Only a branch that has stalled does, so the usual
+    /// wait for a lock costs no message.
+    pub(super) fn spread_haste(&mut self, cx: &mut Context) {
+        if self.haste == Haste::Felt {
+            self.haste = Haste::Spread;
+            for host in self.superior().into_iter().chain(self.callees()) {
+                cx.send(host, Hurry { txn: self.txn });
+            }
+        }
+    }
+}
