@@ -37,6 +37,8 @@ pub(super) struct Branch {
     pub hearings: Vec<Hearing>,
     pub inquiry: Inquiry,
     pub haste: Haste,
+    /// It is the root of a retry, and gives its token back if it commits.
+    pub has_token: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -203,6 +205,7 @@ impl Branch {
             hearings: Vec::new(),
             inquiry: Inquiry::default(),
             haste: Haste::None,
+            has_token: false,
         }
     }
 

@@ -71,6 +71,9 @@ impl Manager {
         }
         if branch.is_root() {
             cx.out.count(aborts_counter(abort.reason()));
+            if abort.reason() == Reason::Deadlock {
+                self.retries.note_victim(branch.age);
+            }
         }
         branch.tell_owner(cx, Outcome::Aborted, Some(&abort));
         if let Some(owner) = branch.owner() {
@@ -94,6 +97,7 @@ impl Manager {
         let delayed = branch.delayed && may_linger;
         if branch.is_root() {
             cx.out.count("commits");
+            self.retries.note_commit(branch.has_token);
         }
         branch.log_end(cx, true);
         branch.tell_owner(cx, Outcome::Committed, None);

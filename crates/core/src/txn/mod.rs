@@ -14,6 +14,7 @@ mod forget;
 mod hurry;
 mod inquiry;
 mod owner;
+mod retries;
 mod vote;
 mod watch;
 mod witness;
@@ -25,6 +26,7 @@ use self::{
     branch::{Asking, Branch, Member, Phase, Records, Role},
     forget::Forgetter,
     inquiry::Questions,
+    retries::Retries,
     witness::Hearings,
 };
 use crate::{
@@ -53,6 +55,7 @@ pub(crate) struct Manager {
 
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,
+    retries: Retries,
     hearings: Hearings,
     questions: Questions,
     forgetter: Forgetter,
@@ -206,6 +209,7 @@ impl Manager {
         if self.watch_at <= cx.now {
             self.watch(cx);
         }
+        self.start_retries(cx);
         self.hedge_hearings(cx);
         self.send_inquiries(cx);
         self.tend_milestones(cx);
@@ -215,7 +219,7 @@ impl Manager {
         let busy = !self.branches.is_empty() || !self.questions.is_empty();
         let times =
             [busy.then_some(self.watch_at), self.hearings.wake_at(), self.forgetter.wake_at()];
-        times.into_iter().flatten().min()
+        times.into_iter().flatten().chain(self.retries.wake_at()).min()
     }
 
     fn select(&self, wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {

@@ -10,6 +10,7 @@ use amalgam_wire::{
 use super::{
     Manager,
     branch::{Branch, Phase, Role},
+    retries::Turn,
 };
 use crate::{SessionId, context::Context, replica::Standing};
 
@@ -18,9 +19,31 @@ const BACKLOG_BYTES_MAX: usize = 64 << 20;
 
 impl Manager {
     pub fn begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
+        if self.retries.needs_token(&begin) && self.retries.len() < cx.config.transactions_max {
+            self.retries.push(cx.now, session, begin);
+        } else {
+            self.start(cx, session, begin, false);
+        }
+    }
+
+    pub(super) fn start_retries(&mut self, cx: &mut Context) {
+        while let Some(turn) = self.retries.poll(cx.now) {
+            match turn {
+                Turn::Go(session, begin) => self.start(cx, session, begin, true),
+                Turn::GiveUp(session, Begin { tag, .. }) => {
+                    cx.out.count("retries_refused");
+                    let abort = Abort::new(Reason::Overload, "too many retries are failing");
+                    cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context, session: SessionId, begin: Begin, has_token: bool) {
         let tag = begin.tag;
-        let crowded = self.roots + self.failed.len() >= cx.config.transactions_max;
-        if let Err(abort) = self.admit(cx, crowded) {
+        let unfinished =
+            self.roots + self.failed.len() + if has_token { 0 } else { self.retries.len() };
+        if let Err(abort) = self.admit(cx, unfinished >= cx.config.transactions_max) {
             return cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
         }
         self.last_txn += 1;
@@ -28,7 +51,8 @@ impl Manager {
         let age = begin.age.unwrap_or(cx.now.0);
         let role = Role::Root { owner: Some(session), commit: None };
         let deadline = cx.now + Duration::from_millis(begin.timeout_ms.into());
-        self.branches.insert(txn, Branch::new(txn, txn.stamp(), age, role, cx.now, deadline));
+        let branch = Branch::new(txn, txn.stamp(), age, role, cx.now, deadline);
+        self.branches.insert(txn, Branch { has_token, ..branch });
         self.roots += 1;
         cx.notify(session, Begun { tag, txn, age });
     }
@@ -83,6 +107,7 @@ impl Manager {
             }
             self.fail(cx, txn, Abort::new(Reason::Requested, "its owner has gone"));
         }
+        self.retries.forget(session);
         self.failed.retain(|_, (owner, _)| *owner != session);
     }
 
