@@ -29,7 +29,7 @@ const READ_FRAMES_MAX: usize = 1024;
 pub struct Limits {
     /// About a segment.
     pub frame_bytes: usize,
-    /// One step of reading, pulling or cleaning.
+    /// One step of reading, pulling or cleaning, and what gathers for a guardian that rests.
     pub chunk_bytes: usize,
     /// One batch or append, unless a single record is larger.
     pub batch_bytes: usize,

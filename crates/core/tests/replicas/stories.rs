@@ -89,8 +89,11 @@ fn a_force_costs_one_message_each_way_for_each_guardian_and_then_all_is_quiet() 
 
 #[test]
 fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
-    for host in 0..4 {
+    for (host, are_steady) in (0..4).flat_map(|host| [(host, false), (host, true)]) {
         let mut world = open(0, 4);
+        if are_steady {
+            world.weather.slow_disks.extend((0..4).map(|host| (host, ms(1))));
+        }
         let usual = (0..50).map(|_| world.force(1)).max().unwrap();
         let before = world.messages_sent;
         (0..100).for_each(|_| _ = world.force(1));
@@ -98,7 +101,9 @@ fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
 
         world.weather.slow_disks.insert(host, ms(500));
         assert!(world.force(1) < usual * 3, "host {host}");
-        assert!((0..50).all(|_| world.force(1) <= usual), "host {host}");
+        // Among disks that take random times, any fifty forces may set a record by chance.
+        let limit = if are_steady { usual } else { usual * 3 / 2 };
+        assert!((0..50).all(|_| world.force(1) <= limit), "host {host}");
     }
 }
 

@@ -97,7 +97,7 @@ impl Group {
             Body::Poll(poll) => return rest.poll = Some(poll),
             other => Some(other),
         };
-        let is_full = rest.append_bytes >= turn.disk.limits.batch_bytes;
+        let is_full = rest.append_bytes >= turn.disk.limits.chunk_bytes;
         if let Some(body) = urgent {
             self.send(to, body, turn);
         }
