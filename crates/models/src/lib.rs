@@ -1,4 +1,4 @@
-//! Small models of the three protocols whose safety is hardest to see, each explored in full.
+//! Small models of the protocols whose safety is hardest to see, each explored in full.
 //!
 //! A model states the protocol's rules, and can leave out any one of them. The tests show that the
 //! promises hold with all the rules, and that each omission has a counter-example: so every rule
@@ -9,6 +9,7 @@
 mod commit;
 mod deadlock;
 mod gate;
+mod witness;
 
 use std::{fmt::Debug, hash::Hash};
 

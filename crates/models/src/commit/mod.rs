@@ -30,11 +30,17 @@ enum Rule {
     ObeyOnlyWhoAsked,
     AskBeforeForgetting,
     ForceBeforeNoDoubts,
+    /// A branch that forced early and is found after a restart may lack later work, so it only waits.
+    RecoveredNeverVotes,
+    /// A repeated call starts no orphan, which an early force and a restart would make look promised.
+    CallsRunOnce,
 }
 
 #[derive(Debug)]
 struct Commit {
     without: Option<Rule>,
+    /// Branches may force before they are asked. Otherwise calls may run twice, and do no harm.
+    forces_early: bool,
 }
 
 impl Commit {
@@ -82,6 +88,7 @@ impl Model for Commit {
         actions.extend(cluster.messages.iter().copied().map(Deliver));
         for host in [MIDDLE, LEAF] {
             actions.extend([GiveUp(host), Force(host), SayNoDoubts(host)]);
+            actions.extend(self.forces_early.then_some(ForceEarly(host)));
             actions.extend((0..=cluster.entries()).map(|applied| Inquire(host, applied)));
             actions.extend((cluster.restarts < RESTARTS_MAX).then_some(Restart(host)));
         }
@@ -110,7 +117,9 @@ impl Model for Commit {
 
 #[test]
 fn commit_is_atomic_and_never_stranded() {
-    assert_eq!(broken_property(Commit { without: None }), None);
+    for forces_early in [false, true] {
+        assert_eq!(broken_property(Commit { without: None, forces_early }), None);
+    }
 }
 
 #[test]
@@ -120,6 +129,15 @@ fn every_rule_is_needed() {
     for rule in
         rules.into_iter().chain([ObeyOnlyWhoAsked, AskBeforeForgetting, ForceBeforeNoDoubts])
     {
-        assert!(broken_property(Commit { without: Some(rule) }).is_some(), "{rule:?}");
+        let model = Commit { without: Some(rule), forces_early: false };
+        assert!(broken_property(model).is_some(), "{rule:?}");
+    }
+}
+
+#[test]
+fn an_early_force_needs_two_more() {
+    for rule in [Rule::RecoveredNeverVotes, Rule::CallsRunOnce] {
+        let model = Commit { without: Some(rule), forces_early: true };
+        assert!(broken_property(model).is_some(), "{rule:?}");
     }
 }

@@ -33,7 +33,7 @@ enum Entry {
 /// Each names the subordinate that it goes to or comes from.
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Message {
-    Call { host: usize, call: u8 },
+    Call { host: usize, call: u8, superior: u8 },
     Return { host: usize, call: u8, branch: u8 },
     Prepare { host: usize, branch: u8, superior: u8 },
     Voted { host: usize },
@@ -49,13 +49,17 @@ pub struct Branch {
     /// The stamp of the superior's branch that asked for the vote.
     asked_by: Option<u8>,
     promised: bool,
+    forced_early: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct Host {
     branch: Option<Branch>,
-    /// What a restart finds: a promise whose end has not been forced.
+    /// What a restart finds, and must take for a promise, since its end has not been forced.
     on_disk: Option<Branch>,
+    /// The calls that have run, a bit each. A real host may forget them when it restarts, because
+    /// no call reaches two runs.
+    served: u8,
     stamps: u8,
     said_no_doubts: bool,
     /// What only the model knows: the work of each branch that committed here.
@@ -85,6 +89,7 @@ pub enum Step {
     Inquire(usize, usize),
     GiveUp(usize),
     Force(usize),
+    ForceEarly(usize),
     Restart(usize),
     SayNoDoubts(usize),
     Forget,
@@ -101,7 +106,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Self {
-        Self { messages: [Message::Call { host: MIDDLE, call: 0 }].into(), ..Self::default() }
+        let first = Message::Call { host: MIDDLE, call: 0, superior: ROOT_STAMP };
+        Self { messages: [first].into(), ..Self::default() }
     }
 
     pub fn entries(&self) -> usize {
@@ -166,6 +172,7 @@ impl Cluster {
                 self.end(rules, host, false)?;
             }
             Step::Force(host) => self.hosts[host].force(),
+            Step::ForceEarly(host) => self.hosts[host].force_early()?,
             Step::Restart(host) => self.restart(host),
             Step::SayNoDoubts(host) if has_ended => self.hosts[host].say_no_doubts(rules)?,
             Step::Forget if has_ended && !self.log.contains(&Entry::Forget) => {
@@ -180,7 +187,12 @@ impl Cluster {
 
     fn deliver(&mut self, rules: &Commit, message: Message) -> Option<()> {
         let reply = match message {
-            Message::Call { host, call } => self.hosts[host].serve(host, call)?,
+            Message::Call { host, call, superior } => {
+                if rules.forces_early && rules.keeps(Rule::CallsRunOnce) {
+                    self.hosts[host].refuse_repeat(call, superior)?;
+                }
+                self.hosts[host].serve(host, call)?
+            }
             Message::Return { host: MIDDLE, call, branch } => {
                 self.root_hears(rules, call, branch)?
             }
@@ -191,6 +203,8 @@ impl Cluster {
             Message::Prepare { host, branch, superior } => {
                 let mine = self.hosts[host].branch.as_mut()?;
                 (mine.stamp == branch || !rules.keeps(Rule::Stamps)).then_some(())?;
+                let is_recovered = mine.promised && mine.asked_by.is_none();
+                (!is_recovered || !rules.keeps(Rule::RecoveredNeverVotes)).then_some(())?;
                 mine.asked_by.get_or_insert(superior);
                 if host == LEAF {
                     self.hosts[LEAF].promise(LEAF)?
@@ -218,7 +232,7 @@ impl Cluster {
         match (self.root, call) {
             (Root::FirstCall, 0) => {
                 self.root = Root::SecondCall(branch);
-                Some(Message::Call { host: MIDDLE, call: 1 })
+                Some(Message::Call { host: MIDDLE, call: 1, superior: ROOT_STAMP })
             }
             (Root::SecondCall(first), 1) if first == branch || !rules.keeps(Rule::Stamps) => {
                 self.root = Root::Voting;
@@ -245,7 +259,8 @@ impl Cluster {
 
     fn restart(&mut self, restarted: usize) {
         self.restarts += 1;
-        self.hosts[restarted].branch = self.hosts[restarted].on_disk;
+        let host = &mut self.hosts[restarted];
+        host.branch = host.on_disk.map(|branch| Branch { promised: true, ..branch });
         self.messages.retain(|message| match *message {
             Message::Return { host, .. } | Message::Voted { host } => host != restarted + 1,
             Message::Call { host, .. }
@@ -257,16 +272,23 @@ impl Cluster {
 }
 
 impl Host {
+    /// A call may go on in the branch where it began, and run in no other.
+    fn refuse_repeat(&mut self, call: u8, superior: u8) -> Option<()> {
+        let bit = 1 << (2 * superior + call);
+        let goes_on = self.branch.is_some_and(|branch| branch.work & 1 << call != 0);
+        (goes_on || self.served & bit == 0).then(|| self.served |= bit)
+    }
+
     /// The middle returns once the leaf has.
     fn serve(&mut self, host: usize, call: u8) -> Option<Message> {
         if self.branch.is_none() && self.stamps < BRANCHES_MAX {
             self.branch = Some(Branch { stamp: self.stamps, ..Branch::default() });
             self.stamps += 1;
         }
-        let branch = self.branch.as_mut().filter(|branch| branch.asked_by.is_none())?;
+        let branch = self.branch.as_mut().filter(|it| it.asked_by.is_none() && !it.promised)?;
         branch.work |= 1 << call;
         Some(match branch.subordinate {
-            None if host == MIDDLE => Message::Call { host: LEAF, call: 0 },
+            None if host == MIDDLE => Message::Call { host: LEAF, call: 0, superior: branch.stamp },
             _ => Message::Return { host, call, branch: branch.stamp },
         })
     }
@@ -277,8 +299,16 @@ impl Host {
         Some(Message::Voted { host })
     }
 
+    fn force_early(&mut self) -> Option<()> {
+        self.branch.as_mut()?.forced_early = true;
+        self.force();
+        Some(())
+    }
+
     fn force(&mut self) {
-        self.on_disk = self.branch.filter(|branch| branch.promised);
+        let logged = self.branch.filter(|branch| branch.promised || branch.forced_early);
+        self.on_disk =
+            logged.map(|it| Branch { asked_by: it.asked_by.filter(|_| it.promised), ..it });
     }
 
     fn say_no_doubts(&mut self, rules: &Commit) -> Option<()> {
