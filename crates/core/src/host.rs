@@ -228,6 +228,7 @@ impl Host {
             Message::Witness(witness) => txns.handle_witness(cx, from, witness),
             Message::Witnessed(witnessed) => txns.handle_witnessed(cx, from, witnessed),
             Message::Hurry(hurry) => txns.hurry(hurry.txn),
+            Message::Replaced(replaced) => txns.handle_replaced(cx, replaced),
             Message::Commit(commit) => txns.handle_commit(cx, from, commit),
             Message::Abort(abort) => txns.handle_abort(cx, from, abort),
             Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),

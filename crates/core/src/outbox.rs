@@ -66,7 +66,9 @@ impl Outbox {
         let message = message.into();
         self.count(match message {
             Message::Call(_) | Message::Return(_) => "messages_calls",
-            Message::Witness(_) | Message::Witnessed(_) => "messages_witnesses",
+            Message::Witness(_) | Message::Witnessed(_) | Message::Replaced(_) => {
+                "messages_witnesses"
+            }
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
             Message::Ping(_) | Message::Pong(_) => "messages_pings",
             Message::Replica(_) => "messages_replicas",

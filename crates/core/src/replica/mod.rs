@@ -199,13 +199,10 @@ impl Replicas {
         self.groups[OWN].store.promises.incarnations[WARD]
     }
 
-    /// This host guards `ward`, has passed the gate, and knows of no later incarnation of it.
-    pub fn knows_no_successor(&self, ward: HostId, incarnation: u64) -> bool {
-        let group = self.groups[OWN + 1..].iter().find(|group| group.store.group == ward);
-        group.is_some_and(|group| {
-            group.is_caught_up(&self.shared.disk)
-                && group.store.promises.incarnations[WARD] <= incarnation
-        })
+    /// The latest incarnation of `ward` that this host knows, if it guards it and has passed the gate.
+    pub fn incarnation_of(&self, ward: HostId) -> Option<u64> {
+        let group = self.groups[OWN + 1..].iter().find(|group| group.store.group == ward)?;
+        group.is_caught_up(&self.shared.disk).then(|| group.store.promises.incarnations[WARD])
     }
 
     /// Whether this host can commit.

@@ -10,10 +10,14 @@ use std::collections::VecDeque;
 
 use amalgam_wire::{
     HostId, TxnId,
-    peer::{Witness, Witnessed},
+    peer::{Replaced, Witness, Witnessed},
 };
 
-use super::{Manager, branch::Branch, call::unreachable};
+use super::{
+    Manager,
+    branch::Branch,
+    call::{lost_its_part, unreachable},
+};
 use crate::{Time, context::Context, hedge::Hedge, peers::Health};
 
 /// The question about one subordinate, until enough of its guardians have answered.
@@ -61,20 +65,36 @@ impl Hearings {
 }
 
 impl Manager {
-    /// A guardian answers only in favour.
     pub fn handle_witness(&self, cx: &mut Context, from: HostId, witness: Witness) {
         let Witness { txn, ward, incarnation } = witness;
-        if cx.replicas.knows_no_successor(ward, incarnation) {
-            cx.send(from, Witnessed { txn, ward });
+        let Some(latest) = cx.replicas.incarnation_of(ward) else { return };
+        if latest <= incarnation {
+            cx.send(from, Witnessed { txn, ward, incarnation });
         } else {
             cx.out.count("witness_refused");
+            cx.send(from, Replaced { txn, ward });
+        }
+    }
+
+    /// An old copy that only reads would never hear of its successor, and would spoil every
+    /// transaction that reaches it. So it is told to ask its group, whose answer stops it.
+    pub fn handle_replaced(&mut self, cx: &mut Context, replaced: Replaced) {
+        let Replaced { txn, ward } = replaced;
+        if ward == cx.config.host {
+            cx.replicas.confirm();
+        } else if let Some(branch) = self.branches.get(&txn)
+            && branch.hearings.iter().any(|hearing| hearing.ward == ward)
+        {
+            cx.send(ward, replaced);
+            self.fail(cx, txn, lost_its_part(ward));
         }
     }
 
     pub fn handle_witnessed(&mut self, cx: &mut Context, from: HostId, witnessed: Witnessed) {
-        let Witnessed { txn, ward } = witnessed;
+        let Witnessed { txn, ward, incarnation } = witnessed;
         let Some(branch) = self.branches.get_mut(&txn) else { return };
-        let Some(at) = branch.hearings.iter().position(|it| it.ward == ward) else { return };
+        let is_it = |it: &Hearing| (it.ward, it.incarnation) == (ward, incarnation);
+        let Some(at) = branch.hearings.iter().position(is_it) else { return };
         let hearing = &mut branch.hearings[at];
         hearing.missing -= hearing.silent.extract_if(.., |host| *host == from).count();
         if hearing.missing == 0 {

@@ -2,6 +2,8 @@
 //! servers, and a network that the story can stop at any message.
 
 mod commit;
+mod early;
 mod offers;
 mod stage;
 mod survival;
+mod witnesses;

@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use amalgam_core::{Config, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage};
+use amalgam_core::{
+    Config, Fatal, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage,
+};
 use amalgam_wire::{
     Answer, HostId, Outcome, Reason, Style, TxnId, VERSION, Vote,
     local::{self, Notice, Request},
@@ -44,6 +46,9 @@ pub struct Stage {
     notices: BTreeMap<SessionId, VecDeque<Notice>>,
     next_lsns: BTreeMap<SessionId, u64>,
     offers: BTreeMap<SessionId, (TxnId, Vote)>,
+    /// The servers that hold read locks besides what they write.
+    pub readers: Vec<Process>,
+    old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
     pub lost: Vec<(HostId, HostId, Message)>,
@@ -71,6 +76,8 @@ impl Stage {
             notices: BTreeMap::new(),
             next_lsns: BTreeMap::new(),
             offers: BTreeMap::new(),
+            readers: Vec::new(),
+            old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
             counter: 0,
@@ -102,6 +109,23 @@ impl Stage {
         self.settle();
     }
 
+    /// While the host is paused, a successor starts from an empty disk and `lives`. Then the old
+    /// copy wakes up, and is the one that everybody reaches.
+    pub fn supplant(&mut self, host: HostId, lives: impl FnOnce(&mut Self)) {
+        let at = host as usize;
+        let old = (self.hosts[at].take(), std::mem::take(&mut self.disks[at]));
+        self.boot(host);
+        self.pass_ms(30);
+        assert!(self.status(host).open);
+        lives(self);
+        (self.hosts[at], self.disks[at]) = old;
+        self.old_copy = Some(host);
+    }
+
+    pub fn is_up(&self, host: HostId) -> bool {
+        self.hosts[host as usize].is_some()
+    }
+
     /// From now on the network loses these messages, and no others.
     pub fn lose(&mut self, filter: impl Fn(HostId, HostId, &Message) -> bool + 'static) {
         self.loses = Box::new(filter);
@@ -109,6 +133,14 @@ impl Stage {
 
     pub fn heal(&mut self) {
         self.lose(|_, _, _| false);
+    }
+
+    /// Heals the network, and what it has lost turns up after all.
+    pub fn deliver_lost(&mut self) {
+        self.heal();
+        for (from, to, message) in std::mem::take(&mut self.lost) {
+            self.input(to, Input::Message(from, message));
+        }
     }
 
     pub fn input(&mut self, host: HostId, input: Input) {
@@ -147,6 +179,9 @@ impl Stage {
                 return self.notices.entry(session).or_default().push_back(notice);
             }
             Output::Close(_) => return,
+            Output::Stop(Fatal::Replaced) if self.old_copy == Some(from) => {
+                return self.hosts[from as usize] = None;
+            }
             Output::Stop(fatal) => panic!("host {from} stopped: {fatal}"),
             Output::Message(to, message) if (self.loses)(from, to, &message) => {
                 return self.lost.push((from, to, message));
@@ -245,7 +280,8 @@ impl Stage {
             self.write(server, txn);
         }
         let result = Answer::Reply(Default::default()).into();
-        let (offer, locks_are_logged) = (offer.map(|(_, vote)| vote.into()), Some(true));
+        let offer = offer.map(|(_, vote)| vote.into());
+        let locks_are_logged = Some(!self.readers.contains(&server));
         self.ask(server, local::Reply { call, result, offer, locks_are_logged });
     }
 
