@@ -38,7 +38,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let (rate, seconds) = (f64::from(args.rate), f64::from(args.seconds));
     let workload = Workload::new(args.hosts, 3, rate, seconds, args.seed);
-    let options = Options { peak_rate: rate, warm_up_us: convoy::BUILT_US, ..Options::default() };
+    let warm_up_us = convoy::BUILT_US;
+    let timed_until_us = Some(warm_up_us + u64::from(args.seconds) * 1_000_000);
+    let options = Options { peak_rate: rate, warm_up_us, timed_until_us, ..Options::default() };
     println!(
         "| waits | aborted | others' p50 | others' p99 | daemons' cores | detector messages a second \
          | cycles | victims | broken in, p50 | p99 |"

@@ -87,10 +87,14 @@ fn passes(case: Case, args: &Args) -> bool {
             show(&name(WAITS / 4), &few, few.victims == 0)
                 & show(&name(WAITS), &many, many.victims == 0 && linear)
         }),
-        Case::Ring => all([0, 3000], |spread_ms| {
-            let ring = cases::ring(seed, 1000, Duration::from_millis(spread_ms));
-            show(&format!("ring of 1,000, formed in {spread_ms} ms"), &ring, ring.victims == 1)
-        }),
+        Case::Ring => {
+            all([(0, 0.0), (3000, 0.0), (3000, 0.01), (3000, 0.05)], |(spread_ms, mishap)| {
+                let ring = cases::ring(seed, 1000, Duration::from_millis(spread_ms), mishap);
+                let name =
+                    format!("ring of 1,000, formed in {spread_ms} ms, {mishap} of messages lost");
+                show(&name, &ring, ring.victims == 1)
+            })
+        }
         Case::Knot => all([2, 4, 20], |degree| {
             let knot = cases::knot(seed, WAITS, degree);
             show(&format!("knot of 20,000 waits, {degree} for each member"), &knot, true)

@@ -37,8 +37,9 @@ pub fn trace(workload: &Workload, waits: u64, cycles: u64) -> Trace {
     let seconds = (BUILT_US + timed_us) as f64 / 1e6;
     let mut trace = Workload { seconds, ..workload.clone() }.trace().collect();
     let mut rng = SmallRng::seed_from_u64(workload.seed);
+    let release_us = BUILT_US + timed_us + CYCLE_PAUSE_US;
     for queue in 0..waits / QUEUE_LENGTH {
-        trace.transactions.extend(convoy(workload.hosts, queue, BUILT_US + timed_us, &mut rng));
+        trace.transactions.extend(convoy(workload.hosts, queue, release_us, &mut rng));
     }
     for nth in 0..cycles {
         let at_us = BUILT_US - CYCLE_PAUSE_US + timed_us * nth / cycles;

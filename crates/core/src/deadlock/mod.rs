@@ -178,10 +178,10 @@ impl Detector {
             Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, from, read)),
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
-                search.handle_sighting(now, from, sighting, post);
+                search.handle_sighting(from, sighting, post);
             }),
             Kind::QueueRead(read) => searches.advance(now, topic, post, out, |search, post| {
-                search.handle_queue(now, read, post);
+                search.handle_queue(read, post);
             }),
             Kind::Leads(leads) => searches.advance(now, topic, post, out, |search, post| {
                 search.handle_leads(leads, post);

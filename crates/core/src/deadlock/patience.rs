@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-const FIRST_SILENCE: Duration = Duration::from_millis(25);
+pub(super) const FIRST_SILENCE: Duration = Duration::from_millis(25);
 
 /// Each silence is twice as long as the last, so all of them take 775 ms.
 const SILENCES_MAX: u32 = 5;
@@ -16,18 +16,17 @@ pub(super) struct Patience {
 }
 
 impl Patience {
-    /// As of an answer, or of the first question.
+    /// For a question that is asked now.
     pub fn new(now: Time) -> Self {
-        Self { due: now + FIRST_SILENCE, silences: 0 }
+        Self::due_at(now + FIRST_SILENCE)
+    }
+
+    pub fn due_at(due: Time) -> Self {
+        Self { due, silences: 0 }
     }
 
     pub fn due(self) -> Time {
         self.due
-    }
-
-    /// For one who has many questions out, and is in no hurry to repeat them all.
-    pub fn long(now: Time) -> Self {
-        Self { due: now + FIRST_SILENCE * 2, silences: 1 }
     }
 
     /// Notes that nothing came in time, and says whether to ask again.

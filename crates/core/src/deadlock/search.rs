@@ -4,7 +4,7 @@
 //! and those hosts say in which queues it waits. There are no rounds: each answer is followed as it
 //! comes, so a silent host holds up only what lies beyond it.
 
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
@@ -14,7 +14,12 @@ use amalgam_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{budget::Purpose, graph, patience::Patience, post::Post};
+use super::{
+    budget::Purpose,
+    graph,
+    patience::{FIRST_SILENCE, Patience},
+    post::Post,
+};
 use crate::Time;
 
 /// A quick search stops at this many waits from its start, or at this many questions.
@@ -39,34 +44,30 @@ enum Kind {
     Sweep { rank: u64 },
 }
 
-impl Kind {
-    fn patience(self, now: Time) -> Patience {
-        match self {
-            Self::Quick { .. } => Patience::new(now),
-            Self::Sweep { .. } => Patience::long(now),
-        }
-    }
+struct Pending {
+    /// How many waits led to it.
+    depth: u32,
+    /// Runs from the first tick that finds it unanswered.
+    patience: Option<Patience>,
 }
 
 pub(super) struct Search {
     id: u64,
     kind: Kind,
     asked: FxHashSet<Question>,
-    /// With how many waits led to each.
-    unanswered: FxHashMap<Question, u32>,
+    unanswered: FxHashMap<Question, Pending>,
     leads_awaited: u32,
     queues: FxHashMap<QueueId, Queue>,
     /// Those whose roots have vouched for them, and the queues in which a sweep saw them wait.
     active: FxHashMap<TxnId, Vec<QueueId>>,
     /// It has learned something since it last looked for cycles.
     news: bool,
-    pub patience: Patience,
 }
 
 impl Search {
     /// Looks for short cycles through `origin`: from one of its waits, or else from all of them.
-    pub fn quick(now: Time, id: u64, origin: TxnId, wait: Option<Queue>, post: &mut Post) -> Self {
-        let mut search = Self::new(now, id, Kind::Quick { origin });
+    pub fn quick(id: u64, origin: TxnId, wait: Option<Queue>, post: &mut Post) -> Self {
+        let mut search = Self::new(id, Kind::Quick { origin });
         match wait {
             Some(excerpt) => search.add_excerpt(origin, excerpt, 0, post),
             None => search.follow(origin, 0, post),
@@ -75,13 +76,13 @@ impl Search {
     }
 
     /// Looks for every cycle that these queues lead to.
-    pub fn sweep(now: Time, id: u64, rank: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
-        let mut search = Self::new(now, id, Kind::Sweep { rank });
+    pub fn sweep(id: u64, rank: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
+        let mut search = Self::new(id, Kind::Sweep { rank });
         queues.into_iter().for_each(|queue| search.ask(Question::Read(queue), 0, post));
         search
     }
 
-    fn new(now: Time, id: u64, kind: Kind) -> Self {
+    fn new(id: u64, kind: Kind) -> Self {
         Self {
             id,
             kind,
@@ -91,7 +92,6 @@ impl Search {
             queues: FxHashMap::default(),
             active: FxHashMap::default(),
             news: false,
-            patience: kind.patience(now),
         }
     }
 
@@ -111,9 +111,9 @@ impl Search {
         self.unanswered.is_empty()
     }
 
-    pub fn handle_sighting(&mut self, now: Time, from: HostId, seen: Sighting, post: &mut Post) {
+    pub fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) {
         let Sighting { txn, active, callees, queues, excerpts } = seen;
-        let Some(depth) = self.answered(now, Question::Seek(from, txn)) else { return };
+        let Some(depth) = self.answered(Question::Seek(from, txn)) else { return };
         if active {
             self.active.entry(txn).or_default();
         }
@@ -128,8 +128,8 @@ impl Search {
         }
     }
 
-    pub fn handle_queue(&mut self, now: Time, read: QueueRead, post: &mut Post) {
-        let Some(depth) = self.answered(now, Question::Read(read.id)) else { return };
+    pub fn handle_queue(&mut self, read: QueueRead, post: &mut Post) {
+        let Some(depth) = self.answered(Question::Read(read.id)) else { return };
         let Some(queue) = read.queue else { return };
         if let Some(forerunner) = read.forerunner
             && depth > 0
@@ -160,9 +160,35 @@ impl Search {
         leads
     }
 
-    pub fn ask_again(&mut self, post: &mut Post) {
+    /// How long an answer may take before its question is repeated, at least.
+    pub fn tick(&self) -> Duration {
+        match self.kind {
+            Kind::Quick { .. } => FIRST_SILENCE / 2,
+            Kind::Sweep { .. } => FIRST_SILENCE,
+        }
+    }
+
+    /// Repeats or gives up each question that has been out for long, whatever else comes in. Says
+    /// whether only such questions are left.
+    pub fn handle_tick(&mut self, now: Time, post: &mut Post) -> bool {
+        let (mut overdue, mut stalled) = (Vec::new(), true);
+        self.unanswered.retain(|&question, Pending { patience, .. }| {
+            stalled &= patience.is_some();
+            match patience {
+                None => *patience = Some(Patience::due_at(now)),
+                Some(patience) if patience.due() > now => {}
+                Some(patience) => {
+                    if !patience.persist(now) {
+                        return false;
+                    }
+                    overdue.push(question);
+                }
+            }
+            true
+        });
         self.leads_awaited = 0;
-        self.unanswered.keys().for_each(|&question| _ = self.send(question, post));
+        overdue.into_iter().for_each(|question| _ = self.send(question, post));
+        stalled
     }
 
     /// The victims in what it has found, if that has changed.
@@ -216,7 +242,7 @@ impl Search {
             (Some(_), _) => self.asked.len() < QUICK_QUESTIONS_MAX,
         };
         if within_limit && self.asked.insert(question) && self.send(question, post) {
-            self.unanswered.insert(question, depth);
+            self.unanswered.insert(question, Pending { depth, patience: None });
         }
     }
 
@@ -236,10 +262,9 @@ impl Search {
         true
     }
 
-    fn answered(&mut self, now: Time, question: Question) -> Option<u32> {
-        let depth = self.unanswered.remove(&question)?;
+    fn answered(&mut self, question: Question) -> Option<u32> {
+        let Pending { depth, .. } = self.unanswered.remove(&question)?;
         self.news = true;
-        self.patience = self.kind.patience(now);
         Some(depth)
     }
 }

@@ -92,7 +92,7 @@ impl Searches {
                 continue;
             }
             out.count("searches");
-            let search = |id, post: &mut Post| Search::quick(now, id, origin, wait, post);
+            let search = |id, post: &mut Post| Search::quick(id, origin, wait, post);
             self.begin(now, Some((claim, tries)), search, post, out);
         }
         if self.next_sweep.is_some_and(|due| due <= now) {
@@ -115,7 +115,7 @@ impl Searches {
             self.conclude(now, id, post, out);
             self.stop(id);
         } else if running.timer.is_none() {
-            let due = running.search.patience.due().max(now);
+            let due = now + running.search.tick();
             running.timer = Some(due);
             self.timers.insert((due, id));
         }
@@ -160,7 +160,7 @@ impl Searches {
             out.count("sweeps");
             let (period, moment) = (now.0 / PERIOD_US, now.0 % PERIOD_US);
             let rank = period * PERIOD_US + (PERIOD_US - 1 - moment);
-            let sweep = |id, post: &mut Post| Search::sweep(now, id, rank, old, post);
+            let sweep = |id, post: &mut Post| Search::sweep(id, rank, old, post);
             let id = self.begin(now, None, sweep, post, out);
             self.sweeps.push_back(id);
         }
@@ -174,20 +174,15 @@ impl Searches {
         self.next_sweep = Some(earliest + self.random.random_range(Duration::ZERO..SWEEP_PERIOD));
     }
 
-    /// After a silence a search makes do with what it has, and asks again for the rest.
+    /// A search that waits only for silent hosts makes do with what it has.
     fn handle_timer(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {
         let Some(running) = self.running.get_mut(&id) else { return };
         running.timer = None;
-        if running.search.patience.due() > now {
-            self.advance(now, id, post, out, |_, _| {});
-        } else if running.search.patience.persist(now) {
+        if running.search.handle_tick(now, post) {
             out.count("search_silences");
             self.conclude(now, id, post, out);
-            self.advance(now, id, post, out, Search::ask_again);
-        } else {
-            out.count("searches_abandoned");
-            self.stop(id);
         }
+        self.advance(now, id, post, out, |_, _| {});
     }
 
     fn conclude(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {

@@ -253,7 +253,10 @@ fn measure(run: &Run, stage: &Stage, options: &Options, faults: &[FaultLine]) ->
     let lead = if options.warm_up_us == 0 { HEAD_START } else { Duration::ZERO };
     thread::sleep(from.saturating_duration_since(Instant::now() + lead));
     let before = Usage::read(stage.cluster.as_ref(), restarts);
-    run.wait_for_end_of_load();
+    match options.timed_until_us.map(|us| run.clock.instant(us)) {
+        Some(until) => thread::sleep(until.saturating_duration_since(Instant::now())),
+        None => _ = run.wait_for_end_of_load(),
+    }
     Usage::read(stage.cluster.as_ref(), restarts).since(before)
 }
 

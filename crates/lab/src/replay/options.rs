@@ -47,6 +47,9 @@ pub struct Options {
     /// What the load costs is counted from here.
     #[arg(skip)]
     pub warm_up_us: u64,
+    /// Usage is counted until then, and not until the last transaction has ended.
+    #[arg(skip)]
+    pub timed_until_us: Option<u64>,
     /// Make a wipe or rollback a mere power loss, if it would be the second in some replica group that
     /// has not caught up.
     #[arg(skip)]

@@ -118,9 +118,10 @@ pub fn convoys(seed: u64, waits: usize, queue: usize, chain: usize, lasting: Dur
     Measured::at(Time(0) + lasting, stage)
 }
 
-/// One cycle on 400 hosts, 2 ms apart each way, whose waits begin within `spread`.
-pub fn ring(seed: u64, members: usize, spread: Duration) -> Measured {
-    let mut stage = Stagehand::new(400, Weather::calm(FAR_US), seed);
+/// One cycle on 400 hosts, 2 ms apart each way, whose waits begin within `spread`. `mishap` is the
+/// chance that a message is lost, and that it is late, and that it is repeated.
+pub fn ring(seed: u64, members: usize, spread: Duration, mishap: f64) -> Measured {
+    let mut stage = Stagehand::new(400, Weather { mishap, ..Weather::calm(FAR_US) }, seed);
     stage.cycle(Time(0), members, 0, spread);
     Measured::after_the_last_cycle(stage)
 }

@@ -69,7 +69,7 @@ fn convoys_cost_no_victim_and_letters_in_proportion() {
 
 #[test]
 fn a_ring_of_a_thousand_is_not_walked_one_wait_at_a_time() {
-    let measured = cases::ring(1, 1_000, Duration::ZERO);
+    let measured = cases::ring(1, 1_000, Duration::ZERO, 0.0);
     assert_all_broken(&measured, PROMISED);
     assert_eq!(measured.victims, 1);
 }
