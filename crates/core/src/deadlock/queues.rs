@@ -13,7 +13,7 @@ use bytes::Bytes;
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use super::searches::SWEEP_PERIOD;
+use super::searches::{SWEEP_PERIOD, period_of};
 use crate::{Outbox, Time};
 
 /// Queues and claims together. A queue of this length still fits in a frame.
@@ -150,18 +150,16 @@ impl Queues {
 
     /// Shows a sweep a whole queue, unless one of higher rank has just been here: that one goes on
     /// to everything beyond, or else leaves it to one that is higher still.
-    pub fn read(
-        &mut self,
-        now: Time,
-        host: HostId,
-        ReadQueue { id, rank }: ReadQueue,
-    ) -> QueueRead {
-        let outranks = |mark: Mark| mark.rank > rank && now.since(mark.at) < SWEEP_PERIOD;
-        let Some(copy) = self.copies.get_mut(&id).filter(|copy| !copy.mark.is_some_and(outranks))
-        else {
-            return QueueRead { id, queue: None, forerunner: None };
-        };
-        let forerunner = copy.mark.replace(Mark { host, rank, at: now }).map(|mark| mark.host);
+    pub fn read(&mut self, now: Time, host: HostId, read: ReadQueue) -> QueueRead {
+        let ReadQueue { id, rank, insists } = read;
+        let refusal = QueueRead { id, queue: None, forerunner: None };
+        let Some(copy) = self.copies.get_mut(&id) else { return refusal };
+        let forerunner = copy.mark.map(|mark| mark.host);
+        match copy.mark.filter(|mark| mark.rank > rank && now.since(mark.at) < SWEEP_PERIOD) {
+            None => copy.mark = Some(Mark { host, rank, at: now }),
+            Some(mark) if insists && period_of(mark.rank) > period_of(rank) => {}
+            Some(_) => return refusal,
+        }
         QueueRead { id, queue: Some(copy.with_claims(id, copy.claims.values())), forerunner }
     }
 

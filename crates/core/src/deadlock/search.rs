@@ -31,6 +31,7 @@ const SWEEP_QUESTIONS_MAX: usize = 1 << 17;
 /// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
 const LEADS_AWAITED_MAX: u32 = 4;
 const LEADS_MAX: usize = 4096;
+const INSISTS_FROM_QUEUES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Question {
@@ -252,7 +253,8 @@ impl Search {
                 post.send_soon(host, self.id, Seek { txn, sweep: true });
             }
             (Kind::Sweep { rank }, Question::Read(id)) => {
-                post.send_soon(id.host, self.id, ReadQueue { id, rank });
+                let insists = self.queues.len() >= INSISTS_FROM_QUEUES;
+                post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
             (_, Question::Seek(host, txn)) if post.budget.spend(Purpose::Continue) => {
                 post.send(host, self.id, Seek { txn, sweep: false });

@@ -38,7 +38,15 @@ pub(super) const SWEEP_PERIOD: Duration = Duration::from_micros(PERIOD_US);
 const PERIOD_US: u64 = 400_000;
 
 /// A sweep may run, and give leads to others, until this many later ones have begun.
-const SWEEPS_KEPT: usize = 3;
+const SWEEPS_KEPT: usize = 6;
+
+fn rank_at(now: Time) -> u64 {
+    now.0 / PERIOD_US * PERIOD_US + (PERIOD_US - 1 - now.0 % PERIOD_US)
+}
+
+pub(super) fn period_of(rank: u64) -> u64 {
+    rank / PERIOD_US
+}
 
 pub(super) struct Searches {
     random: SmallRng,
@@ -158,8 +166,7 @@ impl Searches {
         }
         if !old.is_empty() {
             out.count("sweeps");
-            let (period, moment) = (now.0 / PERIOD_US, now.0 % PERIOD_US);
-            let rank = period * PERIOD_US + (PERIOD_US - 1 - moment);
+            let rank = rank_at(now);
             let sweep = |id, post: &mut Post| Search::sweep(id, rank, old, post);
             let id = self.begin(now, None, sweep, post, out);
             self.sweeps.push_back(id);
