@@ -69,9 +69,18 @@ fn convoys_cost_no_victim_and_letters_in_proportion() {
 
 #[test]
 fn a_ring_of_a_thousand_is_not_walked_one_wait_at_a_time() {
-    let measured = cases::ring(1, 1_000, Duration::ZERO, 0.0);
-    assert_all_broken(&measured, PROMISED);
-    assert_eq!(measured.victims, 1);
+    for mishap in [0.0, 0.05] {
+        let measured = cases::ring(1, 1_000, Duration::ZERO, mishap);
+        assert_all_broken(&measured, PROMISED);
+        assert_eq!(measured.victims, 1);
+    }
+}
+
+#[test]
+fn a_jam_does_not_have_to_wait_for_sweeps() {
+    let jam = jam(1, 300);
+    assert!(jam.victims > 0, "too tame: {jam:?}");
+    assert!(jam.cleared_after.is_some_and(|took| took < Duration::from_millis(400)), "{jam:?}");
 }
 
 #[test]
