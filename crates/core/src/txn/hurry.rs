@@ -12,7 +12,7 @@ use amalgam_wire::{
 
 use super::{
     Manager,
-    branch::{Branch, Haste},
+    branch::{Asking, Branch, Haste},
 };
 use crate::context::Context;
 
@@ -41,7 +41,9 @@ impl Branch {
     pub(super) fn spread_haste(&mut self, cx: &mut Context) {
         if self.haste == Haste::Felt {
             self.haste = Haste::Spread;
-            for host in self.superior().into_iter().chain(self.callees()) {
+            let asked = self.subordinates.iter().filter(|below| below.state == Asking::Asked);
+            let below = self.callees().chain(asked.map(|below| below.host));
+            for host in self.superior().into_iter().chain(below) {
                 cx.send(host, Hurry { txn: self.txn });
             }
         }

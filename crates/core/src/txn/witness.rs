@@ -6,7 +6,7 @@
 //! the vote. A successor passes the gate only once enough guardians know it that one of any
 //! majority does. If none of those knows one now, when every lock has been taken, there was none.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
@@ -20,11 +20,15 @@ use super::{
 };
 use crate::{Time, context::Context, hedge::Hedge, peers::Health};
 
+/// A question that may have been lost is repeated no sooner, or a slow network would get slower.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The question about one subordinate, until enough of its guardians have answered.
 pub(super) struct Hearing {
     ward: HostId,
     incarnation: u64,
     since: Time,
+    repeat_at: Time,
     /// The guardians that have yet to answer, those that were asked first.
     silent: Vec<HostId>,
     missing: usize,
@@ -60,7 +64,7 @@ impl Hearings {
             .iter()
             .for_each(|&host| cx.send(host, Witness { txn, ward, incarnation }));
         self.due.push_back((cx.now + self.hedge.delay(), txn));
-        Some(Hearing { ward, incarnation, since: cx.now, silent, missing })
+        Some(Hearing { ward, incarnation, since: cx.now, repeat_at: cx.now, silent, missing })
     }
 }
 
@@ -119,7 +123,7 @@ impl Manager {
 
     /// Asks all that are silent, and gives up if too many of them are down.
     pub(super) fn ask_all_witnesses(&mut self, cx: &mut Context, txn: TxnId) {
-        let hopeless = self.branches.get(&txn).and_then(|branch| branch.ask_all_witnesses(cx));
+        let hopeless = self.branches.get_mut(&txn).and_then(|branch| branch.ask_all_witnesses(cx));
         if let Some(host) = hopeless {
             self.fail(cx, txn, unreachable(host));
         }
@@ -127,15 +131,19 @@ impl Manager {
 }
 
 impl Branch {
-    fn ask_all_witnesses(&self, cx: &mut Context) -> Option<HostId> {
-        for &Hearing { ward, incarnation, ref silent, missing, .. } in &self.hearings {
+    fn ask_all_witnesses(&mut self, cx: &mut Context) -> Option<HostId> {
+        for hearing in &mut self.hearings {
+            let Hearing { ward, incarnation, ref silent, missing, .. } = *hearing;
             let (down, up): (Vec<_>, Vec<_>) =
                 silent.iter().partition(|&&host| cx.peers.watch(cx.now, host) == Health::Down);
             if up.len() < missing {
                 return down.first().copied();
             }
-            let txn = self.txn;
-            up.into_iter().for_each(|host| cx.send(host, Witness { txn, ward, incarnation }));
+            if hearing.repeat_at <= cx.now {
+                hearing.repeat_at = cx.now + REPEAT_INTERVAL;
+                let witness = Witness { txn: self.txn, ward, incarnation };
+                up.into_iter().for_each(|host| cx.send(host, witness));
+            }
         }
         None
     }

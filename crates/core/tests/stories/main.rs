@@ -5,5 +5,6 @@ mod commit;
 mod early;
 mod offers;
 mod stage;
+mod stalls;
 mod survival;
 mod witnesses;
