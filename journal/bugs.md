@@ -18,3 +18,6 @@
 | a timeout of 250 ms on unacknowledged data broke every busy link of a machine that stalled | the first run on several machines | 2 s, and a second dial beside a link that is stuck |
 | Offering a vote wrote the redo with every reply, so a large upload never filled a batch and lost its pace | the test of a 100 MB file | a transaction over 128 KiB offers nothing, and takes turns as before |
 | A guardian that raised the term, failed to win and lost interest told nobody. Its idle ward found out with its next transaction, however much later, was deposed, and aborted all that it had running. | The simulator, on 1,000 hosts: an abort as `failure` in a healthy cluster | A doubt lasts until somebody leads the term (`replica/group/election.rs`) |
+| A witness refused by silence, so the transaction held its locks for 3 s, and an old copy that only read never learnt of its successor | review; `stories::witnesses` | the witness answers `Replaced`; the superior aborts, and has that copy ask its group |
+| A stalled vote asked its silent witnesses again at every look: 196 messages in a second | review; `stories::stalls` | every 100 ms |
+| Haste followed calls but not Prepare, so a holder stuck two hosts down waited until that host counted as down | review; `stories::stalls` | it also goes to subordinates that have been asked |

@@ -54,7 +54,7 @@ left to the simulator.
 
 ## Commit
 A chain of root, middle and leaf; messages that repeat; two restarts; a takeover; answers from any prefix of the log; a decision
-that is proposed again; forgetting. 467,075 states, each of which can still be settled without the root. It has one round
+that is proposed again; forgetting. 552,533 states, each of which can still be settled without the root. It has one round
 of votes, and only recoverable servers. Three of its nine rules were not in the first description of the protocol:
 
 | rule | or else |
@@ -62,6 +62,24 @@ of votes, and only recoverable servers. Three of its nine rules were not in the 
 | a branch that has not promised aborts, even if it hears "committed" | a repeated call starts an orphan, which commits the work a second time |
 | a promised branch takes an abort only from the branch that asked for its vote | such an orphan's own abort travels down. (The code prevents it earlier: it refuses repeated calls) |
 | force before saying "no doubts" | a restart loses the end, the host is in doubt again, hears "forgotten", and aborts a commit |
+
+### With early forces
+Either subordinate may force at any moment, and a restart takes that for a promise: 769,968 states. Two more rules are needed:
+
+| rule | or else |
+| --- | --- |
+| a branch that was recovered never votes | it forced after the first call, lost the second, and commits half |
+| a call runs once | a repeated call starts an orphan, which forces early, restarts, hears "committed", and commits the work again |
+
+So refusing repeated calls, which had been a second line of defence, is now the only one. It holds across restarts only
+because a link ends with its daemon.
+
+## Witnesses
+One transaction reads or writes at an old copy and then reads elsewhere, while a successor passes the gate and a rival
+writes both: 2 to 6 replicas, at most 46,324 states. The old copy commits nothing stale, and its successor has what it wrote.
+With 2, 3 and 4 replicas alike there is a counter-example if an early force counts as proof for read locks, a witness is
+asked before the last lock *on any host* (so the answer cannot ride on the reply), one witness too few is heard, a witness
+ignores the successor, or the vote does not wait for the force. Guardians here never forget; that is the gate's model.
 
 ## Deadlock confirmation
 A ring of three, with waits that end and return, aborts whose locks go later, and detectors' copies of any age: 555,563
