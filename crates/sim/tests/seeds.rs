@@ -30,9 +30,11 @@ fn the_seeds_that_once_failed_pass() {
 
 #[test]
 fn a_thousand_hosts_break_no_promise() {
-    let report = run(31, Some(1000), None);
-    assert_eq!(report.violation, None);
-    assert!(report.counters["sim_commits"] > 1000 && report.counters["sim_faults"] > 0);
+    for seed in [1, 31] {
+        let report = run(seed, Some(1000), None);
+        assert_eq!(report.violation, None, "seed {seed}");
+        assert!(report.counters["sim_commits"] > 1000 && report.counters["sim_faults"] > 0);
+    }
 }
 
 #[test]
