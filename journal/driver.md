@@ -37,3 +37,17 @@ host or server twice. Two rounds of sampling correct that.
 A schedule made in advance cannot know when a wiped disk has caught up, and a fixed pause would be too long on a fast
 machine and a false alarm on a slow one. So the daemon's status says whether all its replicas have caught up, and a wipe that
 would be a group's second becomes a power loss.
+
+## Timing a takeover
+A history shows that a lock is free only if somebody waits for it, and ordinary traffic rarely has a transaction prepared at
+the very moment of a fault. So `amalgam takeover` plants 32 holders whose commits are staggered around it, and a waiter for
+each. First figures, from `--hosts 16 --victims 2` on a machine that other work kept at a load of about 50, hosts 0 and 1:
+
+| fault | locks free | bystanders' p99, worst second | commits again after the fault |
+| --- | --- | --- | --- |
+| kill | 503 ms*, 9 ms | 8.3 s*, 53 ms | 422 ms*, 49 ms |
+| pause | 229 ms, 257 ms | 706 ms, 192 ms | 58 ms, 17 ms |
+| cut | 240 ms, 258 ms | 12 ms, 96 ms | 249 ms, 270 ms |
+| one-way cut | 221 ms, 270 ms | 52 ms, 113 ms | 224 ms, 279 ms |
+
+\* That cluster was starved of CPU and had jammed before its fault. The bystanders' column needs an idle machine.

@@ -64,3 +64,6 @@ A transaction that is turned away uses up a retry, and in a jam its age does not
 bounded only by deadlines, by design. Those who were already waiting still have to be untangled one cycle at a time, so a
 slow detector makes a jam deep. Short queues for every lock of a server that has one jam helped at four times a key's
 limit (2,700 a second two seconds sooner), and was left out because it could hit a convoy.
+
+None of this cures a lack of CPU. With 40 hosts at 6,000 a second, while other work took half of the 32 cores, a run with a
+pause of 2 s had not drained after 70 s: every refusal is retried, and retries cost CPU too. That needs refusal at `begin`.
