@@ -1,0 +1,76 @@
+# The simulator
+
+The promises fail, if they do, in windows of a millisecond and under several faults at once. Real processes reach a few
+such windows a minute and cannot go back to one. `amalgam sim` runs the same `Host` and the same store from a seed, at about
+45 ms of one core for a run of some 110 transactions and 20 faults (on a busy machine).
+
+## What is simulated
+| option (reasoned) | |
+| --- | --- |
+| the daemon and the async SDK on a simulated runtime | covers the drivers too, but TLS and framing cost most of the time, and a crash can only fall at an `await` |
+| a model of the protocol | exhaustive, and we have some ([gate-model.md](gate-model.md)), but it is not the code |
+| **the state machines, driven directly** | a crash can fall between any two outputs of a turn. The daemon's loop, the links and the SDK's futures are left to the tests with real processes |
+
+## How it judges
+| option (reasoned) | |
+| --- | --- |
+| write a history for the checker | one checker for both, but it sees only what owners see: not who had promised, nor who waited for whom |
+| read the fate of each transaction from the ledgers | trusts what is being tested, and fails once a ledger forgets |
+| **witnesses** | an owner, a server that had promised, a reader of a write and an asker of `outcome` all say how a transaction ended, and the first disagreement stops the run, close to its cause |
+
+A stored value names the access that wrote it, so the order of versions is known and serializability is a search for one cycle.
+For the waits, a second model of the lock queues was written first and thrown away: with upgrades and repeated requests it was a
+copy of the lock table. The judge now records the table's own waits after every step, so it would not see a wait that the table
+denies. The table's unit tests cover that.
+
+The bounds of 5 s and 3 s mean nothing while faults come and go, and a test that heals everything before it looks would pass
+without any takeover. So a run has a *siege*: the storm is mended, and up to three faults strike, mostly at a step of a commit,
+and stay for six seconds. Deadlines are 9 s, so that a timeout cannot stand in for a promise.
+
+## Tuning by the counters
+The first 8,000 seeds found nothing in the hosts, and the counters said why.
+
+| seeds that reached it, of 8,000 | segments of 8 to 64 KiB | 2 to 8 KiB, larger values, three times the faults |
+| --- | --- | --- |
+| a cleaning | 9 | 2,342 |
+| a full disk | 28 | 615 |
+| a pull overtaken by its holder | 34 | 317 |
+| a disk spoilt again while it was rebuilt | 172 | 718 |
+
+That is why a campaign fails if it misses a listed path. One path (a pulled log that replaces entries which the leader had
+matched) was never reached in 36,000 ordinary seeds, and 11 times in 12,000 with far longer and thicker storms. A few seeds in a
+hundred now have such a storm, but the bug on that path was found by reading, and only a scripted test holds it.
+
+## What it found
+Three bugs, none of which gave a wrong answer; they are in [bugs.md](bugs.md). We had expected dozens, and lost commits among
+them. The log, the replicas and the store each had a fuzzer or a crash test of their own by then. One of the three showed only on
+1,000 hosts, and not for the size: only there does a host stay idle from a fault until the audit.
+
+More often the alarm was the simulator's fault. Each time a judge or a fault was changed, this was the proof:
+
+| the alarm | why it was false |
+| --- | --- |
+| a host stopped as "replaced" with no rival | its disk and its clock had both gone back. What it heard is exactly what a newer copy at the gate would cause ([gate.md](gate.md)). Allowed under those two conditions only |
+| a group of three did not decide in 5 s | one replica had restarted and another was half rebuilt and cut off. The gate of three needs both others |
+| a server did not hear an end in 5 s | it was itself paused |
+| `outcome` said "forgotten" too soon | an old copy had issued the id, in a term that had closed long before |
+| a disk at rest held too much | the bound had left out the saved ledgers |
+| a read on a replaced copy committed | two old copies were a majority of a group of three. The fault model counts a running old copy as the group's one bad disk, and now so do the faults |
+
+## The cost of a commit
+`amalgam sim --cost` runs one transaction on idle hosts, once where only the network takes time and once where only the disk does,
+and divides. With four replicas, the owner calling every host at once:
+
+| hosts | round trips, first version | with offers and early forces | forces | packets | fsyncs |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 3 | 2 | 2 | 41 | 12 |
+| 3 | 3 | 2 | 2 | 70 | 20 |
+| 4 | 3 | 2 | 2 | 99 | 28 |
+| 5 | 3 | 2 | 2 | 128 | 36 |
+
+Packets and fsyncs are the worst case: nothing shares them, no guardian rests yet, and they include the lazy end records and the
+polls that let a group fall silent.
+
+## Not simulated
+Changes of membership, which do not exist yet; damaged messages, which TLS turns into lost links; waits of a server's own kind,
+which `amalgam sim-deadlock` has; and the processor, so that a host here is never overloaded by its own work.
