@@ -38,7 +38,7 @@ The first 8,000 seeds found nothing in the hosts, and the counters said why.
 | a disk spoilt again while it was rebuilt | 172 | 718 |
 
 That is why a campaign fails if it misses a listed path. One path (a pulled log that replaces entries which the leader had
-matched) was never reached in 36,000 ordinary seeds, and 11 times in 12,000 with far longer and thicker storms. A few seeds in a
+matched) was reached once in 100,000 ordinary seeds, and 11 times in 12,000 with far longer and thicker storms. A few seeds in a
 hundred now have such a storm, but the bug on that path was found by reading, and only a scripted test holds it.
 
 ## What it found
