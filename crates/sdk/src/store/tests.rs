@@ -140,6 +140,23 @@ impl Rig {
 }
 
 #[test]
+fn an_offer_says_that_its_locks_are_logged_only_if_it_wrote_every_key_that_it_locked() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    let for_update = Operation::Read("c".into(), Mode::Exclusive);
+    for (operation, are_logged) in [
+        (put("a", 1, 1), true),
+        (get("a"), true),
+        (get("b"), false),
+        (put("b", 1, 1), true),
+        (for_update, false),
+    ] {
+        assert!(matches!(rig.run(1, &operation), Step::Done(_)));
+        let offer = rig.machine.offer(id(1)).unwrap();
+        assert_eq!((offer.vote, offer.locks_are_logged), (Vote::Recoverable, are_logged));
+    }
+}
+
+#[test]
 fn the_vote_says_what_was_done_and_only_a_recoverable_one_writes() {
     let mut rig = Rig::new(Durability::Recoverable);
     _ = rig.run(1, &get("a"));
