@@ -12,8 +12,8 @@ use amalgam_wire::{
 
 use crate::{Config, Outbox, Time};
 
-/// A peer that has answered this recently needs no ping.
-const FRESH: Duration = Duration::from_millis(80);
+/// A peer needs no ping if it has answered in the later half of a wait, and at most this long ago.
+const FRESH_MAX: Duration = Duration::from_millis(150);
 const PING_INTERVAL: Duration = Duration::from_millis(25);
 /// A peer is quiet after this share of the time after which it is down.
 const QUIET_DIVISOR: u32 = 5;
@@ -92,11 +92,12 @@ impl Peers {
         self.suspects.contains(&host)
     }
 
-    /// The health of a host that somebody has been waiting for, for a while.
-    pub fn watch(&mut self, now: Time, host: HostId) -> Health {
+    /// The health of a host that somebody has been waiting for since then.
+    pub fn watch(&mut self, now: Time, host: HostId, since: Time) -> Health {
+        let fresh = FRESH_MAX.min(now.since(since) / 2);
         let peer = &mut self.peers[host as usize];
         peer.wanted_at = now;
-        if host != self.this_host && peer.answered_at.is_none_or(|at| now.since(at) >= FRESH) {
+        if host != self.this_host && peer.answered_at.is_none_or(|at| now.since(at) >= fresh) {
             self.suspects.insert(host);
         }
         self.health(host)

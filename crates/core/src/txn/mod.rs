@@ -60,6 +60,7 @@ pub(crate) struct Manager {
     questions: Questions,
     forgetter: Forgetter,
     watch_at: Time,
+    watch_settled_at: Time,
 }
 
 /// What a force or a confirmation was for.

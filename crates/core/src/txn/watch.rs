@@ -18,6 +18,10 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// A branch that moved this recently is left alone: in general, and if others wait for it.
 const STALLED: Duration = Duration::from_millis(50);
 const STALLED_IN_HASTE: Duration = Duration::from_millis(15);
+/// A branch that has stood still for this long is not waiting for a silent host, or that would be
+/// down by now. It is looked at less often, and haste would only throw its long wait away.
+const SETTLED: Duration = Duration::from_millis(400);
+const WATCH_INTERVAL_SETTLED: Duration = Duration::from_millis(50);
 /// How often a branch asks for its outcome: when its birth host is in doubt, when it has voted,
 /// and when it only wants to be sure that it is no orphan.
 const ASK_URGENTLY: Duration = Duration::from_millis(100);
@@ -33,7 +37,15 @@ impl Manager {
         self.watch_at = cx.now + WATCH_INTERVAL;
         self.expire_questions(cx);
         let now = cx.now;
-        for txn in self.select(|branch| branch.is_stalled(now) || branch.deadline <= now) {
+        let looks_at_all = self.watch_settled_at <= now;
+        if looks_at_all {
+            self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
+        }
+        let is_due = |branch: &Branch| {
+            branch.deadline <= now
+                || (branch.is_stalled(now) && (looks_at_all || !branch.is_settled(now)))
+        };
+        for txn in self.select(is_due) {
             self.look_at(cx, txn);
         }
     }
@@ -64,8 +76,11 @@ impl Manager {
             }
             _ => {
                 branch.spread_haste(cx);
-                let fatal = if branch.haste == Haste::None { Health::Down } else { Health::Quiet };
-                let down = branch.depends_on().find(|&host| cx.peers.watch(cx.now, host) >= fatal);
+                let is_patient = branch.haste == Haste::None || branch.is_settled(cx.now);
+                let fatal = if is_patient { Health::Down } else { Health::Quiet };
+                let down = branch
+                    .depends_on()
+                    .find(|&host| cx.peers.watch(cx.now, host, branch.since) >= fatal);
                 if !branch.is_root()
                     && let Some(widely) = branch.inquiry_due(cx)
                 {
@@ -98,9 +113,13 @@ impl Branch {
         now.since(self.since) >= if self.haste == Haste::None { STALLED } else { STALLED_IN_HASTE }
     }
 
+    fn is_settled(&self, now: Time) -> bool {
+        now.since(self.since) >= SETTLED
+    }
+
     /// Whether it is time to ask for the outcome, and if so, whether to ask the guardians too.
     fn inquiry_due(&mut self, cx: &mut Context) -> Option<bool> {
-        let is_quiet = cx.peers.watch(cx.now, self.txn.birth) != Health::Fine;
+        let is_quiet = cx.peers.watch(cx.now, self.txn.birth, self.since) != Health::Fine;
         let widely = is_quiet || self.inquiry.unanswered;
         let interval = match self.promised {
             _ if widely => ASK_URGENTLY,
@@ -112,8 +131,10 @@ impl Branch {
         (is_overdue && self.note_inquiry(cx, interval)).then_some(widely)
     }
 
+    /// Once in each interval of the host's clock, so that branches ask together, in one message.
     fn note_inquiry(&mut self, cx: &Context, interval: Duration) -> bool {
-        let is_due = self.inquiry.at + interval <= cx.now;
+        let period = |at: Time| u128::from(at.0) / interval.as_micros();
+        let is_due = period(self.inquiry.at) < period(cx.now);
         if is_due {
             self.inquiry.at = cx.now;
             self.inquiry.unanswered = true;

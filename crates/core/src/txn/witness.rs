@@ -134,8 +134,9 @@ impl Branch {
     fn ask_all_witnesses(&mut self, cx: &mut Context) -> Option<HostId> {
         for hearing in &mut self.hearings {
             let Hearing { ward, incarnation, ref silent, missing, .. } = *hearing;
-            let (down, up): (Vec<_>, Vec<_>) =
-                silent.iter().partition(|&&host| cx.peers.watch(cx.now, host) == Health::Down);
+            let (down, up): (Vec<_>, Vec<_>) = silent
+                .iter()
+                .partition(|&&host| cx.peers.watch(cx.now, host, self.since) == Health::Down);
             if up.len() < missing {
                 return down.first().copied();
             }
