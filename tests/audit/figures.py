@@ -1,0 +1,55 @@
+"""Times that Amalgam aims for but does not promise. They depend on the machine, so a miss is shown and fails nothing."""
+
+from collections import defaultdict
+from math import inf
+
+from record import LANDING, MS, SECOND, committed, ends, told
+from rules.deadlocks import rings
+
+
+def p99(values):
+    return sorted(values)[len(values) * 99 // 100]
+
+
+def show(what, took, limit):
+    return f"{what}: {took / MS:.0f} ms (limit {limit // MS}){' MISSED' if took > limit else ''}"
+
+
+def of_rings(record):
+    broken = [(ring, victims) for ring in rings(record) if (victims := [a for a in ring if "cycle" in a])]
+    if broken:
+        closed = [max(op["sent_us"] for attempt in ring for op in attempt["ops"]) for ring, _ in broken]
+        took = [victims[0]["end_us"] - time for (_, victims), time in zip(broken, closed)]
+        victims = sum(len(victims) for _, victims in broken)
+        yield show(f"{len(broken)} rings cost {victims} victims; p99 until one is told", p99(took), 250 * MS)
+
+
+def of_bystanders(record):
+    seconds = defaultdict(list)
+    for plan, attempt in record.marked("bystander"):
+        seconds[plan["at_us"] // SECOND].append(attempt["end_us"] - plan["at_us"] if committed(attempt) else inf)
+    seconds.pop(0, None)  # Links are still being made.
+    if seconds:
+        yield show("bystanders' p99 in the worst second", max(map(p99, seconds.values())), 50 * MS)
+
+
+def of_lost_hosts(record):
+    probes = defaultdict(list)
+    for plan, probe in record.marked("probes"):
+        probes[plan["probes"]].append(probe.get("commit_us", inf))
+    for fault in record.faults:
+        host, start = fault["hosts"][0], fault["at_us"]
+        if host not in probes or any(record.without_majority(host)):
+            continue
+        kind = fault["fault"] + (" one way" if fault.get("one_way") else "")
+        yield show(f"{kind}: its locks elsewhere are free", max(probes[host]) - start, 500 * MS)
+        during = (a for a in record.attempts if start - LANDING < a["begin_us"] < ends(fault) and a["from"] != host)
+        answers = [told(a) - a["begin_us"] for a in during if host in record.hosts_of(a)]
+        yield show(f"{kind}: its callers have an answer", max(answers, default=0), SECOND)
+        later = (a for a in record.attempts if a["from"] == host and a["begin_us"] > start and committed(a))
+        back = min((attempt["end_us"] for attempt in later), default=inf)
+        yield show(f"{kind}: it commits again", back - ends(fault), 2 * SECOND)
+
+
+def figures(record):
+    return [*of_rings(record), *of_bystanders(record), *of_lost_hosts(record)]

@@ -1,0 +1,107 @@
+"""A trace and the history that it gave, indexed for the rules. Times are microseconds."""
+
+import json
+from collections import defaultdict
+from math import inf
+
+MS, SECOND = 1_000, 1_000_000
+LANDING = 30 * MS  # A fault lands within this of its time.
+KILLS = {"kill", "kill_manager", "power_loss", "wipe", "rollback"}
+SILENCES = KILLS | {"pause", "cut"}
+
+
+def read_lines(path):
+    with open(path) as file:
+        return [json.loads(line) for line in file]
+
+
+def write_lines(path, lines):
+    with open(path, "w") as file:
+        file.writelines(json.dumps(line) + "\n" for line in lines)
+
+
+def name(attempt):
+    return f"{attempt['id']}.{attempt['try']}"
+
+
+def cell(op):
+    return op["host"], op["service"], op["key"]
+
+
+def ends(fault):
+    return fault["at_us"] + fault.get("for_us", inf)
+
+
+def committed(attempt):
+    return attempt.get("resolved", attempt["outcome"]) == "committed"
+
+
+def told(attempt):
+    """When the owner knew the outcome."""
+    return attempt.get("resolved_us", inf) if attempt["outcome"] == "unknown" else attempt["end_us"]
+
+
+def every_step(steps):
+    for step in steps:
+        yield step
+        yield from every_step(step.get("steps", step.get("then", [])))
+
+
+def find_cycle(edges):
+    """A cycle of the graph {node: successors}, or None."""
+    finished = set()
+    for root in list(edges):
+        path = {} if root in finished else {root: iter(edges[root])}
+        while path:
+            node = next(reversed(path))
+            following = next(path[node], None)
+            if following is None:
+                finished.add(node)
+                del path[node]
+            elif following in path:
+                nodes = list(path)
+                return nodes[nodes.index(following) :]
+            elif following not in finished:
+                path[following] = iter(edges.get(following, ()))
+    return None
+
+
+class Record:
+    def __init__(self, trace, history):
+        self.trace_header, self.header = trace[0], history[0]
+        self.plans = {line["id"]: line for line in trace[1:] if "id" in line}
+        self.planned_faults = [line for line in trace[1:] if "fault" in line]
+        self.attempts = [line for line in history[1:] if "try" in line]
+        self.faults = [line for line in history[1:] if "fault" in line]
+        self.finals = [line for line in history[1:] if "final" in line]
+        self.by_name = {name(attempt): attempt for attempt in self.attempts}
+        self.tries = defaultdict(list)
+        for attempt in sorted(self.attempts, key=lambda attempt: attempt["try"]):
+            self.tries[attempt["id"]].append(attempt)
+
+    def marked(self, mark):
+        """The plans that the generator marked for a rule, each with its last attempt."""
+        return [(plan, self.tries[id][-1]) for id, plan in self.plans.items() if mark in plan and self.tries[id]]
+
+    def hosts_of(self, attempt):
+        steps = every_step(self.plans[attempt["id"]]["steps"])
+        return {attempt["from"]} | {step["host"] for step in steps if "host" in step}
+
+    def faults_on(self, hosts, start, end):
+        return [f for f in self.faults if f["at_us"] - LANDING <= end and start <= ends(f) and hosts & set(f["hosts"])]
+
+    def group(self, host):
+        """Who holds the host's log. With four hosts or fewer, all do."""
+        groups = self.header.get("replica_groups")
+        return set(groups[host] if groups else range(self.header["hosts"]))
+
+    def without_majority(self, host):
+        """The spans in which the fault model lets the host's group stall."""
+        group = self.group(host)
+        spare = 1 if len(group) >= 4 else 0  # With three, a restart needs both others.
+        faults = [f for f in self.faults if f["fault"] in SILENCES and group & set(f["hosts"])]
+        edges = sorted({f["at_us"] for f in faults} | {ends(f) for f in faults})
+        for start, end in zip(edges, edges[1:]):
+            down = {host for f in faults if f["at_us"] <= start < ends(f) for host in f["hosts"]}
+            if len(down & group) > spare:
+                yield start, end

@@ -1,0 +1,177 @@
+"""All or nothing, durability, fresh reads and strict serializability.
+
+Every add names the version that it replaced, so a cell's committed versions form a chain. A volatile cell starts a new
+chain in each *life* of its service; a recoverable one has a single life. The final line is one more reader.
+"""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict, namedtuple
+from functools import lru_cache
+from math import inf
+
+from record import KILLS, LANDING, cell, committed, find_cycle, name, told
+
+# One answer. `who` is None for the final line, and the answer came from a life in `first_life..=last_life`.
+Sight = namedtuple("Sight", "who commits sent done writer value delta first_life last_life")
+
+
+class Cell:
+    def __init__(self, address, sights):
+        self.address, self.sights = address, sights
+        self.foreign = [sight for sight in sights if sight.who is None or sight.writer != sight.who]
+        self.versions = {}  # The first add of each commit.
+        self.successors = defaultdict(list)
+        for sight in self.foreign:
+            if sight.commits and sight.delta is not None:
+                self.versions[sight.who] = sight
+                self.successors[sight.writer].append(sight)
+        self.values = defaultdict(int, {who: first.value for who, first in self.versions.items()})
+        for sight in sights:
+            if sight.commits:
+                self.values[sight.who] += sight.delta or 0
+
+    def overwriters(self, sight):
+        """The commits that certainly replaced the version which was seen."""
+        return [
+            other
+            for other in self.successors.get(sight.writer, ())
+            if other is not sight and (sight.writer or same_life(sight, other))
+        ]
+
+
+def same_life(one, other):
+    return one.first_life == one.last_life == other.first_life == other.last_life
+
+
+def deaths(record, host, service):
+    if record.header["services"][service]["state"] == "recoverable":
+        return []
+    fatal = (f for f in record.faults if f["fault"] in KILLS or f["fault"] == "kill_service" and f["service"] == service)
+    return sorted(fault["at_us"] for fault in fatal if host in fault["hosts"])
+
+
+@lru_cache(maxsize=1)
+def cells_of(record):
+    sights, deaths_of = defaultdict(list), lru_cache(None)(lambda *server: deaths(record, *server))
+
+    def note(address, who, commits, sent, done, saw, delta):
+        times = deaths_of(*address[:2])
+        lives = bisect_left(times, sent - LANDING), bisect_left(times, done + LANDING)
+        sights[address].append(Sight(who, commits, sent, done, saw["writer"], saw["value"], delta, *lives))
+
+    for attempt in record.attempts:
+        for op in attempt["ops"]:
+            if "saw" in op:
+                note(cell(op), name(attempt), committed(attempt), op["sent_us"], op["done_us"], op["saw"], op.get("delta"))
+    for line in record.finals:
+        note(cell(line["final"]), None, False, inf, inf, line["saw"], None)
+    return [Cell(address, each) for address, each in sights.items()]
+
+
+def each_foreign_sight(record):
+    for each in cells_of(record):
+        for sight in each.foreign:
+            yield each, sight, f"{sight.who or 'the final line'} saw {sight.writer}={sight.value} in {each.address}"
+
+
+def only_commits_are_seen(record):
+    for each, sight, saw in each_foreign_sight(record):
+        if sight.writer and sight.writer not in each.versions:
+            yield f"{saw}, which never committed there"
+        elif sight.writer and sight.done < record.by_name[sight.writer].get("commit_us", inf):
+            yield f"{saw} before that asked to commit"
+
+
+def values_add_up(record):
+    for each, sight, saw in each_foreign_sight(record):
+        if (sight.writer is None or sight.writer in each.versions) and sight.value != each.values[sight.writer]:
+            yield f"{saw}, not {each.values[sight.writer]}"
+
+
+def no_update_is_lost(record):
+    for each in cells_of(record):
+        for sight in each.versions.values():
+            for other in each.overwriters(sight):
+                yield f"{sight.who} and {other.who} both replaced {sight.writer} in {each.address}"
+
+
+def commits_last(record):
+    for each, sight, saw in each_foreign_sight(record):
+        if sight.who is None:
+            yield from (f"{saw}: the commit of {other.who} is lost" for other in each.overwriters(sight))
+
+
+def reads_are_fresh(record):
+    for each, sight, saw in each_foreign_sight(record):
+        for other in each.overwriters(sight):
+            if sight.who and told(record.by_name[other.who]) < sight.sent:
+                yield f"{saw} after {other.who} was acknowledged"
+
+
+def volatile_state_dies(record):
+    for each, sight, saw in each_foreign_sight(record):
+        if sight.writer in each.versions and each.versions[sight.writer].last_life < sight.first_life:
+            yield f"{saw}, from before its service was killed"
+
+
+def commits_see_their_own_writes(record):
+    for each in cells_of(record):
+        by_commit = defaultdict(list)
+        for sight in each.sights:
+            if sight.commits:
+                by_commit[sight.who].append(sight)
+        for who, sights in by_commit.items():
+            if len(sights) > 1 and not is_one_story(who, sights, each.values[who]):
+                yield f"{who} saw {[(sight.writer, sight.value) for sight in sights]} in {each.address}"
+
+
+def is_one_story(who, sights, last_value):
+    """Whether one attempt's answers fit a cell that nobody else changed. Parallel adds may come in any order."""
+    before = {(sight.writer, sight.value) for sight in sights if sight.writer != who}
+    adds = [sight for sight in sights if sight.delta is not None]
+    results = [(who, add.value + add.delta) for add in adds]
+    replaced = [(add.writer, add.value) for add in adds]
+    return (
+        len(before) == 1
+        and (not adds or Counter([*before, *results]) == Counter([*replaced, (who, last_value)]))
+        and all((sight.writer, sight.value) in results for sight in sights if sight.writer == who)
+        and not any(add.done < s.sent and (s.writer, s.value) == (add.writer, add.value) for add in adds for s in sights)
+    )
+
+
+def strictly_serializable(record):
+    edges = defaultdict(list)
+    for each, sight, _ in each_foreign_sight(record):
+        if sight.commits:
+            if sight.writer:
+                edges[sight.writer].append(sight.who)
+            edges[sight.who] += [other.who for other in each.overwriters(sight) if other.who != sight.who]
+    # The clock is a chain of numbered nodes, one for each acknowledgement.
+    commits = sorted(filter(committed, record.attempts), key=told)
+    acknowledged = [told(attempt) for attempt in commits]
+    for tick, attempt in enumerate(commits):
+        edges[name(attempt)].append(tick)
+        edges[tick].append(tick + 1)
+        edges[bisect_left(acknowledged, attempt["begin_us"]) - 1].append(name(attempt))
+    if cycle := find_cycle(edges):
+        yield f"each must come before the next: {[node for node in cycle if isinstance(node, str)][:20]}"
+
+
+def books_balance(record):
+    """Needs no versions at all: whoever reads every account of a bank finds that nothing was made or lost."""
+    for _, attempt in record.marked("sums_to_zero"):
+        if committed(attempt) and (total := sum(op["saw"]["value"] for op in attempt["ops"] if "saw" in op)):
+            yield f"{name(attempt)} counted {total}"
+
+
+RULES = [
+    only_commits_are_seen,
+    values_add_up,
+    no_update_is_lost,
+    commits_last,
+    reads_are_fresh,
+    volatile_state_dies,
+    commits_see_their_own_writes,
+    strictly_serializable,
+    books_balance,
+]

@@ -1,0 +1,108 @@
+"""Every cycle is broken in 3 s, only members of real cycles are victims, and the labels are true."""
+
+from collections import defaultdict
+from math import inf
+
+from record import MS, SECOND, cell, committed, every_step, find_cycle, name
+
+BROKEN_WITHIN = 3 * SECOND
+
+
+def pending_until(attempt, op):
+    return op.get("done_us", attempt["end_us"])
+
+
+def possible_waits(waiter, blocker):
+    """The spans in which the one can have waited for the other: as a holder, or ahead in a queue."""
+    for wanted in waiter["ops"]:
+        for other in blocker["ops"]:
+            if cell(wanted) == cell(other):
+                conflict = "add" in (wanted["op"], other["op"])
+                blocks_until = blocker["end_us"] if conflict else pending_until(blocker, other)
+                yield max(wanted["sent_us"], other["sent_us"]), min(pending_until(waiter, wanted), blocks_until)
+
+
+def victims_were_in_a_cycle(record):
+    for victim in record.attempts:
+        if victim.get("reason") != "deadlock":
+            continue
+        cycle = victim.get("cycle", [])
+        if name(victim) not in cycle or len(set(cycle)) < 2 or not all(each in record.by_name for each in cycle):
+            yield f"{name(victim)} was given the cycle {cycle}"
+            continue
+        members, spans = [record.by_name[each] for each in cycle], [(0, inf)]
+        for waiter, blocker in zip(members, members[1:] + members[:1]):
+            waits = list(possible_waits(waiter, blocker))
+            spans = {(max(a, c), min(b, d)) for a, b in spans for c, d in waits if max(a, c) <= min(b, d)}
+        if not spans:
+            yield f"{name(victim)} died for {cycle}, whose waits never stood together"
+
+
+def long_waits(record):
+    """(start, end, waiter, holder) for each wait on a holder that certainly lasted too long for a cycle."""
+    holders, waiters = defaultdict(list), []
+    for attempt in record.attempts:
+        for op in attempt["ops"]:
+            if pending_until(attempt, op) - op["sent_us"] > BROKEN_WITHIN:
+                waiters.append((attempt, op))
+            if attempt.get("commit_us", attempt["end_us"]) - op.get("done_us", inf) > BROKEN_WITHIN:
+                holders[cell(op)].append((attempt, op))
+    for waiter, wanted in waiters:
+        for holder, held in holders[cell(wanted)]:
+            start, end = max(wanted["sent_us"], held["done_us"]), min(pending_until(waiter, wanted), holder["end_us"])
+            if holder is not waiter and "add" in (wanted["op"], held["op"]) and end - start > BROKEN_WITHIN:
+                yield start, end, waiter, holder
+
+
+def cycles_are_broken(record):
+    waits = []
+    for start, end, waiter, holder in long_waits(record):
+        faults = record.faults_on(record.hosts_of(waiter), start, end)
+        start = max([start] + [fault["at_us"] + fault["for_us"] for fault in faults])  # Only among reachable hosts.
+        waits.append((start, end, name(waiter), name(holder)))
+    for instant in sorted({start for start, *_ in waits}):
+        edges = defaultdict(list)
+        for start, end, waiter, holder in waits:
+            if start <= instant and instant + BROKEN_WITHIN < end:
+                edges[waiter].append(holder)
+        if cycle := find_cycle(edges):
+            yield f"{cycle} waited for each other for 3 s from {instant}"
+            return
+
+
+def rings(record):
+    """The members of each cycle that the generator built on keys of its own."""
+    members = defaultdict(list)
+    for plan, attempt in record.marked("ring"):
+        members[plan["ring"]].append(attempt)
+    return members.values()
+
+
+def rings_lose_only_victims(record):
+    """Also covers cycles through the order of a queue, which no history can prove."""
+    for ring in rings(record):
+        for attempt in ring:
+            if not committed(attempt) and attempt.get("reason") != "deadlock":
+                yield f"{name(attempt)} ended as {attempt.get('reason')}: {attempt.get('detail')}"
+        closed = max((op["sent_us"] for attempt in ring for op in attempt["ops"]), default=0)
+        if min(attempt["end_us"] for attempt in ring) > closed + BROKEN_WITHIN:
+            yield f"the ring of {name(ring[0])} stood for over 3 s"
+
+
+def deadlines_are_kept(record):
+    for attempt in record.attempts:
+        plan = record.plans[attempt["id"]]
+        allowed, took = plan.get("timeout_ms", 10_000) * MS, attempt["end_us"] - attempt["begin_us"]
+        if attempt.get("reason") == "timeout" and took < allowed - MS:
+            yield f"{name(attempt)} timed out after {took} of {allowed}"
+        if took <= allowed:
+            continue
+        surely_begun = min((op.get("done_us", inf) for op in attempt["ops"]), default=inf)
+        if committed(attempt) and attempt["commit_us"] > surely_begun + allowed + 100 * MS:
+            yield f"{name(attempt)} asked to commit long after its deadline, and did"
+        asleep = sum(step.get("us", 0) for step in every_step(plan["steps"]))
+        if "commit_us" not in attempt and took > allowed + asleep + 2 * SECOND:
+            yield f"{name(attempt)} ran for {took} of {allowed}"
+
+
+RULES = [victims_were_in_a_cycle, cycles_are_broken, rings_lose_only_victims, deadlines_are_kept]

@@ -1,0 +1,66 @@
+"""Decisions come in 5 s, locks are not stranded, and work that nothing hinders is not aborted."""
+
+from math import inf
+
+from record import SECOND, committed, ends, name, told
+
+DECIDED_WITHIN = 5 * SECOND
+
+
+def longest_gap(start, end, excused):
+    """The longest stretch from start to end that is outside all the excused spans."""
+    longest = 0
+    for low, high in sorted(excused):
+        longest, start = max(longest, min(low, end) - start), max(start, high)
+    return max(longest, end - start)
+
+
+def decided_in_5_s(record):
+    for attempt in record.attempts:
+        if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN:
+            birth = attempt["from"]
+            # An owner behind a cut cannot hear the decision. The probes of `locks_are_freed_in_5_s` do.
+            cuts = [(f["at_us"], ends(f)) for f in record.faults if f["fault"] == "cut" and birth in f["hosts"]]
+            took = longest_gap(attempt["commit_us"], told(attempt), [*cuts, *record.without_majority(birth)])
+            if took > DECIDED_WITHIN:
+                yield f"{name(attempt)} was undecided for {took} with a majority in reach"
+
+
+def locks_are_freed_in_5_s(record):
+    """A probe wants the locks that a lost birth host's transactions hold on other hosts."""
+    for plan, probe in record.marked("probes"):
+        hosts = record.hosts_of(probe) | {plan["probes"]}
+        stalls = [span for host in hosts for span in record.without_majority(host)]
+        freed = probe["commit_us"] if committed(probe) else inf
+        if longest_gap(plan["at_us"], freed, stalls) > DECIDED_WITHIN:
+            yield f"{name(probe)} got the locks of host {plan['probes']} at {freed}: {probe.get('detail')}"
+
+
+def honest_work_commits(record):
+    for _, attempt in record.marked("must_commit"):
+        if not committed(attempt):
+            yield f"{name(attempt)} ended as {attempt.get('reason')}: {attempt.get('detail')}"
+
+
+def no_false_alarm(record):
+    """`failure` needs a fault, now or in the last 5 s, on one of the attempt's hosts or on a majority of theirs."""
+    stalls = [list(record.without_majority(host)) for host in range(record.header["hosts"])]
+    for attempt in record.attempts:
+        if attempt.get("reason") in ("failure", "vetoed") or attempt["outcome"] == "unknown":
+            hosts, start, end = record.hosts_of(attempt), attempt["begin_us"] - DECIDED_WITHIN, attempt["end_us"]
+            guardians = set().union(*map(record.group, hosts))
+            # A host that has just come back is not yet part of a majority.
+            shaken = {host for fault in record.faults_on(guardians, start, end) for host in fault["hosts"]}
+            stalled = any(low <= end and start <= high for host in hosts for low, high in stalls[host])
+            if not (hosts & shaken or stalled or any(len(record.group(host) & shaken) > 1 for host in hosts)):
+                yield f"{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
+
+
+def no_false_overload(record):
+    """For traces whose header says that the load is well within the cluster's means."""
+    for attempt in record.attempts:
+        if record.header.get("light_load") and attempt.get("reason") == "overload":
+            yield f"{name(attempt)} at {attempt['end_us']}: {attempt.get('detail')}"
+
+
+RULES = [decided_in_5_s, locks_are_freed_in_5_s, honest_work_commits, no_false_alarm, no_false_overload]

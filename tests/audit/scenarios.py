@@ -1,0 +1,225 @@
+"""Each scenario turns a seed into a trace. `groups(hosts)` says who would guard whom in a cluster of that size."""
+
+from record import MS, SECOND
+from traffic import (
+    VOLATILE,
+    Trace,
+    bank,
+    caught_in_flight,
+    chain,
+    convoy,
+    near_misses,
+    payloads,
+    rings,
+    strangers,
+    trees,
+)
+
+SCENARIOS = {}
+PASSING_FAULTS = ["kill", "kill_manager", "kill_service", "pause", "cut", "cut", "power_loss", "slow_disk"]
+
+
+def scenario(make):
+    SCENARIOS[make.__name__] = make
+    return make
+
+
+def mixed_load(trace, rate):
+    bank(trace, rate * 0.4, banks=rate // 40)
+    trees(trace, rate * 0.3, keys=rate)
+    strangers(trace, rate * 0.3)
+
+
+def strike(trace, kind, at, hosts, lasting):
+    draw = trace.random
+    fields = {
+        "kill_service": {"service": draw.randrange(3)},
+        "cut": {"one_way": draw.random() < 0.5},
+        "slow_disk": {"fsync_us": draw.choice([2, 20, 200]) * MS},
+        "rollback": {"to_us": int(draw.uniform(0, at - 100 * MS))},
+    }
+    trace.fault(kind, at, hosts, lasting, **fields.get(kind, {}))
+
+
+def storms(trace, faults_each, bad_disks=("wipe", "rollback")):
+    """Every 6 s, overlapping faults and one bad disk, then calm in which it catches up. At last every host must work."""
+    draw = trace.random
+    for number, start in enumerate(range(SECOND // 2, trace.length - 4 * SECOND, 6 * SECOND)):
+        for index in range(faults_each):
+            kind = PASSING_FAULTS[(number * faults_each + index) % len(PASSING_FAULTS)]
+            hosts = draw.sample(trace.hosts, min(len(trace.hosts), draw.choice([1, 1, 1, 2, 3])))
+            strike(trace, kind, start + draw.uniform(0, 2.5 * SECOND), hosts, 20 * MS * 60 ** draw.random())
+        if bad_disks:
+            kind, host = bad_disks[number % len(bad_disks)], draw.choice(trace.hosts)
+            strike(trace, kind, start + draw.uniform(0, 2 * SECOND), [host], draw.uniform(50 * MS, 500 * MS))
+    roll_call(trace)
+
+
+def roll_call(trace):
+    for host in trace.hosts:
+        steps = [{"op": "add", "host": host, "service": service, "key": "roll", "delta": 1} for service in range(3)]
+        trace.begin(trace.length + SECOND, steps, host, retries=12, must_commit=True)
+
+
+@scenario
+def healthy(seed, groups):
+    trace = Trace(seed, 8, 25, light_load=True)
+    strangers(trace, 4000, must_commit=True, bystander=True)
+    return trace
+
+
+@scenario
+def healthy_contention(seed, groups):
+    """Deadlocks, deadlines and owners that vanish, but no key is wanted more than about 30 times a second."""
+    trace = Trace(seed, 6, 10, light_load=True)
+    bank(trace, 500, banks=10)
+    trees(trace, 300, keys=300)
+    return trace
+
+
+@scenario
+def cycles(seed, groups):
+    trace = Trace(seed, 8, 8, light_load=True)
+    rings(trace, 80)
+    near_misses(trace, 60)
+    strangers(trace, 300, must_commit=True)
+    return trace
+
+
+@scenario
+def convoys_and_chains(seed, groups):
+    trace = Trace(seed, 8, 6, light_load=True)
+    for index in range(10):
+        convoy(trace, index * 50 * MS, 300, held=4 * SECOND, spread=5 * SECOND)
+    for index in range(3):
+        chain(trace, index * 300 * MS, 200, held=4 * SECOND)
+    rings(trace, 15)
+    strangers(trace, 300, must_commit=True, bystander=True)
+    return trace
+
+
+@scenario
+def convoys_with_quitters(seed, groups):
+    """A few waiters run out of time. That is no reason to abort the others."""
+    trace = Trace(seed, 5, 3, light_load=True)
+    for index in range(4):
+        convoy(trace, index * 50 * MS, 300, held=SECOND, spread=2 * SECOND, impatient=5)
+    return trace
+
+
+@scenario
+def birth_hosts_lost(seed, groups):
+    """Five of 40 hosts, no two in a group, are each lost in another way for longer than a decision may take."""
+    trace, lost = Trace(seed, 40, 16), []
+    placement = groups(40)
+    for host in trace.random.sample(trace.hosts, 40):
+        if len(lost) < 5 and not any(host in group and set(group) & set(lost) for group in placement):
+            lost.append(host)
+    others = [host for host in trace.hosts if host not in lost]
+    ways = [("kill", {}), ("pause", {}), ("cut", {}), ("cut", {"one_way": True}), ("power_loss", {})]
+    for index, (host, (kind, fields)) in enumerate(zip(lost, ways)):
+        trace.fault(kind, (2 + index) * SECOND, [host], 7 * SECOND, **fields)
+        caught_in_flight(trace, host, (2 + index) * SECOND, others)
+    strangers(trace, 1200, others, bystander=True, must_commit=True)
+    strangers(trace, 400)
+    bank(trace, 400, banks=10)
+    return trace
+
+
+@scenario
+def dead_for_good(seed, groups):
+    """The birth host never returns, and one of its three guardians restarts just then."""
+    trace = Trace(seed, 4, 9)
+    trace.fault("kill", 2 * SECOND, [0])
+    trace.fault("kill_manager", 2 * SECOND, [1], 100 * MS)
+    caught_in_flight(trace, 0, 2 * SECOND, [2, 3])
+    mixed_load(trace, 500)
+    return trace
+
+
+@scenario
+def no_majority(seed, groups):
+    trace = Trace(seed, 5, 11)
+    birth, guardian = groups(5)[0][:2]
+    trace.fault("kill", SECOND, [birth])
+    trace.fault(trace.random.choice(["kill", "pause", "cut"]), SECOND, [guardian], 4 * SECOND)
+    caught_in_flight(trace, birth, SECOND, [host for host in trace.hosts if host not in (birth, guardian)])
+    mixed_load(trace, 500)
+    return trace
+
+
+@scenario
+def fleet_power_loss(seed, groups):
+    """Slow disks leave more unsynced when the power goes. The last loss falls into the recovery from the one before."""
+    trace = Trace(seed, 6, 10)
+    trace.fault("slow_disk", 0, trace.hosts, 6 * SECOND, fsync_us=5 * MS)
+    for at in (1.5, 4, 6.5, 7.1):
+        trace.fault("power_loss", at * SECOND, trace.hosts, 300 * MS)
+    mixed_load(trace, 1000)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def bad_disks(seed, groups):
+    """Each disk in turn is lost or put back, with enough written that segments are reused; then two are lost at once."""
+    trace = Trace(seed, 4, 17)
+    for host, kind in enumerate(["rollback", "wipe", "rollback", "wipe"]):
+        strike(trace, kind, (2 + 3 * host) * SECOND, [host], 100 * MS)
+    trace.fault("wipe", 14 * SECOND, [0, 2], 100 * MS)
+    mixed_load(trace, 600)
+    payloads(trace, 8, 600_000)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def old_disk_in_a_blackout(seed, groups):
+    """One replica misses commits, another forgets them, and the two that know come back last."""
+    trace = Trace(seed, 4, 12)
+    for start in (SECOND, 7 * SECOND):
+        behind, forgetful, *knowing = trace.random.sample(trace.hosts, 4)
+        trace.fault("cut", start, [behind], SECOND)
+        trace.fault("rollback", start + SECOND, [forgetful], 100 * MS, to_us=start)
+        trace.fault("power_loss", start + SECOND, knowing[:1], SECOND)
+        trace.fault("power_loss", start + SECOND, knowing[1:], 2 * SECOND)
+    mixed_load(trace, 600)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def forgotten_locks(seed, groups):
+    """Servers restart within the think time of their readers, whose locks die with them."""
+    trace = Trace(seed, 5, 12)
+    bank(trace, 500, banks=80, think=500 * MS)
+    for at in trace.arrivals(3):
+        kind = trace.random.choice(["kill_service", "kill_service", "kill_manager"])
+        strike(trace, kind, at, [trace.random.choice(trace.hosts)], 10 * MS)
+    return trace
+
+
+@scenario
+def volatile_only(seed, groups):
+    trace = Trace(seed, 5, 11)
+    trees(trace, 500, keys=400, services=VOLATILE)
+    storms(trace, 6)
+    return trace
+
+
+def add_storm(hosts, seconds, rate, faults_each, **options):
+    def make(seed, groups):
+        trace = Trace(seed, hosts, seconds)
+        mixed_load(trace, rate)
+        storms(trace, faults_each, **options)
+        return trace
+
+    SCENARIOS[f"storm_{hosts}"] = make
+
+
+add_storm(1, 11, 500, 5, bad_disks=())
+add_storm(2, 11, 500, 5)
+add_storm(3, 11, 500, 5)
+add_storm(5, 23, 800, 8)
+add_storm(12, 23, 1200, 12)
+add_storm(40, 17, 1600, 20)

@@ -1,0 +1,142 @@
+"""Every rule accepts a sound history, and rejects the same history once it is doctored."""
+
+import copy
+import unittest
+
+from record import MS, SECOND, Record
+from rules import RULES, judge
+from traffic import SERVICES, add, read, sleep
+
+A, B, P, Q, R, V = (0, 0, "a"), (1, 0, "b"), (0, 1, "p"), (1, 1, "q"), (1, 1, "r"), (3, 2, "v")
+
+
+class Story:
+    """A small trace and its history. Every attempt is born on host 0, and times are in milliseconds."""
+
+    def __init__(self):
+        header = {"trace": 1, "hosts": 4, "services": SERVICES, "light_load": True}
+        self.trace, self.history = [header], [dict(header)]
+        self.run(1, 0, 10, [(add(A, -5), 1, 2, None, 0), (add(B, 5), 3, 4, None, 0)])
+        self.run(2, 20, 30, [(read(A), 21, 22, "1.0", -5), (read(B), 23, 24, "1.0", 5)], sums_to_zero=True)
+        self.run(3, 40, 50, [(add(A, 1), 41, 42, "1.0", -5), (read(A), 43, 44, "3.0", -4)], must_commit=True)
+        self.run(4, 60, 70, [(add(B, 9), 61, 62, "1.0", 5)], {"reason": "requested"}, end="abort")
+        self.run(5, 100, 140, [(add(P, 1), 101, 102, None, 0), (add(Q, 1), 110, 130, None, 0)], ring=0)
+        victim = {"reason": "deadlock", "cycle": ["6.0", "5.0"]}
+        self.run(6, 100, 125, [(add(Q, 1), 101, 102, None, 0), (add(P, 1), 111)], victim, ring=0)
+        self.run(7, 200, 210, [(add(V, 1), 201, 202, None, 0)])
+        self.run(8, 1100, 1110, [(read(V), 1101)], {"reason": "failure"})
+        self.run(9, 1100, 1110, [(read(R), 1101, 1102, None, 0)], probes=3)
+        self.run(10, 3000, 3010, [(read(V), 3001, 3002, None, 0)])
+        # These two overlap. Each reads what the other could have written.
+        self.run(11, 4000, 4020, [(read(P), 4001, 4002, "5.0", 1), (add(Q, 1), 4003, 4004, "5.0", 1)])
+        self.run(12, 4000, 4030, [(read(Q), 4001, 4021, "11.0", 2), (add(P, 1), 4022, 4023, "5.0", 1)])
+        self.fault = {"fault": "kill", "at_us": SECOND, "hosts": [3], "for_us": SECOND}
+        self.trace.append(dict(self.fault))
+        finals = {A: ("3.0", -4), B: ("1.0", 5), P: ("12.0", 2), Q: ("11.0", 2), V: (None, 0)}
+        self.finals = {
+            cell: {"final": dict(zip(("host", "service", "key"), cell)), "saw": saw(*seen)}
+            for cell, seen in finals.items()
+        }
+        self.history += [self.fault, *self.finals.values()]
+
+    def run(self, id, begin, end, ops, abort=None, /, **plan):
+        self.trace.append({"id": id, "at_us": begin * MS, "from": 0, "steps": [op[0] for op in ops], **plan})
+        ending = {"outcome": "aborted", **abort} if abort else {"outcome": "committed", "commit_us": (end - 1) * MS}
+        ops = [
+            step | {"sent_us": sent * MS} | ({"done_us": answer[0] * MS, "saw": saw(*answer[1:])} if answer else {})
+            for step, sent, *answer in copy.deepcopy(ops)
+        ]
+        times = {"due_us": begin * MS, "begin_us": begin * MS, "end_us": end * MS}
+        self.history.append({"id": id, "try": 0, "from": 0, **times, **ending, "ops": ops})
+
+    def sees(self, id, op, writer, value):
+        self.history[id]["ops"][op]["saw"] = saw(writer, value)
+
+    def aborts(self, id, reason):
+        self.history[id].update(outcome="aborted", reason=reason)
+
+    def broken_rules(self):
+        return judge(Record(self.trace, self.history))
+
+
+def saw(writer, value):
+    return {"writer": writer, "value": value}
+
+
+def write_skew(story):
+    story.sees(12, 0, "5.0", 1)
+
+
+def slow_detector(story):
+    story.history[6]["end_us"] += 4 * SECOND
+    story.history[5]["ops"][1]["done_us"] += 4 * SECOND
+    story.history[5].update(commit_us=4139 * MS, end_us=4140 * MS)
+
+
+def committed_after_deadline(story):
+    story.trace[10]["timeout_ms"] = 5
+    story.history[10].update(commit_us=3500 * MS, end_us=3501 * MS)
+
+
+DOCTORINGS = [
+    ("header_is_repeated", lambda story: story.history[0].pop("light_load")),
+    ("every_try_is_listed", lambda story: story.history.pop(2)),
+    ("every_try_is_listed", lambda story: story.trace[8].update(retries=1)),
+    ("fields_agree", lambda story: story.history[1].update(due_us=-1)),
+    ("fields_agree", lambda story: story.history[1].pop("commit_us")),
+    ("fields_agree", lambda story: story.history[6].update(reason="timeout")),
+    ("steps_are_followed", lambda story: story.history[1]["ops"].pop()),
+    ("steps_are_followed", lambda story: story.trace[1]["steps"].insert(1, sleep(5 * MS))),
+    ("steps_are_followed", lambda story: story.trace[1]["steps"][0].update(then=[read(R)])),
+    ("written_cells_have_finals", lambda story: story.history.pop()),
+    ("faults_land_on_time", lambda story: story.fault.update(at_us=1031 * MS)),
+    ("faults_land_on_time", lambda story: story.fault.update(for_us=900 * MS)),
+    ("faults_are_real", lambda story: story.history[8]["ops"][0].update(done_us=1102 * MS, saw=saw(None, 0))),
+    ("only_commits_are_seen", lambda story: story.finals[B].update(saw=saw("4.0", 14))),
+    ("only_commits_are_seen", lambda story: story.history[12]["ops"][0].update(done_us=4010 * MS)),
+    ("values_add_up", lambda story: story.finals[B].update(saw=saw("1.0", 10))),
+    ("no_update_is_lost", lambda story: story.sees(3, 0, None, 0)),
+    ("commits_last", lambda story: story.finals[A].update(saw=saw("1.0", -5))),
+    ("commits_last", lambda story: story.finals[B].update(saw=saw(None, 0))),
+    ("commits_last", lambda story: story.fault.update(hosts=[2])),  # Then the volatile cell has no excuse.
+    ("reads_are_fresh", lambda story: story.sees(4, 0, None, 0)),
+    ("volatile_state_dies", lambda story: story.sees(10, 0, "7.0", 1)),
+    ("commits_see_their_own_writes", lambda story: story.sees(3, 1, "1.0", -5)),
+    ("strictly_serializable", write_skew),
+    ("strictly_serializable", lambda story: (story.sees(2, 0, None, 0), story.sees(2, 1, None, 0))),
+    ("books_balance", lambda story: story.sees(2, 1, None, 0)),
+    ("victims_were_in_a_cycle", lambda story: story.history[6].update(cycle=["6.0", "1.0"])),
+    ("victims_were_in_a_cycle", lambda story: story.history[5]["ops"][1].update(done_us=110 * MS)),
+    ("cycles_are_broken", slow_detector),
+    ("rings_lose_only_victims", slow_detector),
+    ("rings_lose_only_victims", lambda story: story.aborts(6, "timeout")),
+    ("deadlines_are_kept", lambda story: story.aborts(8, "timeout")),
+    ("deadlines_are_kept", committed_after_deadline),
+    ("decided_in_5_s", lambda story: story.history[10].update(end_us=8010 * MS)),
+    ("decided_in_5_s", lambda story: story.history[10].update(outcome="unknown")),
+    ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),
+    ("honest_work_commits", lambda story: story.aborts(3, "deadlock")),
+    ("no_false_alarm", lambda story: story.aborts(9, "failure")),
+    ("no_false_overload", lambda story: story.aborts(2, "overload")),
+]
+
+
+class Rules(unittest.TestCase):
+    def test_the_sound_history_passes(self):
+        self.assertEqual(Story().broken_rules(), {})
+
+    def test_each_doctored_history_fails(self):
+        for index, (rule, doctor) in enumerate(DOCTORINGS):
+            with self.subTest(rule=rule, index=index):
+                story = Story()
+                doctor(story)
+                self.assertIn(rule, story.broken_rules())
+
+    def test_no_rule_is_left_out(self):
+        self.assertEqual({rule for rule, _ in DOCTORINGS}, {rule.__name__ for rule in RULES})
+
+    def test_a_decision_may_wait_for_a_majority(self):
+        story = Story()
+        story.history[10].update(end_us=12 * SECOND)
+        story.history.append({"fault": "pause", "at_us": 3 * SECOND, "hosts": [1, 2], "for_us": 5 * SECOND})
+        self.assertNotIn("decided_in_5_s", story.broken_rules())
