@@ -21,3 +21,4 @@
 | A witness refused by silence, so the transaction held its locks for 3 s, and an old copy that only read never learnt of its successor | review; `stories::witnesses` | the witness answers `Replaced`; the superior aborts, and has that copy ask its group |
 | A stalled vote asked its silent witnesses again at every look: 196 messages in a second | review; `stories::stalls` | every 100 ms |
 | Haste followed calls but not Prepare, so a holder stuck two hosts down waited until that host counted as down | review; `stories::stalls` | it also goes to subordinates that have been asked |
+| The simulator overflowed its stack while it judged the order of a long run | seed 108900 | an iterative search for cycles |

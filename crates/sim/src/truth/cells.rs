@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{HostId, TxnId};
-use petgraph::{algo::tarjan_scc, graphmap::DiGraphMap};
+use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap};
 use rustc_hash::FxBuildHasher;
 
 use super::{Instant, Truth, Witness};
@@ -119,7 +119,7 @@ impl Truth {
                 precede(&mut order, txn, next);
             }
         }
-        if let Some(knot) = tarjan_scc(&order).into_iter().find(|knot| knot.len() > 1) {
+        if let Some(knot) = kosaraju_scc(&order).into_iter().find(|knot| knot.len() > 1) {
             let txns = knot.iter().filter(|vertex| matches!(vertex, Vertex::Txn(_)));
             require!(self, false, Serializability, "no order fits {:?}", Vec::from_iter(txns));
         }
