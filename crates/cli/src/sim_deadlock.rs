@@ -46,6 +46,8 @@ enum Case {
     Convoys,
     /// One cycle of 1,000 on 400 hosts
     Ring,
+    /// The same among hosts whose clocks differ
+    Clocks,
     /// 20,000 random waits on 400 hosts
     Knot,
     /// A burst on hot keys, in which every victim tries again
@@ -95,6 +97,10 @@ fn passes(case: Case, args: &Args) -> bool {
                 show(&name, &ring, ring.victims == 1)
             })
         }
+        Case::Clocks => all([1, 3600].map(Duration::from_secs), |skew| {
+            let ring = cases::ring_with_wrong_clocks(seed, 1000, skew);
+            show(&format!("ring of 1,000, clocks {skew:?} apart"), &ring, ring.victims == 1)
+        }),
         Case::Knot => all([2, 4, 20], |degree| {
             let knot = cases::knot(seed, WAITS, degree);
             show(&format!("knot of 20,000 waits, {degree} for each member"), &knot, true)

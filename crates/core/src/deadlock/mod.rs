@@ -2,7 +2,7 @@
 //!
 //! 1. Servers report the waits that last, and [`queues`] keeps a copy.
 //! 2. A [`search`] pulls the blocked part of the graph to one host. [`searches`] starts a quick one
-//!    for each new wait, and now and then a sweep, which has no limits and is the guarantee.
+//!    for each new wait, and now and then a sweep, which is the guarantee. A [`budget`] bounds them.
 //! 3. [`graph`] finds the knots in what was pulled, and [`knot`] chooses their victims.
 //! 4. Each victim's root [`confirm`]s the cycle with all its servers and roots.
 //!

@@ -25,13 +25,18 @@ use crate::Time;
 /// A quick search stops at this many waits from its start, or at this many questions.
 const QUICK_DEPTH_MAX: u32 = 12;
 const QUICK_QUESTIONS_MAX: usize = 96;
-const AHEAD_QUESTIONS_MAX: usize = 24;
 const SWEEP_QUESTIONS_MAX: usize = 1 << 17;
+
+/// After this many questions a quick search follows only holders.
+const AHEAD_QUESTIONS_MAX: usize = 24;
 
 /// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
 const LEADS_AWAITED_MAX: u32 = 4;
 const LEADS_MAX: usize = 4096;
-const INSISTS_FROM_QUEUES: usize = 64;
+
+/// A sweep that has read this many queues for each that it began with goes on into the next period.
+/// Without that, a graph that takes longer than a period to read would never be read whole.
+const INSISTS_FROM_GROWTH: usize = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Question {
@@ -42,7 +47,7 @@ enum Question {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Quick { origin: TxnId },
-    Sweep { rank: u64 },
+    Sweep { rank: u64, starts: usize },
 }
 
 struct Pending {
@@ -78,7 +83,7 @@ impl Search {
 
     /// Looks for every cycle that these queues lead to.
     pub fn sweep(id: u64, rank: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
-        let mut search = Self::new(id, Kind::Sweep { rank });
+        let mut search = Self::new(id, Kind::Sweep { rank, starts: queues.len() });
         queues.into_iter().for_each(|queue| search.ask(Question::Read(queue), 0, post));
         search
     }
@@ -252,8 +257,8 @@ impl Search {
             (Kind::Sweep { .. }, Question::Seek(host, txn)) => {
                 post.send_soon(host, self.id, Seek { txn, sweep: true });
             }
-            (Kind::Sweep { rank }, Question::Read(id)) => {
-                let insists = self.queues.len() >= INSISTS_FROM_QUEUES;
+            (Kind::Sweep { rank, starts }, Question::Read(id)) => {
+                let insists = self.queues.len() >= starts * INSISTS_FROM_GROWTH;
                 post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
             (_, Question::Seek(host, txn)) if post.budget.spend(Purpose::Continue) => {

@@ -126,6 +126,13 @@ pub fn ring(seed: u64, members: usize, spread: Duration, mishap: f64) -> Measure
     Measured::after_the_last_cycle(stage)
 }
 
+/// The same ring among hosts whose clocks differ by up to `skew`.
+pub fn ring_with_wrong_clocks(seed: u64, members: usize, skew: Duration) -> Measured {
+    let mut stage = Stagehand::new(400, Weather { skew, ..Weather::calm(FAR_US) }, seed);
+    stage.cycle(Time(0), members, 0, Duration::ZERO);
+    Measured::after_the_last_cycle(stage)
+}
+
 /// Random waits on those hosts, `degree` for each transaction.
 pub fn knot(seed: u64, waits: usize, degree: usize) -> Measured {
     let mut stage = Stagehand::new(400, Weather::calm(FAR_US), seed);

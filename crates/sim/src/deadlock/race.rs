@@ -57,6 +57,7 @@ pub fn race(seed: u64, forged: bool) -> Races {
         local_us: 10..one_of(&[100, 2_000]),
         release_us: 50..one_of(&[1_000, 20_000]),
         mishap: one_of(&[0, 1, 5]) as f64 / 100.0,
+        skew: Duration::from_secs([0, 1, 3600][seed as usize % 3]),
         silent: 0..0,
         forged,
     };

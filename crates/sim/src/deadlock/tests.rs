@@ -77,6 +77,13 @@ fn a_ring_of_a_thousand_is_not_walked_one_wait_at_a_time() {
 }
 
 #[test]
+fn clocks_need_not_agree() {
+    for skew in [1, 3600].map(Duration::from_secs) {
+        assert_all_broken(&cases::ring_with_wrong_clocks(1, 1_000, skew), PROMISED);
+    }
+}
+
+#[test]
 fn a_jam_does_not_have_to_wait_for_sweeps() {
     let jam = jam(1, 300);
     assert!(jam.victims > 0, "too tame: {jam:?}");

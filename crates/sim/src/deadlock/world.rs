@@ -32,6 +32,8 @@ pub(super) struct Weather {
     pub release_us: Range<u64>,
     /// The chance of each of the three.
     pub mishap: f64,
+    /// How far the hosts' clocks differ.
+    pub skew: Duration,
     /// Hosts whose detectors neither hear nor are heard.
     pub silent: Range<HostId>,
     /// Turns every refusal in a confirmation into a yes, to show that the judge notices.
@@ -42,7 +44,15 @@ impl Weather {
     pub fn calm(one_way_us: u64) -> Self {
         let one_way_us = one_way_us..one_way_us + one_way_us / 10;
         let release_us = one_way_us.clone();
-        Self { one_way_us, local_us: 20..80, release_us, mishap: 0.0, silent: 0..0, forged: false }
+        Self {
+            one_way_us,
+            local_us: 20..80,
+            release_us,
+            mishap: 0.0,
+            skew: Duration::ZERO,
+            silent: 0..0,
+            forged: false,
+        }
     }
 }
 
@@ -187,36 +197,45 @@ impl World {
     }
 
     fn handle(&mut self, event: Event) {
-        let now = self.now;
         let is_current = |id: ServerId, run| self.hosts[id.host as usize].run == run;
         match event {
-            Event::Message { from, to, message } => self.turn(to, |host| {
+            Event::Message { from, to, message } => self.turn(to, |host, now| {
                 host.detector.handle_message(now, from, message, &host.branches, &mut host.out);
             }),
-            Event::Request(id, run, request) if is_current(id, run) => self.turn(id.host, |host| {
-                let session = SessionId(id.index as u64);
-                host.detector.handle_request(now, session, request, &host.branches, &mut host.out);
-            }),
+            Event::Request(id, run, request) if is_current(id, run) => {
+                self.turn(id.host, |host, now| {
+                    let session = SessionId(id.index as u64);
+                    host.detector.handle_request(
+                        now,
+                        session,
+                        request,
+                        &host.branches,
+                        &mut host.out,
+                    );
+                })
+            }
             Event::Notice(id, run, notice) if is_current(id, run) => {
                 self.serve(id, |server, _| server.handle_detector(&notice));
             }
             Event::Request(..) | Event::Notice(..) => {}
-            Event::WakeHost(host) => self.turn(host, |_| {}),
+            Event::WakeHost(host) => self.turn(host, |_, _| {}),
             Event::WakeServer(id) => self.serve(id, |_, _| {}),
             Event::Restart(host) => self.restart(host),
             Event::Txn(event) => self.handle_txn(event),
         }
     }
 
-    fn turn(&mut self, id: HostId, input: impl FnOnce(&mut Host)) {
-        let host = &mut self.hosts[id as usize];
+    fn turn(&mut self, id: HostId, input: impl FnOnce(&mut Host, Time)) {
+        let ahead = self.weather.skew * id / self.hosts.len() as u32;
+        let (host, clock) = (&mut self.hosts[id as usize], self.now + ahead);
         let started = Instant::now();
-        input(host);
-        host.detector.flush(self.now, &host.branches, &mut host.out);
+        input(host, clock);
+        host.detector.flush(clock, &host.branches, &mut host.out);
         let took = started.elapsed();
         host.busy += took;
         host.longest_turn = host.longest_turn.max(took);
-        if let Some(due) = sooner(&mut host.wake_at, host.detector.wake_at(), self.now) {
+        let due = host.detector.wake_at().map(|due| self.now + due.since(clock));
+        if let Some(due) = sooner(&mut host.wake_at, due, self.now) {
             self.schedule(due, Event::WakeHost(id));
         }
         while let Some(cycle) = self.hosts[id as usize].detector.poll_victim() {
