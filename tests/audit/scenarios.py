@@ -4,12 +4,16 @@ from record import MS, SECOND
 from traffic import (
     VOLATILE,
     Trace,
+    add,
+    at_once,
     bank,
     caught_in_flight,
     chain,
     convoy,
+    knot,
     near_misses,
     payloads,
+    read,
     rings,
     strangers,
     trees,
@@ -57,7 +61,7 @@ def storms(trace, faults_each, bad_disks=("wipe", "rollback")):
 
 def roll_call(trace):
     for host in trace.hosts:
-        steps = [{"op": "add", "host": host, "service": service, "key": "roll", "delta": 1} for service in range(3)]
+        steps = [add((host, service, "roll"), 1) for service in range(3)]
         trace.begin(trace.length + SECOND, steps, host, retries=12, must_commit=True)
 
 
@@ -83,6 +87,14 @@ def cycles(seed, groups):
     rings(trace, 80)
     near_misses(trace, 60)
     strangers(trace, 300, must_commit=True)
+    return trace
+
+
+@scenario
+def knots(seed, groups):
+    trace = Trace(seed, 8, 4)
+    for index, (members, keys) in enumerate([(50, 10), (300, 100), (1000, 600), (600, 30)]):
+        knot(trace, index * SECOND, members, keys)
     return trace
 
 
@@ -204,6 +216,53 @@ def volatile_only(seed, groups):
     trace = Trace(seed, 5, 11)
     trees(trace, 500, keys=400, services=VOLATILE)
     storms(trace, 6)
+    return trace
+
+
+@scenario
+def hail(seed, groups):
+    """Many short faults, while slow disks hold every commit open for long enough to be hit."""
+    trace = Trace(seed, 6, 15)
+    trace.fault("slow_disk", 0, trace.hosts, fsync_us=10 * MS)
+    for at in trace.arrivals(4):
+        kind = trace.random.choice(["power_loss", "power_loss", "kill_manager", "kill_service", "cut", "pause"])
+        hosts = trace.random.sample(trace.hosts, trace.random.choice([1, 1, 2]))
+        strike(trace, kind, at, hosts, trace.random.uniform(10 * MS, 300 * MS))
+    strangers(trace, 1000)
+    bank(trace, 400, banks=80)
+    trees(trace, 200, keys=2000)
+    return trace
+
+
+@scenario
+def oddities(seed, groups):
+    """What the format allows, though few would write it."""
+    trace = Trace(seed, 5, 4)
+    names = ["name server", "a/b", "--größe", *(f"s{index}" for index in range(27))]
+    trace.header["services"] = [{"name": name, "state": "recoverable"} for name in names]
+    deep = add((0, 0, "deep"), 1)
+    for depth in range(40):
+        deep = add((depth % 5, depth % 7, f"deep {depth}"), 1, deep)
+    shapes = [
+        [],
+        [at_once([])],
+        [at_once([at_once([read((0, 0, "never written"))])])],
+        [add((1, 1, key), 0) for key in ("", " ", '"\n\0', "埠頭 🚢", "k" * 5000)],
+        [add((2, 2, "large"), 2**53), add((2, 2, "small"), -(2**53))],
+        [add((3, 0, "heavy"), 1) | {"bytes": 8_000_000}],
+        [at_once(add((host, service, "wide"), 1) for host in range(5) for service in range(30))],
+        [at_once(add((4, 0, "same"), 1) for _ in range(50))],
+        [deep],
+    ]
+    for start in (0, 3 * SECOND):
+        for steps in shapes:
+            trace.begin(start, steps, retries=10, must_commit=True)
+    trace.events.append({"id": 2**53, "at_us": 0, "from": 0, "steps": [add((0, 0, "id"), 1)], "must_commit": True})
+    trace.fault("pause", SECOND, [1], 0)
+    trace.fault("cut", SECOND, trace.hosts, 50 * MS, comment="cuts nothing")
+    trace.fault("rollback", 2 * SECOND, [3], 0, to_us=0)
+    for kind, host in (("pause", 0), ("cut", 1), ("power_loss", 2), ("kill_manager", 4)):
+        trace.fault(kind, 6 * SECOND, [host])
     return trace
 
 

@@ -140,6 +140,14 @@ def rings(trace, rate):
             trace.begin(at + 75 * MS, [add(cells[1], 1)], ring=ring)
 
 
+def knot(trace, at, members, keys):
+    """All at once, each takes a lock and then wants two more of a few. No call is nested, so every wait shows."""
+    cells = [trace.fresh_cell() for _ in range(keys)]
+    for _ in range(members):
+        first, *rest = (trace.random.choice([read(each), add(each, 1)]) for each in trace.random.sample(cells, 3))
+        trace.begin(at, [first, sleep(50 * MS), at_once(rest)], timeout_ms=20_000)
+
+
 def near_misses(trace, rate):
     """Would-be cycles whose first member runs out of time just as the last wait begins."""
     draw = trace.random

@@ -40,14 +40,19 @@ def victims_were_in_a_cycle(record):
 
 def long_waits(record):
     """(start, end, waiter, holder) for each wait on a holder that certainly lasted too long for a cycle."""
-    holders, waiters = defaultdict(list), []
+    holders, waiters, users = defaultdict(list), [], defaultdict(set)
     for attempt in record.attempts:
         for op in attempt["ops"]:
+            users[cell(op)].add(name(attempt))
             if pending_until(attempt, op) - op["sent_us"] > BROKEN_WITHIN:
                 waiters.append((attempt, op))
             if attempt.get("commit_us", attempt["end_us"]) - op.get("done_us", inf) > BROKEN_WITHIN:
                 holders[cell(op)].append((attempt, op))
     for waiter, wanted in waiters:
+        # A nested op is listed before it is reached. It surely was if nobody can have held up the rest of its call.
+        call = (op for op in waiter["ops"] if op["sent_us"] == wanted["sent_us"] and op is not wanted)
+        if wanted.get("nested") and any(len(users[cell(op)]) > 1 for op in call):
+            continue
         for holder, held in holders[cell(wanted)]:
             start, end = max(wanted["sent_us"], held["done_us"]), min(pending_until(waiter, wanted), holder["end_us"])
             if holder is not waiter and "add" in (wanted["op"], held["op"]) and end - start > BROKEN_WITHIN:

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from record import KILLS, LANDING, SILENCES, cell, committed, ends, every_step, name
+from record import KILLS, LANDING, SILENCES, cell, committed, ends, every_step, name, told
 
 REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload"}
 
@@ -138,7 +138,7 @@ def faults_are_real(record):
             if fault["fault"] in KILLS and attempt["from"] in fault["hosts"]:
                 if attempt["ops"] or attempt.get("reason") != "failure":
                     yield f"{name(attempt)} ran on a host that was down"
-            if all_slow and committed(attempt) and attempt["end_us"] - attempt["begin_us"] < fault["fsync_us"]:
+            if all_slow and committed(attempt) and told(attempt) - attempt["begin_us"] < fault["fsync_us"]:
                 services = record.header["services"]
                 if any(op["op"] == "add" and services[op["service"]]["state"] == "recoverable" for op in attempt["ops"]):
                     yield f"{name(attempt)} committed faster than any disk can sync"
