@@ -22,6 +22,8 @@ const PING_INTERVAL_DOWN: Duration = Duration::from_millis(200);
 const INTEREST: Duration = Duration::from_secs(30);
 /// The first ping to a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
+/// A handshake costs about as much as doing without the link this often.
+const MISSES_PER_HANDSHAKE: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -39,6 +41,8 @@ struct Peer {
     ping_at: Time,
     unanswered: u32,
     link_lost: bool,
+    has_spoken: bool,
+    misses: u8,
 }
 
 pub(crate) struct Peers {
@@ -71,6 +75,21 @@ impl Peers {
         } else {
             peer.link_lost = false;
             peer.ping_at = peer.ping_at.min(now + PING_INTERVAL);
+        }
+        peer.has_spoken = true;
+    }
+
+    /// Whether a message to this host would first have to wait for a handshake.
+    pub fn is_stranger(&self, host: HostId) -> bool {
+        host != self.this_host && !self.peers[host as usize].has_spoken
+    }
+
+    /// A link to this stranger would have been of use. If that happens often, a ping makes one.
+    pub fn miss(&mut self, now: Time, host: HostId) {
+        let peer = &mut self.peers[host as usize];
+        peer.misses = peer.misses.saturating_add(1);
+        if peer.misses >= MISSES_PER_HANDSHAKE {
+            self.watch(now, host, now);
         }
     }
 

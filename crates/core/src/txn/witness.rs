@@ -46,7 +46,8 @@ impl Hearings {
         self.due.front().map(|&(due, _)| due)
     }
 
-    /// Asks the guardians of a subordinate, unless too few of them look well from here.
+    /// Asks the guardians of a subordinate, unless too few of them look well from here. Nor does it
+    /// wait for a handshake: the subordinate has its links to them already.
     pub fn open(
         &mut self,
         cx: &mut Context,
@@ -55,9 +56,16 @@ impl Hearings {
         incarnation: u64,
     ) -> Option<Hearing> {
         let mut silent = cx.config.placement.guardians(ward).to_vec();
-        silent.sort_by_key(|&host| (host != cx.config.host, cx.peers.is_suspect(host)));
+        silent.sort_by_key(|&host| {
+            (host != cx.config.host, cx.peers.is_stranger(host), cx.peers.is_suspect(host))
+        });
         let missing = silent.len().div_ceil(2);
-        if cx.peers.health(*silent[..missing].last()?) != Health::Fine {
+        let worst = *silent[..missing].last()?;
+        if cx.peers.is_stranger(worst) {
+            cx.peers.miss(cx.now, worst);
+            return None;
+        }
+        if cx.peers.health(worst) != Health::Fine {
             return None;
         }
         silent[..missing]

@@ -2,8 +2,11 @@
 //!
 //! The owner is on host 0, and the server on host 4, which hosts 5 to 7 guard.
 
-use amalgam_core::Placement;
-use amalgam_wire::{Outcome, Reason, TxnId, Vote, peer::Message};
+use amalgam_core::{Input, Placement};
+use amalgam_wire::{
+    Outcome, Reason, TxnId, Vote,
+    peer::{Message, Pong},
+};
 
 use crate::stage::{Process, Stage};
 
@@ -18,7 +21,25 @@ fn read(stage: &mut Stage, server: Process, vote: Vote) -> (Process, TxnId) {
 }
 
 fn with_replicas(replicas: u32) -> Stage {
-    Stage::with(8, |config| config.placement = Placement::ring(8, replicas))
+    let mut stage = Stage::with(8, |config| config.placement = Placement::ring(8, replicas));
+    (5..=7).for_each(|guardian| stage.input(0, Input::Message(guardian, Pong {}.into())));
+    stage
+}
+
+#[test]
+fn strangers_are_not_asked_until_they_have_often_been_missed() {
+    let mut stage = Stage::new(16);
+    let server = stage.server(4, "s");
+    let mut commit = || {
+        let (owner, txn) = read(&mut stage, server, Vote::Volatile);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        assert!(stage.ended(server));
+        (stage.counter(0, "messages_witnesses"), stage.counter(4, "confirmations"))
+    };
+    assert_eq!(commit(), (0, 1));
+    let (asked, confirmed) = (0..20).map(|_| commit()).last().unwrap();
+    assert_eq!(commit(), (asked + 2, confirmed));
 }
 
 #[test]
