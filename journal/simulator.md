@@ -54,6 +54,7 @@ More often the alarm was the simulator's fault. Each time a judge or a fault was
 | a group of three did not decide in 5 s | one replica had restarted and another was half rebuilt and cut off. The gate of three needs both others |
 | a server did not hear an end in 5 s | it was itself paused |
 | `outcome` said "forgotten" too soon | an old copy had issued the id, in a term that had closed long before |
+| the same, again | two copies with different clocks took turns at being the host, which to the host is a clock that jumps |
 | a disk at rest held too much | the bound had left out the saved ledgers |
 | a read on a replaced copy committed | two old copies were a majority of a group of three. The fault model counts a running old copy as the group's one bad disk, and now so do the faults |
 

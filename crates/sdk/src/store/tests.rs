@@ -186,6 +186,19 @@ fn a_late_call_keeps_its_locks_and_gets_no_more() {
 }
 
 #[test]
+fn an_offer_says_whether_a_restart_would_bring_back_all_its_locks() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    let mut are_logged_after = |operation| {
+        _ = rig.run(1, &operation);
+        rig.machine.offer(id(1)).unwrap().locks_are_logged
+    };
+    assert!(are_logged_after(put("a", 1, 1)));
+    assert!(are_logged_after(get("a")));
+    assert!(!are_logged_after(get("b")));
+    assert!(are_logged_after(put("b", 1, 1)));
+}
+
+#[test]
 fn an_abort_during_a_wait_leaves_nothing() {
     let mut rig = Rig::new(Durability::Recoverable);
     _ = rig.run(1, &put("a", 1, 1));

@@ -184,6 +184,10 @@ impl World {
                 let copies = self.machines.iter_mut().filter(|copy| copy.host == host);
                 copies.for_each(|copy| copy.displaced_below = next_run);
                 self.machines[id].displaced_below = kept;
+                // The host now goes by this copy's clock, which may be far ahead of its rival's.
+                if self.nemesis.contested.contains(&host) && self.truth.clock_leapt_at.is_some() {
+                    self.truth.clock_leapt_at = Some(self.now());
+                }
             }
         }
     }
