@@ -22,3 +22,6 @@
 | A stalled vote asked its silent witnesses again at every look: 196 messages in a second | review; `stories::stalls` | every 100 ms |
 | Haste followed calls but not Prepare, so a holder stuck two hosts down waited until that host counted as down | review; `stories::stalls` | it also goes to subordinates that have been asked |
 | The simulator overflowed its stack while it judged the order of a long run | seed 108900 | an iterative search for cycles |
+| A cycle through a waiter deep in a queue froze that queue from its grant until the next sweep | a pause under load, then `sim-deadlock jam` | a search at each hand-over |
+| A long sweep never repeated a lost question, so a ring of 1,000 outlived 1% of loss | `sim-deadlock ring` | each question has its own patience |
+| Each period's sweeps stopped the last one's, so a graph that took longer to read was never read whole | the same at 5% of loss | a sweep that has grown far goes on |

@@ -31,7 +31,7 @@ const SWEEP_QUESTIONS_MAX: usize = 1 << 17;
 const AHEAD_QUESTIONS_MAX: usize = 24;
 
 /// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
-const LEADS_AWAITED_MAX: u32 = 4;
+const LEADS_AWAITED_MAX: u32 = 32;
 const LEADS_MAX: usize = 4096;
 
 /// A sweep that has read this many queues for each that it began with goes on into the next period.
