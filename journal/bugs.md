@@ -25,3 +25,4 @@
 | A cycle through a waiter deep in a queue froze that queue from its grant until the next sweep | a pause under load, then `sim-deadlock jam` | a search at each hand-over |
 | A long sweep never repeated a lost question, so a ring of 1,000 outlived 1% of loss | `sim-deadlock ring` | each question has its own patience |
 | Each period's sweeps stopped the last one's, so a graph that took longer to read was never read whole | the same at 5% of loss | a sweep that has grown far goes on |
+| One waiter that ran out of time made an honest convoy count as jammed, and half of it was aborted as `overload` | the audit, `convoys_with_quitters` | timeouts and requested aborts are no evidence of a jam (`sdk/locks/table.rs`) |

@@ -56,6 +56,9 @@ On real processes, with other work on the machine, single runs:
 - Our first rule wanted more proof: 8 waiters, two losses, one for every 16 hand-overs. It cured the pause. But oldest
   first makes deadlocks rare, and those were its proof, so under lasting overload it fired late (C: 636 a second). A jam
   must be caught while the queues are a handful long; with a threshold of 32 waiters no rule helped.
+- At first every waiter that left counted as lost. The audit put a few waiters with deadlines of 20 ms into four honest
+  convoys: 4 timed out, and 645 of the 1,204 others were turned away. Now `End` carries the reason, and a timeout or an
+  owner's own abort is no evidence.
 - Letting a newcomer in because it is older than all who wait seemed fair, and made it worse: nearly every retry is.
 - A jam that lasts a fixed time comes back at once, and one that any refusal renews would never end on a busy lock.
 

@@ -56,7 +56,7 @@ impl Manager {
     pub(super) fn abort_branch(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
         let Some(mut branch) = self.remove(txn) else { return };
         branch.log_end(cx, false);
-        branch.tell_members(cx, false, |_| true);
+        branch.tell_members(cx, Some(abort.reason()), |_| true);
         // A callee hears of the abort after the call itself, on the same link.
         let mut below: Vec<_> = branch.subordinates.iter().map(|below| below.host).collect();
         below.extend(branch.callees());
@@ -101,7 +101,7 @@ impl Manager {
         }
         branch.log_end(cx, true);
         branch.tell_owner(cx, Outcome::Committed, None);
-        branch.tell_members(cx, true, |style| !delayed || style != Style::Delayed);
+        branch.tell_members(cx, None, |style| !delayed || style != Style::Delayed);
         for subordinate in &mut branch.subordinates {
             subordinate.state = Asking::Asked;
             cx.send(subordinate.host, Commit { txn, delayed });
@@ -140,7 +140,7 @@ impl Manager {
         if self.branches.get(&txn).is_some_and(|branch| branch.phase == Phase::Lingering)
             && let Some(mut branch) = self.remove(txn)
         {
-            branch.tell_members(cx, true, |_| true);
+            branch.tell_members(cx, None, |_| true);
             branch.subordinates.iter().for_each(|below| cx.send(below.host, Finish { txn }));
         }
     }
@@ -186,9 +186,16 @@ impl Branch {
         }
     }
 
-    fn tell_members(&mut self, cx: &mut Context, committed: bool, now: impl Fn(Style) -> bool) {
+    fn tell_members(
+        &mut self,
+        cx: &mut Context,
+        aborted: Option<Reason>,
+        now: impl Fn(Style) -> bool,
+    ) {
+        let end =
+            End { txn: self.txn, committed: aborted.is_none(), reason: aborted.map(Into::into) };
         for member in self.members.extract_if(.., |member| now(member.style)) {
-            cx.servers.tell(cx.now, member.server, End { txn: self.txn, committed }, &mut cx.out);
+            cx.servers.tell(cx.now, member.server, end, &mut cx.out);
         }
     }
 }

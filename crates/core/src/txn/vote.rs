@@ -237,7 +237,7 @@ impl Branch {
                     cx.servers.tell(
                         cx.now,
                         member.server,
-                        End { txn, committed: false },
+                        End { txn, committed: false, reason: None },
                         &mut cx.out,
                     );
                     return false;

@@ -5,9 +5,10 @@
 //! The way out is to keep those queues very short until the backlog is gone, and to let it wait elsewhere,
 //! holding nothing.
 //!
-//! A queue is *jammed* if it is long, moves, and loses waiters to aborts. A convoy behind one slow
-//! holder does not move, and one that is merely slow loses nobody, so neither is ever cut short. Nobody who
-//! already waits is turned away: it may be in a cycle, and that must end as a deadlock.
+//! A queue is *jammed* if it is long, moves, and loses waiters to aborts that their owners did not choose.
+//! A convoy behind one slow holder does not move, and one that is merely slow loses only the impatient, so
+//! neither is ever cut short. Nobody who already waits is turned away: it may be in a cycle, and that must
+//! end as a deadlock.
 
 use std::time::Duration;
 

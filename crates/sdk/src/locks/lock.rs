@@ -93,7 +93,6 @@ impl Lock {
     }
 
     pub fn dequeue(&mut self, place: Place, reports: &mut Reports) {
-        self.departures.lost += 1;
         if self.queue.remove(&place).is_some_and(|waiter| waiter.reported) {
             self.end_reported_wait(reports);
             if let Some(copy) = &self.copy {

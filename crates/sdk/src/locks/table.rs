@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    TxnId,
+    Reason, TxnId,
     deadlock::{Claim, Edge, FromDetector, Standing, ToDetector},
 };
 use bytes::Bytes;
@@ -113,6 +113,19 @@ impl LockTable {
         let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
         let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
         is_new && self.jams.turns_away(now, key, lock.waiters(), lock.departures)
+    }
+
+    /// Tells [`Self::turns_away`] why a transaction is about to be released. One whose owner gave up
+    /// or ran out of time says nothing of the queues that it was in: any convoy has some of those.
+    pub fn note_abort(&mut self, txn: TxnId, reason: Reason) {
+        if matches!(reason, Reason::Requested | Reason::Timeout) {
+            return;
+        }
+        for wait in self.parties.get(&txn).into_iter().flat_map(|party| &party.waits) {
+            if let Some(lock) = self.locks.get_mut(&wait.request.key) {
+                lock.departures.lost += 1;
+            }
+        }
     }
 
     /// Takes a lock only if that needs no wait.

@@ -20,7 +20,9 @@ fn wait(table: &mut LockTable, who: u64, mode: Mode) -> Ticket {
     }
 }
 
+/// One that still waits leaves as a victim.
 fn release(table: &mut LockTable, who: u64) -> Vec<Ticket> {
+    table.note_abort(txn(who), amalgam_wire::Reason::Deadlock);
     table.release(txn(who));
     std::iter::from_fn(|| table.poll_grant()).map(|grant| grant.ticket).collect()
 }

@@ -112,7 +112,12 @@ impl Machine {
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
             Notice::Prepare(prepare) => self.vote(prepare.txn),
-            Notice::End(end) => self.end(end.txn, end.committed),
+            Notice::End(end) => {
+                if end.reason.is_some() {
+                    self.locks.note_abort(end.txn, end.reason());
+                }
+                self.end(end.txn, end.committed);
+            }
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),
             Notice::CheckpointWanted(_) => match &mut self.phase {
                 Phase::Recovering(recovery) => recovery.checkpoint_wanted = true,

@@ -122,7 +122,7 @@ impl Rig {
     fn end(&mut self, txn: u64, committed: bool) {
         self.voted.remove(&id(txn));
         self.committed.extend(committed.then_some(id(txn)));
-        self.tell(local::End { txn: id(txn), committed });
+        self.tell(local::End { txn: id(txn), committed, reason: None });
     }
 
     fn commit(&mut self, txn: u64, operation: &Operation) {
@@ -331,5 +331,19 @@ proptest! {
             prop_assert!(rig.machine.values() == &expected, "live, at step {step}");
             prop_assert!(rig.restarted().machine.values() == &expected, "recovered, at step {step}");
         }
+    }
+}
+
+#[test]
+fn a_waiter_that_gives_up_is_no_sign_of_a_jam() {
+    let reasons = [(Reason::Timeout, false), (Reason::Requested, false), (Reason::Deadlock, true)];
+    for (reason, jams) in reasons {
+        let mut rig = Rig::new(Durability::Volatile);
+        (0..10).for_each(|txn| _ = rig.run(txn, &put("hot", 1, 1)));
+        rig.end(0, false);
+        rig.end(1, false);
+        rig.tell(local::End { txn: id(9), committed: false, reason: Some(reason.into()) });
+        let newcomer = rig.run(10, &put("hot", 1, 1));
+        assert_eq!(matches!(newcomer, Step::Aborted(_)), jams, "{reason:?}");
     }
 }

@@ -177,7 +177,7 @@ impl Server {
         }
     }
 
-    fn end(&mut self, End { txn, committed }: End, cx: &mut Context) {
+    fn end(&mut self, End { txn, committed, .. }: End, cx: &mut Context) {
         let promised = self.parts.remove(&txn).is_some_and(|part| part.promised);
         // An old copy may wake when the commit is forgotten; what it then does reaches nobody.
         if committed || (promised && !cx.displaced) {
