@@ -39,7 +39,7 @@ not listed here.
 | A checkpoint moves the tail past redo that is still in doubt | Durability, seed 3 | 1 |
 | Records that Raft dropped are not proposed again | DecidedInTime, seed 71 | 5 |
 | Guardians never take over | DecidedInTime, seed 55 | 3 |
-| A failed fsync is taken for a success | only at seed 4286 | a test of the log hangs |
+| A failed fsync is taken for a success * | Rest, seed 1696 | a test of the log hangs |
 
 One survived, and got its test: `an_offer_says_whether_a_restart_would_bring_back_all_its_locks`.
 

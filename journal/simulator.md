@@ -46,6 +46,9 @@ Three bugs, none of which gave a wrong answer; they are in [bugs.md](bugs.md). W
 them. The log, the replicas and the store each had a fuzzer or a crash test of their own by then. One of the three showed only on
 1,000 hosts, and not for the size: only there does a host stay idle from a fault until the audit.
 
+The last campaign was seeds 0 to 99,999 at `d2bd336`: 11.7 million transactions and 2.1 million faults in 12 minutes on 7 cores.
+It raised one alarm, the one about two clocks below. That seed passes with the corrected judge; the others were not run again.
+
 More often the alarm was the simulator's fault. Each time a judge or a fault was changed, this was the proof:
 
 | the alarm | why it was false |
