@@ -3,5 +3,6 @@
 
 mod commit;
 mod offers;
+mod rides;
 mod stage;
 mod survival;
