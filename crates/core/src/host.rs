@@ -231,6 +231,7 @@ impl Host {
 
             Message::Fence(fence) => txns.handle_fence(cx, from, fence),
             Message::Fenced(fenced) => txns.handle_fenced(cx, fenced),
+            Message::Plead(plead) => txns.handle_plead(cx, plead),
             Message::Remind(_) => txns.handle_remind(cx, from),
             Message::Release(release) => txns.handle_release(cx, from, release),
 

@@ -14,7 +14,7 @@ use std::{
 
 use amalgam_wire::{
     HostId, Stamp, Style, TxnId, Vote,
-    peer::{self, Release, Remind, Ride},
+    peer::{Plead, Release, Remind, Ride},
     record::{Data, Held, Released, Trust},
 };
 
@@ -23,7 +23,7 @@ use super::{
     branch::{Branch, Member, Phase},
     call::lost_its_part,
 };
-use crate::{Time, context::Context, replica::Ticket, servers::ServerId};
+use crate::{Time, context::Context, peers::Health, replica::Ticket, servers::ServerId};
 
 /// The most redo that rides one vote. Ledgers hold it in memory.
 const REDO_BYTES_MAX: usize = 4 << 10;
@@ -155,6 +155,14 @@ impl Manager {
         }
     }
 
+    pub fn handle_plead(&mut self, cx: &mut Context, plead: Plead) {
+        if plead.txn.birth == cx.config.host {
+            self.fail(cx, plead.txn, plead.abort);
+        } else if cx.replicas.ledger(plead.txn.birth).is_some() {
+            cx.send(plead.txn.birth, plead);
+        }
+    }
+
     /// A restarted server must not serve while such a vote can still commit.
     pub fn has_lost_locks(&self, server: ServerId) -> bool {
         self.branches.values().any(|branch| branch.riding.lost_locks.contains(&server))
@@ -273,10 +281,15 @@ impl Branch {
         }
     }
 
+    /// It would have aborted by itself, had it not promised. The root may know of no trouble.
     pub(super) fn plead_for_abort(&self, cx: &mut Context) {
-        if !self.riding.lost_locks.is_empty() {
-            let (txn, abort) = (self.txn, lost_its_part(cx.config.host));
-            cx.send(txn.birth, peer::Abort { txn, abort });
+        let txn = self.txn;
+        let is_cut_off =
+            self.phase == Phase::Voted(0) && cx.peers.health(txn.birth) == Health::Down;
+        if is_cut_off || !self.riding.lost_locks.is_empty() {
+            for host in [cx.config.placement.guardians(txn.birth), &[txn.birth]].concat() {
+                cx.send(host, Plead { txn, abort: lost_its_part(cx.config.host) });
+            }
         }
     }
 }
