@@ -63,10 +63,6 @@ impl<T> Awaiting<T> {
         self.0.push_back((ticket, item));
     }
 
-    pub fn extend(&mut self, items: impl IntoIterator<Item = (Ticket, T)>) {
-        self.0.extend(items);
-    }
-
     pub fn pop_done(&mut self, done: Ticket) -> Option<T> {
         self.0.pop_front_if(|(ticket, _)| *ticket <= done).map(|(_, item)| item)
     }

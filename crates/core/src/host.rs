@@ -110,10 +110,9 @@ impl Host {
         self.cx.now = now;
         // What one part flushes can give another more to flush.
         loop {
-            let Self { cx, txns, streams, detector, .. } = self;
+            let Self { cx, txns, detector, .. } = self;
             detector.flush(now, &View { txns, servers: &cx.servers }, &mut cx.out);
             txns.flush(cx);
-            streams.flush(cx, txns);
             cx.replicas.flush(now, &mut cx.out);
             if !self.settle() {
                 break;
@@ -146,8 +145,8 @@ impl Host {
         let servers = cx.servers.iter().filter(|server| server.ready().is_some());
         Status {
             tag: 0,
-            open: standing == Standing::Open && self.txns.has_opened(),
-            standing: self.txns.fencing_standing().unwrap_or_else(|| standing.to_string()),
+            open: standing == Standing::Open,
+            standing: standing.to_string(),
             replicas: cx.config.placement.guardians(cx.config.host).len() as u32 + 1,
             servers: servers.map(|server| server.name.clone()).collect(),
             transactions: self.txns.len() as u64,
@@ -193,7 +192,7 @@ impl Host {
             Request::Cancel(cancel) => txns.cancel(cx, session, cancel.txn),
             Request::AskOutcome(ask) => txns.ask_outcome(cx, session, ask),
 
-            Request::Attach(attach) => streams.attach(cx, session, attach),
+            Request::Attach(attach) => streams.attach(cx, txns, session, attach),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Reply(reply) => txns.reply(cx, session, reply),
             Request::Ballot(ballot) => txns.handle_ballot(cx, session, ballot),
@@ -229,12 +228,6 @@ impl Host {
             Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),
             Message::Finish(finish) => txns.finish(cx, finish.txn),
 
-            Message::Fence(fence) => txns.handle_fence(cx, from, fence),
-            Message::Fenced(fenced) => txns.handle_fenced(cx, fenced),
-            Message::Plead(plead) => txns.handle_plead(cx, plead),
-            Message::Remind(_) => txns.handle_remind(cx, from),
-            Message::Release(release) => txns.handle_release(cx, from, release),
-
             Message::Inquire(inquire) => txns.handle_inquire(cx, from, inquire),
             Message::Verdicts(verdicts) => txns.handle_verdicts(cx, from, verdicts),
             Message::MayForget(ask) => txns.handle_may_forget(cx, from, ask.below),
@@ -266,7 +259,10 @@ impl Host {
     fn handle_event(&mut self, event: Event) {
         let Self { cx, txns, streams, .. } = self;
         match event {
-            Event::Opened(term) => txns.handle_opened(cx, term),
+            Event::Opened(term) => {
+                txns.handle_opened(cx, term);
+                streams.handle_opened(cx, txns);
+            }
             Event::Deposed => txns.handle_deposed(cx),
             Event::Forced(ticket) => {
                 txns.handle_forced(cx, ticket);

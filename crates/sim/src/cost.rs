@@ -49,19 +49,16 @@ fn measure(hosts: u32, replicas: u32, speeds: Speeds) -> Result<[u64; 3], Violat
     let mut world = World::new(mix, Dice::new(0), None);
     let counts = |world: &mut World| {
         world.expect_rest(ms(5000));
-        world.run_until(world.now() + ms(500));
+        world.run_until(world.now() + ms(5000));
         let counters = world.counters();
         ["sim_commit_wait_us", "sim_packets", "fsyncs"]
             .map(|name| *counters.get(name).unwrap_or(&0))
     };
-    counts(&mut world);
-    // The first transaction only makes the hosts trust its birth host.
-    let [before, after] = [(); 2].map(|()| {
-        let jobs = (0..hosts).map(|host| Job::plain(host * replicas, Service::Stock, 0, true));
-        let errand = Errand { script: world.jobs.errand(jobs), questions: Vec::new() };
-        world.add_process(0, Role::Messenger(errand));
-        counts(&mut world)
-    });
+    let before = counts(&mut world);
+    let jobs = (0..hosts).map(|host| Job::plain(host * replicas, Service::Stock, 0, true));
+    let errand = Errand { script: world.jobs.errand(jobs), questions: Vec::new() };
+    world.add_process(0, Role::Messenger(errand));
+    let after = counts(&mut world);
     let spent = std::array::from_fn(|index| after[index] - before[index]);
     world.truth.violation().cloned().map_or(Ok(spent), Err)
 }

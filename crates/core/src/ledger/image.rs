@@ -1,6 +1,6 @@
 //! A ledger as bytes, to be saved or copied to another replica.
 
-use amalgam_wire::record::{CommittedImage, LedgerImage, OpenImage, StreamImage, Trust};
+use amalgam_wire::record::{CommittedImage, LedgerImage, OpenImage, StreamImage};
 use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringTreemap;
@@ -35,8 +35,6 @@ impl Ledger {
             committed: committed.collect(),
             milestones: self.decisions.milestones.clone(),
             forgotten_below: self.decisions.forgotten_below,
-            trusted: self.trusted.iter().map(|(&birth, &term)| Trust { birth, term }).collect(),
-            held: self.held.values().cloned().collect(),
         };
         image.encode_to_vec().into()
     }
@@ -62,8 +60,6 @@ impl Ledger {
             term: image.term,
             streams: streams.collect(),
             open: open.collect(),
-            trusted: image.trusted.iter().map(|trust| (trust.birth, trust.term)).collect(),
-            held: image.held.into_iter().map(|held| ((held.host, held.stamp), held)).collect(),
             decisions: Decisions {
                 committed: committed.collect::<Option<_>>()?,
                 milestones: image.milestones,

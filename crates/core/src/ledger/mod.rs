@@ -10,8 +10,8 @@ mod image;
 use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
-    HostId, Lsn, Outcome, Stamp, TxnId,
-    record::{Data, Held, Record, RecordName, Released, Tail, Trust},
+    Lsn, Outcome, TxnId,
+    record::{Data, Record, RecordName, Tail},
 };
 
 pub use self::decisions::Decisions;
@@ -47,16 +47,12 @@ pub struct Ledger {
     streams: BTreeMap<String, Stream>,
     open: BTreeMap<TxnId, Open>,
     decisions: Decisions,
-    trusted: BTreeMap<HostId, u64>,
-    held: BTreeMap<(HostId, Stamp), Held>,
 }
 
 impl Ledger {
     /// Applies a committed entry, also one without records.
     pub fn apply<'a>(&mut self, term: u64, records: impl IntoIterator<Item = &'a Record>) {
-        if std::mem::replace(&mut self.term, term) != term {
-            self.held.retain(|_, held| self.decisions.outcome(held.txn.stamp()).is_some());
-        }
+        self.term = term;
         for record in records {
             match record {
                 Record::Data(data) => self.append(data),
@@ -68,16 +64,6 @@ impl Ledger {
                 Record::Decided(decided) => self.decide(decided.txn),
                 Record::Milestone(milestone) => self.decisions.mark(*milestone),
                 Record::Forget(forget) => self.decisions.forget(forget.below),
-                &Record::Trust(Trust { birth, term: 0 }) => drop(self.trusted.remove(&birth)),
-                &Record::Trust(Trust { birth, term }) => drop(self.trusted.insert(birth, term)),
-                Record::Held(held) if held.txn.term == term => {
-                    self.held.insert((held.host, held.stamp), held.clone());
-                }
-                Record::Held(_) => {}
-                &Record::Released(Released { host, below }) => {
-                    let released = (host, Stamp::default())..(host, below);
-                    self.held.extract_if(released, |_, _| true).for_each(drop);
-                }
             }
         }
     }
@@ -115,21 +101,6 @@ impl Ledger {
     /// The transactions born here that committed.
     pub fn decisions(&self) -> &Decisions {
         &self.decisions
-    }
-
-    /// The birth hosts that may hold this host's votes, each with the last term in which it may.
-    pub fn trusted(&self) -> &BTreeMap<HostId, u64> {
-        &self.trusted
-    }
-
-    /// The redo that is kept for other hosts, in order of host and vote.
-    pub fn held(&self) -> impl Iterator<Item = &Held> {
-        self.held.values()
-    }
-
-    /// The redo that is kept for one host's votes below a stamp.
-    pub fn held_for(&self, host: HostId, below: Stamp) -> impl Iterator<Item = &Held> {
-        self.held.range((host, Stamp::default())..(host, below)).map(|(_, held)| held)
     }
 
     fn append(&mut self, data: &Data) {

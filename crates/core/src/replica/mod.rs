@@ -159,11 +159,6 @@ impl Replicas {
         self.writer.force()
     }
 
-    /// Like [`Self::force`] after a write, but hurries nothing.
-    pub fn force_lazily(&mut self) -> Ticket {
-        self.writer.force_lazily()
-    }
-
     /// Asks a majority, afresh, whether this copy of the host is the current one. Writes nothing.
     pub fn confirm(&mut self) -> Ticket {
         self.writer.confirm()

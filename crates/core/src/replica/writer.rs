@@ -72,15 +72,11 @@ impl Writer {
     }
 
     pub fn force(&mut self) -> Ticket {
-        self.has_forced = true;
-        self.force_lazily()
-    }
-
-    pub fn force_lazily(&mut self) -> Ticket {
         let batch = self.last_sealed() + u64::from(!self.gathered.is_empty());
         let ticket = self.next_ticket();
         self.forces.pop_back_if(|&mut (_, awaited)| awaited == batch);
         self.forces.push_back((ticket, batch));
+        self.has_forced = true;
         ticket
     }
 

@@ -40,7 +40,7 @@ enum AfterForce {
 #[derive(Default)]
 pub(crate) struct Streams {
     cursors: FxHashMap<SessionId, Cursor>,
-    /// Attach requests that cannot be granted yet.
+    /// Attach requests that came before the host first opened.
     early: Vec<(SessionId, u64)>,
     forces: Awaiting<(SessionId, AfterForce)>,
     scans: FxHashMap<u64, (SessionId, Scan)>,
@@ -48,22 +48,17 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    pub fn attach(&mut self, cx: &mut Context, session: SessionId, attach: Attach) {
+    pub fn attach(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, attach: Attach) {
         match cx.servers.claim(session, &attach) {
             Err(why) => cx.refuse(session, attach.tag, why),
+            Ok(()) if txns.has_opened() => self.settle(cx, txns, session, attach.tag),
             Ok(()) => self.early.push((session, attach.tag)),
         }
     }
 
-    /// Lets servers attach once the host has opened, and no vote rests on locks that they lost.
-    pub fn flush(&mut self, cx: &mut Context, txns: &Manager) {
+    pub fn handle_opened(&mut self, cx: &mut Context, txns: &Manager) {
         for (session, tag) in std::mem::take(&mut self.early) {
-            let is_barred = cx.servers.of(session).is_some_and(|id| txns.has_lost_locks(id));
-            if txns.has_opened() && !is_barred {
-                self.settle(cx, txns, session, tag);
-            } else {
-                self.early.push((session, tag));
-            }
+            self.settle(cx, txns, session, tag);
         }
     }
 
@@ -106,11 +101,10 @@ impl Streams {
         if cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
+        let void = txn.is_some_and(|txn| !txns.note_record(cx, session, txn));
         cursor.next = lsn.saturating_add(1);
         cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
-        let mut record = Data { server: cursor.server.clone(), lsn, txn, data, void: false };
-        record.void = txn.is_some_and(|txn| !txns.note_record(cx, session, txn, &record));
-        cx.replicas.write(record.into());
+        cx.replicas.write(Data { server: cursor.server.clone(), lsn, txn, data, void }.into());
         cursor.ask_for_checkpoint_if_due(cx, session);
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use amalgam_wire::{HostId, Stamp, Style, TxnId, Vote};
 
-use super::{ride::Riding, witness::Hearing};
+use super::witness::Hearing;
 use crate::{SessionId, Time, servers::ServerId};
 
 pub(super) struct Branch {
@@ -36,7 +36,6 @@ pub(super) struct Branch {
     pub proofs_pending: u32,
     pub hearings: Vec<Hearing>,
     pub inquiry: Inquiry,
-    pub riding: Riding,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +56,7 @@ pub(super) enum Role {
 pub(super) enum Phase {
     Working,
     Voting(Round),
-    /// A subordinate has voted in this round. Round 0 is a vote that rode a Return.
+    /// A subordinate has voted in this round.
     Voted(u32),
     /// The root has proposed to commit. From here on only the log decides.
     Deciding,
@@ -194,7 +193,6 @@ impl Branch {
             proofs_pending: 0,
             hearings: Vec::new(),
             inquiry: Inquiry::default(),
-            riding: Riding::default(),
         }
     }
 

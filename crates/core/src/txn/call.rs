@@ -10,7 +10,6 @@ use amalgam_wire::{
     Abort, Answer, CallResult, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId, Vote,
     local::{self, Invoke, Reply, Returned},
     peer::{self, Joined, Return},
-    record::Data,
 };
 use bytes::Bytes;
 
@@ -48,7 +47,7 @@ impl Manager {
                 Some((owner, abort)) if *owner == session => abort.clone(),
                 _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
             };
-            return caller.answer(cx, abort.into());
+            return caller.answer(cx, abort.into(), None);
         }
         if host == cx.config.host {
             self.invoke(cx, txn, caller, &service, payload);
@@ -69,12 +68,12 @@ impl Manager {
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             let abort = Abort::new(Reason::Failure, "a call was repeated or overtaken");
-            return caller.answer(cx, abort.into());
+            return caller.answer(cx, abort.into(), None);
         }
         *last = call.call;
         match self.join(cx, from, &call) {
             Ok(()) => self.invoke(cx, call.txn, caller, &call.service, call.payload),
-            Err(abort) => caller.answer(cx, abort.into()),
+            Err(abort) => caller.answer(cx, abort.into(), None),
         }
     }
 
@@ -150,9 +149,6 @@ impl Manager {
 
     /// Another host answers a call.
     pub fn handle_return(&mut self, cx: &mut Context, from: HostId, returned: Return) {
-        if let Some(release) = returned.release {
-            self.handle_release(cx, from, release);
-        }
         let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
         let Some((caller, branch)) = self.untrack(cx, returned.call.sequence, is_it) else {
             return;
@@ -161,7 +157,6 @@ impl Manager {
         if let Some(Answer::Aborted(abort)) = returned.result.answer {
             return self.fail_call(cx, txn, caller, abort);
         }
-        branch.gather(returned.rides);
         if let Some(Joined { branch: stamp, incarnation }) = returned.joined {
             match branch.subordinate(from) {
                 Some(known) if known.stamp == stamp => known.incarnation = incarnation,
@@ -179,24 +174,13 @@ impl Manager {
     }
 
     /// A server writes a record for a transaction. False if the record cannot count.
-    pub fn note_record(
-        &mut self,
-        cx: &Context,
-        session: SessionId,
-        txn: TxnId,
-        record: &Data,
-    ) -> bool {
+    pub fn note_record(&mut self, cx: &Context, session: SessionId, txn: TxnId) -> bool {
         let Some(branch) = self.branches.get_mut(&txn) else { return false };
-        // The root may already have its vote, which does not cover this.
-        if branch.phase == Phase::Voted(0) && branch.calls.is_empty() {
-            return false;
-        }
         let Some(server) = cx.servers.of(session) else { return false };
         match branch.member(server) {
             Some(member) if member.style == Style::TwoPhase && member.state != Asking::Answered => {
                 (member.wrote, member.offer) = (true, None);
                 branch.records = Records::Unprepared;
-                branch.keep_redo(cx, record);
                 true
             }
             _ => false,
@@ -240,7 +224,7 @@ impl Manager {
     /// Aborts for the sake of a call that is not, or no longer, tracked.
     fn fail_call(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, abort: Abort) {
         self.fail(cx, txn, abort.clone());
-        caller.answer(cx, abort.into());
+        caller.answer(cx, abort.into(), None);
     }
 }
 
@@ -294,12 +278,10 @@ impl Branch {
 }
 
 impl Caller {
-    pub(super) fn answer(self, cx: &mut Context, result: CallResult) {
+    pub(super) fn answer(self, cx: &mut Context, result: CallResult, joined: Option<Joined>) {
         match self {
             Self::Session { session, tag, .. } => cx.notify(session, Returned { tag, result }),
-            Self::Peer { host, call } => {
-                cx.send(host, Return { call, result, ..Return::default() })
-            }
+            Self::Peer { host, call } => cx.send(host, Return { call, result, joined }),
         }
     }
 }

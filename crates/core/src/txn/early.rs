@@ -4,10 +4,7 @@
 //! their records while the answer is on its way. It promises nothing yet, and may still abort. But
 //! when the question comes it can usually vote at once.
 
-use amalgam_wire::{
-    CallResult, Style, TxnId, Vote,
-    peer::{Joined, Return},
-};
+use amalgam_wire::{CallResult, Style, TxnId, Vote, peer::Joined};
 
 use super::{
     Manager,
@@ -27,13 +24,10 @@ impl Manager {
         caller: Caller,
         result: CallResult,
     ) {
-        let Caller::Peer { host, call } = caller else { return caller.answer(cx, result) };
-        let (rides, release) = (self.take_rides(cx, txn), self.take_release(host));
         let Some(branch) = self.branches.get_mut(&txn) else { return };
-        let has_ridden = rides.last().is_some_and(|own| own.vote.is_some());
+        let Caller::Peer { host, .. } = caller else { return caller.answer(cx, result, None) };
         let is_ready = branch.has_all_offers();
         let forces = is_ready
-            && !has_ridden
             && branch.records == Records::Unprepared
             && branch.early_forces < EARLY_FORCES_MAX;
         // A force that comes after the question is proof enough that this copy is the current one.
@@ -44,7 +38,7 @@ impl Manager {
             branch: branch.stamp,
             incarnation: needs_witness.then(|| cx.replicas.incarnation()),
         });
-        cx.send(host, Return { call, result, joined, rides, release });
+        caller.answer(cx, result, joined);
         if forces {
             branch.early_forces += 1;
             cx.out.count("early_forces");
@@ -54,11 +48,11 @@ impl Manager {
 }
 
 impl Branch {
-    pub(super) fn has_all_offers(&self) -> bool {
+    fn has_all_offers(&self) -> bool {
         let has_offered =
             |member: &Member| member.style != Style::TwoPhase || member.offer.is_some();
         !self.is_root()
-            && matches!(self.phase, Phase::Working | Phase::Voted(0))
+            && self.phase == Phase::Working
             && self.calls.is_empty()
             && self.members.iter().all(has_offered)
     }

@@ -32,7 +32,7 @@ impl Manager {
             cx.send(txn.birth, peer::Abort { txn, abort: abort.clone() });
             for call in branch.calls.drain(..) {
                 self.calls.remove(&call.stamp.sequence);
-                call.caller.answer(cx, abort.clone().into());
+                call.caller.answer(cx, abort.clone().into(), None);
             }
             return;
         }
@@ -56,7 +56,6 @@ impl Manager {
     pub(super) fn abort_branch(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
         let Some(mut branch) = self.remove(txn) else { return };
         branch.log_end(cx, false);
-        self.forces.extend(branch.settle(cx));
         branch.tell_members(cx, false, |_| true);
         // A callee hears of the abort after the call itself, on the same link.
         let mut below: Vec<_> = branch.subordinates.iter().map(|below| below.host).collect();
@@ -68,7 +67,7 @@ impl Manager {
         }
         for call in branch.calls.drain(..) {
             self.calls.remove(&call.stamp.sequence);
-            call.caller.answer(cx, abort.clone().into());
+            call.caller.answer(cx, abort.clone().into(), None);
         }
         if branch.is_root() {
             cx.out.count(aborts_counter(abort.reason()));
@@ -97,7 +96,6 @@ impl Manager {
             cx.out.count("commits");
         }
         branch.log_end(cx, true);
-        self.forces.extend(branch.settle(cx));
         branch.tell_owner(cx, Outcome::Committed, None);
         branch.tell_members(cx, true, |style| !delayed || style != Style::Delayed);
         for subordinate in &mut branch.subordinates {
@@ -152,7 +150,6 @@ impl Manager {
         }
         // What remains can commit without it. With records, it is in doubt when it returns.
         for branch in self.branches.values_mut() {
-            branch.note_lost_locks(server);
             branch.members.retain(|member| member.server != server || member.wrote);
         }
     }

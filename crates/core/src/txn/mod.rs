@@ -4,33 +4,26 @@
 //! life: [`owner`] begins it, [`call`] grows the tree, [`vote`] collects the votes, and [`end`]
 //! commits or aborts. [`early`] and [`witness`] each take a wait off that walk. When it is
 //! interrupted, [`watch`] notices, and [`inquiry`] asks the
-//! birth group what happened. [`ride`] skips the questions altogether, and [`fence`] pays for that
-//! at every start. [`forget`] trims the record of old commits.
+//! birth group what happened. [`forget`] trims the record of old commits.
 
 mod branch;
 mod call;
 mod early;
 mod end;
-mod fence;
 mod forget;
 mod inquiry;
 mod owner;
-mod ride;
 mod vote;
 mod watch;
 mod witness;
 
-use amalgam_wire::{
-    Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, peer::Fence, record::Ended,
-};
+use amalgam_wire::{Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, record::Ended};
 use rustc_hash::FxHashMap;
 
 use self::{
     branch::{Asking, Branch, Member, Phase, Records, Role},
-    fence::{Fences, Fencing},
     forget::Forgetter,
     inquiry::Questions,
-    ride::Rides,
     witness::Hearings,
 };
 use crate::{
@@ -60,9 +53,6 @@ pub(crate) struct Manager {
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,
     hearings: Hearings,
-    rides: Rides,
-    fences: Fences,
-    fencing: Option<Fencing>,
     questions: Questions,
     forgetter: Forgetter,
     watch_at: Time,
@@ -72,10 +62,6 @@ pub(crate) struct Manager {
 enum Proved {
     Vote { txn: TxnId, branch: Stamp },
     Decision(TxnId),
-    Trust { birth: HostId, term: u64 },
-    Settled { birth: HostId, vote: Stamp },
-    Fence { asker: HostId, fence: Fence },
-    Collected,
     EndsAreForced { birth: HostId, below: Stamp },
     NoDoubts { birth: HostId, below: Stamp },
 }
@@ -86,17 +72,8 @@ impl Manager {
     }
 
     pub fn handle_opened(&mut self, cx: &mut Context, term: u64) {
-        if !self.has_opened() && self.must_fence(cx, term) {
-            self.answer_questions(cx, cx.config.host);
-        } else {
-            self.open(cx, term);
-        }
-    }
-
-    fn open(&mut self, cx: &mut Context, term: u64) {
         if !self.has_opened() {
             self.recover(cx);
-            self.rides.schedule(cx);
         }
         (self.term, self.last_txn) = (term, 0);
         self.forgetter.schedule(cx);
@@ -128,14 +105,6 @@ impl Manager {
         match proved {
             Proved::Vote { txn, branch } => self.handle_proof(cx, txn, branch),
             Proved::Decision(txn) => self.handle_decision(cx, txn),
-            Proved::Trust { birth, term } => self.rides.handle_trusted(birth, term),
-            Proved::Settled { birth, vote } => self.rides.handle_settled(birth, vote),
-            Proved::Fence { asker, fence } => fence::answer(cx, asker, fence),
-            Proved::Collected => {
-                if let Some(fencing) = self.fencing.take() {
-                    self.open(cx, fencing.term);
-                }
-            }
             Proved::EndsAreForced { birth, below } => {
                 self.confirmations.push(cx.replicas.confirm(), Proved::NoDoubts { birth, below });
             }
@@ -237,8 +206,6 @@ impl Manager {
             self.watch(cx);
         }
         self.hedge_hearings(cx);
-        self.tend_rides(cx);
-        self.ask_for_fences(cx);
         self.send_inquiries(cx);
         self.tend_milestones(cx);
     }
@@ -247,8 +214,7 @@ impl Manager {
         let busy = !self.branches.is_empty() || !self.questions.is_empty();
         let times =
             [busy.then_some(self.watch_at), self.hearings.wake_at(), self.forgetter.wake_at()];
-        let fencing = self.fencing.as_ref().and_then(Fencing::wake_at);
-        times.into_iter().chain([self.rides.wake_at(), fencing]).flatten().min()
+        times.into_iter().flatten().min()
     }
 
     fn select(&self, wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {

@@ -54,12 +54,7 @@ impl Manager {
         branch.deadline = branch.deadline.min(cx.now + VOTING_TIME + slack);
         branch.since = cx.now;
         branch.late = true;
-        let has_votes = branch.count_rides(round);
         for subordinate in &mut branch.subordinates {
-            if has_votes {
-                subordinate.state = Asking::Answered;
-                continue;
-            }
             subordinate.state = Asking::Asked;
             let Subordinate { host, stamp, .. } = *subordinate;
             let incarnation = subordinate.incarnation.take();
@@ -70,7 +65,7 @@ impl Manager {
         }
         // The root proves itself only once, after the last round.
         let owed = matches!(branch.phase, Phase::Voting(last) if last.needs_proof);
-        let needs_proof = (branch.ask_members(cx) && !is_witnessed) || owed || has_votes;
+        let needs_proof = (branch.ask_members(cx) && !is_witnessed) || owed;
         branch.phase = Phase::Voting(Round { number: round, needs_proof, again: false });
         self.advance(cx, txn);
     }
@@ -161,16 +156,11 @@ impl Manager {
         } else if round.again {
             cx.out.count("extra_rounds");
             self.start_round(cx, txn, round.number.saturating_add(1), false);
-        } else if let Some(host) = self.fences.barring(branch.riding.counted()) {
-            cx.out.count("rides_fenced");
-            self.fail(cx, txn, lost_its_part(host));
         } else if branch.strongest > Vote::ReadOnly {
             // Volatile changes need a decision too, or a root that died while telling them would
             // leave a mix.
             branch.phase = Phase::Deciding;
             branch.since = cx.now;
-            branch.hold_redo(cx);
-            self.rides.schedule(cx);
             cx.replicas.write(Decided { txn }.into());
             self.forces.push(cx.replicas.force(), Proved::Decision(txn));
         } else if round.needs_proof {

@@ -70,7 +70,6 @@ impl Manager {
                     && let Some(widely) = branch.inquiry_due(cx)
                 {
                     self.questions.ask(cx, txn, widely);
-                    branch.plead_for_abort(cx);
                 }
                 if let Some(host) = down {
                     self.fail(cx, txn, unreachable(host));

@@ -3,6 +3,5 @@
 
 mod commit;
 mod offers;
-mod rides;
 mod stage;
 mod survival;

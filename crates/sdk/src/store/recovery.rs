@@ -72,10 +72,6 @@ impl Recovery {
     }
 
     fn redo(&mut self, key: Bytes, value: Option<Bytes>) {
-        // Redo that rode a vote can outlive the end of the key's last writer, which then seems in doubt.
-        for earlier in self.in_doubt.values_mut() {
-            earlier.writes.remove(&key);
-        }
         if let Some(value) = value {
             self.values.insert(key, value);
         } else {
