@@ -26,3 +26,4 @@
 | A long sweep never repeated a lost question, so a ring of 1,000 outlived 1% of loss | `sim-deadlock ring` | each question has its own patience |
 | Each period's sweeps stopped the last one's, so a graph that took longer to read was never read whole | the same at 5% of loss | a sweep that has grown far goes on |
 | One waiter that ran out of time made an honest convoy count as jammed, and half of it was aborted as `overload` | the audit, `convoys_with_quitters` | timeouts and requested aborts are no evidence of a jam (`sdk/locks/table.rs`) |
+| A cut that began while a host was paused let packets through to that host, since only receivers enforced it | the audit, `storm_12` | senders enforce it too (`lab/faults/network.rs`) |

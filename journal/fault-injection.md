@@ -14,8 +14,9 @@ and a `Tap` that is shown each socket, and the lab fills them in a hidden subcom
 | **`IP_MINTTL` at 255** | tried: an ordinary option, with which the kernel drops all that arrives on that socket, resets too |
 
 Each end goes deaf to the other, so even a cut host that is then killed says nothing. A dialling socket goes deaf if either
-direction is cut, since the listener does not yet know who is calling. One gap remains: a paused daemon learns of a cut
-only when it resumes, and until then its kernel still takes packets.
+direction is cut, since the listener does not yet know who is calling. A paused daemon learns of a cut only when it
+resumes, and the audit saw a call get through to one. So every socket now demands a time to live of 2, and a sender that is
+cut off gives its packets 1.
 
 ## A power loss
 Holding unsynced writes in the daemon's memory would be simplest, but then a plain kill would lose them too, and the case

@@ -3,6 +3,9 @@
 //! A socket can be told to drop every packet that arrives with less than a given time to live.
 //! Demanding the highest makes it deaf: data, acknowledgements and resets all vanish, and both ends
 //! see what TCP really does in a partition.
+//!
+//! A paused daemon cannot change its sockets. So every socket demands a little at all times, and a
+//! sender that is cut off gives its packets less than that.
 
 use std::{
     io,
@@ -13,6 +16,10 @@ use amalgam_daemon::Tap;
 use amalgam_wire::HostId;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket};
+
+const TTL_MUTE: u32 = 1;
+const TTL_USUAL: u32 = 64;
+const TTL_MAX: u32 = 255;
 
 /// Parts `hosts` from all others.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -43,7 +50,8 @@ struct Tapped {
     peer: HostId,
     /// The peer cannot yet tell whose socket this is, so this end stands in for it.
     dialling: bool,
-    deaf: bool,
+    /// Whether it was last made deaf, and whether mute.
+    set: Option<(bool, bool)>,
 }
 
 impl CutNetwork {
@@ -62,7 +70,7 @@ impl CutNetwork {
         let socket = Arc::downgrade(socket);
         match state.sockets.iter_mut().find(|known| known.socket.ptr_eq(&socket)) {
             Some(known) => known.dialling = dialling,
-            None => state.sockets.push(Tapped { socket, peer, dialling, deaf: false }),
+            None => state.sockets.push(Tapped { socket, peer, dialling, set: None }),
         }
         state.enforce();
     }
@@ -87,22 +95,23 @@ impl State {
         let drops = |from, to| self.cuts.iter().any(|cut| cut.drops(from, to));
         self.sockets.retain_mut(|tapped| {
             let Some(socket) = tapped.socket.upgrade() else { return false };
-            let deaf =
-                drops(tapped.peer, self.host) || tapped.dialling && drops(self.host, tapped.peer);
-            if deaf != tapped.deaf {
-                tapped.deaf = deaf;
-                set_deaf(&socket, deaf).expect("a cut that does not happen would fake a result");
+            let mute = drops(self.host, tapped.peer);
+            let deaf = drops(tapped.peer, self.host) || tapped.dialling && mute;
+            if tapped.set.replace((deaf, mute)) != Some((deaf, mute)) {
+                set_ttls(&socket, deaf, mute)
+                    .expect("a cut that does not happen would fake a result");
             }
             true
         });
     }
 }
 
-fn set_deaf(socket: &Socket, deaf: bool) -> io::Result<()> {
-    let least = if deaf { 255 } else { 0 };
+fn set_ttls(socket: &Socket, deaf: bool, mute: bool) -> io::Result<()> {
+    let least = if deaf { TTL_MAX } else { TTL_MUTE + 1 };
+    let given = if mute { TTL_MUTE } else { TTL_USUAL };
     match socket.domain()? {
-        Domain::IPV6 => socket.set_min_hopcount_v6(least),
-        _ => socket.set_min_ttl_v4(least),
+        Domain::IPV6 => socket.set_min_hopcount_v6(least).and(socket.set_unicast_hops_v6(given)),
+        _ => socket.set_min_ttl_v4(least).and(socket.set_ttl_v4(given)),
     }
 }
 
@@ -142,5 +151,25 @@ mod tests {
         network.set_cuts(Vec::new());
         near.set_read_timeout(None).unwrap();
         assert_eq!(io::read_to_string(&*near).unwrap(), "late");
+    }
+
+    #[test]
+    fn a_cut_holds_against_a_host_that_has_not_heard_of_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let sender =
+            Arc::new(Socket::from(TcpStream::connect(listener.local_addr().unwrap()).unwrap()));
+        let paused = Arc::new(Socket::from(listener.accept().unwrap().0));
+        CutNetwork::new(0).identified(1, &paused);
+        let network = CutNetwork::new(1);
+        network.identified(0, &sender);
+        network.set_cuts(vec![Cut { hosts: vec![1], one_way: true }]);
+
+        (&*sender).write_all(b"x").unwrap();
+        paused.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        assert_eq!((&*paused).read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+
+        network.set_cuts(Vec::new());
+        paused.set_read_timeout(None).unwrap();
+        assert_eq!((&*paused).read(&mut [0]).unwrap(), 1);
     }
 }
