@@ -201,6 +201,36 @@ def old_disk_in_a_blackout(seed, groups):
 
 
 @scenario
+def old_disk_outvotes(seed, groups):
+    """Of three replicas, the one that missed commits and the one that forgot them are a majority."""
+    trace = Trace(seed, 3, 5)
+    behind, forgetful, knowing = trace.random.sample(trace.hosts, 3)
+    trace.fault("cut", SECOND, [behind], SECOND)
+    trace.fault("rollback", 2 * SECOND, [forgetful], 100 * MS, to_us=SECOND)
+    trace.fault("power_loss", 2 * SECOND, [knowing], 2 * SECOND)
+    mixed_load(trace, 600)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def restarts_in_doubt(seed, groups):
+    """Participants restart while nobody can tell them the outcome, and others want to overwrite what they prepared."""
+    trace = Trace(seed, 8, 8)
+    trace.fault("slow_disk", 0, trace.hosts, fsync_us=5 * MS)
+    placement = groups(8)
+    for at, kind in ((SECOND, "kill_manager"), (3.5 * SECOND, "power_loss"), (6 * SECOND, "kill")):
+        stalled = trace.random.choice(placement)[:2]
+        others = [host for host in trace.hosts if len(set(placement[host]) & set(stalled)) < 2 and host not in stalled]
+        trace.fault("pause", at, stalled, 1.5 * SECOND)
+        trace.fault(kind, at + 5 * MS, others, 20 * MS)
+        for _ in range(3):
+            caught_in_flight(trace, stalled[0], at, others, probe_with=lambda cell: add(cell, 1))
+    mixed_load(trace, 400)
+    return trace
+
+
+@scenario
 def forgotten_locks(seed, groups):
     """Servers restart within the think time of their readers, whose locks die with them."""
     trace = Trace(seed, 5, 12)

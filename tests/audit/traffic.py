@@ -180,7 +180,7 @@ def chain(trace, at, length, held):
         trace.begin(at + place * MS, [add(mine, 1), sleep(300 * MS), add(before, 1)], **HONEST)
 
 
-def caught_in_flight(trace, birth, at, others):
+def caught_in_flight(trace, birth, at, others, probe_with=read):
     """Transactions at every stage when their birth host is lost, and a probe for the locks of each."""
     for index in range(60):
         first, second = trace.fresh_cell(others), trace.fresh_cell(others)
@@ -189,5 +189,5 @@ def caught_in_flight(trace, birth, at, others):
             trace.begin(at - 100 * MS, [*steps, sleep(SECOND)], birth)
         else:
             trace.begin(at + (index - 50) * 500, steps, birth)
-        probe = [at_once([read(first), read(second)])]
+        probe = [at_once([probe_with(first), probe_with(second)])]
         trace.begin(at + 30 * MS, probe, trace.random.choice(others), probes=birth, retries=50, timeout_ms=20_000)
