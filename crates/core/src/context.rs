@@ -13,6 +13,7 @@ use crate::{
     peers::Peers,
     replica::{Replicas, Ticket},
     servers::Servers,
+    strain::Strain,
 };
 
 /// Passed to every handler, as `cx`.
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub replicas: Replicas,
     pub servers: Servers,
     pub peers: Peers,
+    pub strain: Strain,
     /// Messages from this host to itself, which are handled within the turn.
     pub loopback: VecDeque<Message>,
 }

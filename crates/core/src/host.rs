@@ -71,6 +71,7 @@ impl Host {
                 replicas: Replicas::recover(&config, storage, now, seed)?,
                 servers: Servers::default(),
                 peers: Peers::new(&config),
+                strain: Default::default(),
                 loopback: Default::default(),
                 config,
             },

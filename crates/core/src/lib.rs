@@ -13,6 +13,7 @@ mod outbox;
 mod peers;
 pub mod replica;
 mod servers;
+mod strain;
 mod time;
 mod txn;
 

@@ -39,6 +39,8 @@ pub(super) struct Branch {
     pub haste: Haste,
     /// It is the root of a retry, and gives its token back if it commits.
     pub has_token: bool,
+    /// A host that it called was strained.
+    pub met_strain: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -206,6 +208,7 @@ impl Branch {
             inquiry: Inquiry::default(),
             haste: Haste::None,
             has_token: false,
+            met_strain: false,
         }
     }
 

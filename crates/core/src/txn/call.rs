@@ -154,6 +154,7 @@ impl Manager {
             return;
         };
         let txn = branch.txn;
+        branch.met_strain |= returned.strained();
         if let Some(Answer::Aborted(abort)) = returned.result.answer {
             return self.fail_call(cx, txn, caller, abort);
         }
@@ -281,7 +282,10 @@ impl Caller {
     pub(super) fn answer(self, cx: &mut Context, result: CallResult, joined: Option<Joined>) {
         match self {
             Self::Session { session, tag, .. } => cx.notify(session, Returned { tag, result }),
-            Self::Peer { host, call } => cx.send(host, Return { call, result, joined }),
+            Self::Peer { host, call } => {
+                let strained = cx.strain.is_high().then_some(true);
+                cx.send(host, Return { call, result, joined, strained });
+            }
         }
     }
 }

@@ -54,7 +54,7 @@ impl Manager {
 
     /// Undoes a branch that has not promised, or whose transaction is known to be aborted.
     pub(super) fn abort_branch(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
-        let Some(mut branch) = self.remove(txn) else { return };
+        let Some(mut branch) = self.remove(cx, txn) else { return };
         branch.log_end(cx, false);
         branch.tell_members(cx, Some(abort.reason()), |_| true);
         // A callee hears of the abort after the call itself, on the same link.
@@ -111,7 +111,7 @@ impl Manager {
             branch.deadline = cx.now + LINGERING_TIME;
             self.pass_on_heard(cx, txn);
         } else {
-            self.remove(txn);
+            self.remove(cx, txn);
         }
     }
 
@@ -138,7 +138,7 @@ impl Manager {
     /// Everyone has heard of the commit, or has had the time to: now the delayed servers do.
     pub fn finish(&mut self, cx: &mut Context, txn: TxnId) {
         if self.branches.get(&txn).is_some_and(|branch| branch.phase == Phase::Lingering)
-            && let Some(mut branch) = self.remove(txn)
+            && let Some(mut branch) = self.remove(cx, txn)
         {
             branch.tell_members(cx, None, |_| true);
             branch.subordinates.iter().for_each(|below| cx.send(below.host, Finish { txn }));
@@ -158,9 +158,12 @@ impl Manager {
         }
     }
 
-    fn remove(&mut self, txn: TxnId) -> Option<Branch> {
+    fn remove(&mut self, cx: &Context, txn: TxnId) -> Option<Branch> {
         let branch = self.branches.remove(&txn)?;
-        self.roots -= usize::from(branch.is_root());
+        if branch.is_root() {
+            self.roots -= 1;
+            self.window.note_end(txn, branch.met_strain || cx.strain.is_high());
+        }
         Some(branch)
     }
 }

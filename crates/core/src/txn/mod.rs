@@ -4,7 +4,8 @@
 //! life: [`owner`] begins it, [`call`] grows the tree, [`vote`] collects the votes, and [`end`]
 //! commits or aborts. [`early`] and [`witness`] each take a wait off that walk. When it is
 //! interrupted, [`watch`] notices, and [`inquiry`] asks the
-//! birth group what happened. [`forget`] trims the record of old commits.
+//! birth group what happened. [`forget`] trims the record of old commits. Under overload,
+//! [`window`] limits what begins, and the rest waits in the [`lobby`].
 
 mod branch;
 mod call;
@@ -13,10 +14,12 @@ mod end;
 mod forget;
 mod hurry;
 mod inquiry;
+mod lobby;
 mod owner;
 mod retries;
 mod vote;
 mod watch;
+mod window;
 mod witness;
 
 use amalgam_wire::{Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, record::Ended};
@@ -26,7 +29,9 @@ use self::{
     branch::{Asking, Branch, Member, Phase, Records, Role},
     forget::Forgetter,
     inquiry::Questions,
+    lobby::Lobby,
     retries::Retries,
+    window::Window,
     witness::Hearings,
 };
 use crate::{
@@ -56,10 +61,14 @@ pub(crate) struct Manager {
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,
     retries: Retries,
+    lobby: Lobby,
+    window: Window,
     hearings: Hearings,
     questions: Questions,
     forgetter: Forgetter,
     watch_at: Time,
+    /// It had work at the end of the last turn, and so asked to be woken for the watch.
+    is_busy: bool,
     watch_settled_at: Time,
 }
 
@@ -181,6 +190,7 @@ impl Manager {
         let proofs = self.forces.len() + self.confirmations.len();
         let others = [
             (self.roots > 0, "a count of roots"),
+            (!self.lobby.is_empty(), "a request to begin"),
             (!self.calls.is_empty(), "a call"),
             (!self.questions.is_empty(), "a question"),
             (proofs > 0, "a force or a confirmation"),
@@ -208,19 +218,26 @@ impl Manager {
 
     pub fn flush(&mut self, cx: &mut Context) {
         if self.watch_at <= cx.now {
+            let asked_for = if self.is_busy { self.watch_at } else { cx.now };
+            cx.strain.note(cx.now.since(asked_for));
             self.watch(cx);
         }
-        self.start_retries(cx);
+        self.start_waiting(cx);
         self.hedge_hearings(cx);
         self.send_inquiries(cx);
         self.tend_milestones(cx);
+        self.is_busy = self.has_work();
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let busy = !self.branches.is_empty() || !self.questions.is_empty();
+        let busy = self.has_work();
         let times =
             [busy.then_some(self.watch_at), self.hearings.wake_at(), self.forgetter.wake_at()];
         times.into_iter().flatten().chain(self.retries.wake_at()).min()
+    }
+
+    fn has_work(&self) -> bool {
+        !(self.branches.is_empty() && self.questions.is_empty() && self.lobby.is_empty())
     }
 
     fn select(&self, wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {

@@ -1,7 +1,5 @@
 //! What an owner asks for: begin, commit and cancel.
 
-use std::time::Duration;
-
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId,
     local::{Begin, Begun, Commit, Finished},
@@ -10,6 +8,7 @@ use amalgam_wire::{
 use super::{
     Manager,
     branch::{Branch, Phase, Role},
+    lobby::Applicant,
     retries::Turn,
 };
 use crate::{SessionId, context::Context, replica::Standing};
@@ -22,39 +21,65 @@ impl Manager {
         if self.retries.needs_token(&begin) && self.retries.len() < cx.config.transactions_max {
             self.retries.push(cx.now, session, begin);
         } else {
-            self.start(cx, session, begin, false);
+            self.apply(cx, Applicant { session, begin, since: cx.now, has_token: false });
         }
     }
 
-    pub(super) fn start_retries(&mut self, cx: &mut Context) {
+    /// Begins those whose turn has come, and refuses those that have waited too long.
+    pub(super) fn start_waiting(&mut self, cx: &mut Context) {
+        if self.window.tick(cx.now) {
+            self.lobby.expire(cx.now, |applicant| {
+                cx.out.count("begins_refused");
+                let abort = Abort::new(Reason::Overload, "the hosts are too busy");
+                refuse(cx, applicant.session, applicant.begin, abort);
+            });
+        }
         while let Some(turn) = self.retries.poll(cx.now) {
             match turn {
-                Turn::Go(session, begin) => self.start(cx, session, begin, true),
-                Turn::GiveUp(session, Begin { tag, .. }) => {
+                Turn::Go(session, begin) => {
+                    self.apply(cx, Applicant { session, begin, since: cx.now, has_token: true });
+                }
+                Turn::GiveUp(session, begin) => {
                     cx.out.count("retries_refused");
                     let abort = Abort::new(Reason::Overload, "too many retries are failing");
-                    cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
+                    refuse(cx, session, begin, abort);
                 }
+            }
+        }
+        while self.window.has_room()
+            && let Some(applicant) = self.lobby.pop(cx.now)
+        {
+            match self.admit(cx, false) {
+                Ok(()) => self.start(cx, applicant),
+                Err(abort) => refuse(cx, applicant.session, applicant.begin, abort),
             }
         }
     }
 
-    fn start(&mut self, cx: &mut Context, session: SessionId, begin: Begin, has_token: bool) {
-        let tag = begin.tag;
-        let unfinished =
-            self.roots + self.failed.len() + if has_token { 0 } else { self.retries.len() };
+    fn apply(&mut self, cx: &mut Context, applicant: Applicant) {
+        let waiting = self.lobby.len() + if applicant.has_token { 0 } else { self.retries.len() };
+        let unfinished = self.roots + self.failed.len() + waiting;
         if let Err(abort) = self.admit(cx, unfinished >= cx.config.transactions_max) {
-            return cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
+            refuse(cx, applicant.session, applicant.begin, abort);
+        } else if self.lobby.is_empty() && self.window.has_room() {
+            self.start(cx, applicant);
+        } else {
+            cx.out.count("begins_delayed");
+            self.lobby.push(applicant);
         }
+    }
+
+    fn start(&mut self, cx: &mut Context, applicant: Applicant) {
+        let Applicant { session, begin, since, has_token } = applicant;
         self.last_txn += 1;
         let txn = TxnId { birth: cx.config.host, term: self.term, sequence: self.last_txn };
-        let age = begin.age.unwrap_or(cx.now.0);
+        let age = begin.age.unwrap_or(since.0);
         let role = Role::Root { owner: Some(session), commit: None };
-        let deadline = cx.now + Duration::from_millis(begin.timeout_ms.into());
-        let branch = Branch::new(txn, txn.stamp(), age, role, cx.now, deadline);
+        let branch = Branch::new(txn, txn.stamp(), age, role, cx.now, since + applicant.timeout());
         self.branches.insert(txn, Branch { has_token, ..branch });
         self.roots += 1;
-        cx.notify(session, Begun { tag, txn, age });
+        self.window.note_begin(txn);
+        cx.notify(session, Begun { tag: begin.tag, txn, age });
     }
 
     /// Whether this host takes a new branch. It is cheapest to refuse before any lock is held.
@@ -108,6 +133,7 @@ impl Manager {
             self.fail(cx, txn, Abort::new(Reason::Requested, "its owner has gone"));
         }
         self.retries.forget(session);
+        self.lobby.forget(session);
         self.failed.retain(|_, (owner, _)| *owner != session);
     }
 
@@ -130,6 +156,10 @@ impl Branch {
             self.role = Role::Root { owner: None, commit: None };
         }
     }
+}
+
+fn refuse(cx: &mut Context, session: SessionId, begin: Begin, abort: Abort) {
+    cx.notify(session, finished(begin.tag, Outcome::Aborted, Some(abort)));
 }
 
 fn finished(tag: u64, outcome: Outcome, abort: Option<Abort>) -> Finished {

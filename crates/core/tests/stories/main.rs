@@ -4,6 +4,7 @@
 mod commit;
 mod early;
 mod offers;
+mod overload;
 mod stage;
 mod stalls;
 mod survival;

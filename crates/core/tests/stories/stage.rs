@@ -158,6 +158,14 @@ impl Stage {
         }
     }
 
+    /// The host gets no turn for this long, and misses what is sent to it.
+    pub fn starve_ms(&mut self, host: HostId, ms: u64) {
+        let starved = self.hosts[host as usize].take();
+        self.pass_ms(ms);
+        self.hosts[host as usize] = starved;
+        self.settle();
+    }
+
     fn settle(&mut self) {
         loop {
             let mut outputs = Vec::new();
