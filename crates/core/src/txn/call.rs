@@ -112,7 +112,9 @@ impl Manager {
         };
         branch.enlist(server, cx.servers[server].style);
         let Branch { age, late, .. } = *branch;
-        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late };
+        let slack = if branch.is_root() { Duration::ZERO } else { DEADLINE_SLACK };
+        let timeout_ms = branch.deadline.since(cx.now + slack).as_millis().try_into().ok();
+        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, timeout_ms };
         cx.servers.invoke(server, invoke, &mut cx.out);
     }
 

@@ -1,6 +1,6 @@
 //! One lock: who holds it, who waits for it, and how much of that the detector has been told.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     TxnId,
@@ -8,7 +8,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Mode, Ticket, jam::Departures, reports::Reports};
+use super::{Mode, Ticket, jam::Departures, overrun::Overrun, reports::Reports};
 
 /// A waiter's place in the queue: upgrades first, then by turn, and then by id.
 pub(super) type Place = (Standing, u64, u64);
@@ -26,6 +26,7 @@ pub(super) struct Lock {
     holders: Vec<Claim>,
     queue: BTreeMap<Place, Waiter>,
     pub departures: Departures,
+    overrun: Overrun,
     /// The detector has a copy for as long as a reported wait lasts.
     copy: Option<DetectorCopy>,
 }
@@ -43,6 +44,10 @@ impl Lock {
 
     pub fn waiters(&self) -> usize {
         self.queue.len()
+    }
+
+    pub fn is_overrun(&mut self, now: Duration, time_left: Duration) -> bool {
+        self.overrun.turns_away(now, self.departures.granted, self.queue.len(), time_left)
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
@@ -84,7 +89,7 @@ impl Lock {
     /// does not keep its own queue waiting for the whole of that one.
     pub fn enqueue(&mut self, mut claim: Claim, ticket: Ticket) -> Place {
         if self.queue.is_empty() {
-            self.departures = Departures::default();
+            (self.departures, self.overrun) = Default::default();
         }
         let head_turn = self.queue.first_key_value().map_or(0, |(place, _)| place.1);
         let place = (claim.standing(), *claim.turn.insert(claim.age.max(head_turn)), claim.id);

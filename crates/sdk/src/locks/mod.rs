@@ -7,6 +7,7 @@
 
 mod jam;
 mod lock;
+mod overrun;
 mod own;
 mod reports;
 mod table;

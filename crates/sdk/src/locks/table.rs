@@ -105,14 +105,23 @@ impl LockTable {
     }
 
     /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
-    /// because that is jammed. A server that asks before [`Self::acquire`] recovers from any backlog.
-    pub fn turns_away(&mut self, now: Duration, txn: TxnId, key: &Bytes) -> bool {
-        let Some(lock) = self.locks.get(key) else {
+    /// because that is jammed, or too long for the time that it has left. A server that asks before
+    /// [`Self::acquire`] recovers from any backlog.
+    pub fn turns_away(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        time_left: Duration,
+    ) -> bool {
+        let Some(lock) = self.locks.get_mut(key) else {
             return self.jams.turns_away(now, key, 0, Departures::default());
         };
         let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
         let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
-        is_new && self.jams.turns_away(now, key, lock.waiters(), lock.departures)
+        is_new
+            && (self.jams.turns_away(now, key, lock.waiters(), lock.departures)
+                || lock.is_overrun(now, time_left))
     }
 
     /// Tells [`Self::turns_away`] why a transaction is about to be released. One whose owner gave up

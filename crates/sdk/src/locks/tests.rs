@@ -3,6 +3,7 @@ use amalgam_wire::deadlock::{Change, Check, Edge, Standing, change, to_detector}
 use super::{Mode::*, *};
 
 const START: Duration = Duration::ZERO;
+const PATIENT: Duration = Duration::from_secs(60);
 const KEY: Bytes = Bytes::from_static(b"key");
 
 fn txn(sequence: u64) -> TxnId {
@@ -165,37 +166,71 @@ fn an_honest_convoy_turns_nobody_away() {
     let (mut stands_still, mut loses_few) = (convoy(), convoy());
     (50..60).for_each(|who| _ = release(&mut stands_still, who));
     (0..70).chain([80]).for_each(|who| _ = release(&mut loses_few, who));
-    assert!(!stands_still.turns_away(START, txn(100), &KEY));
-    assert!(!loses_few.turns_away(START, txn(100), &KEY));
+    assert!(!stands_still.turns_away(START, txn(100), &KEY, PATIENT));
+    assert!(!loses_few.turns_away(START, txn(100), &KEY, PATIENT));
 }
 
 #[test]
 fn a_jammed_queue_stays_short_until_newcomers_stop_coming() {
     let (mut table, ms) = (convoy(), Duration::from_millis);
     [0, 1, 50].into_iter().for_each(|who| _ = release(&mut table, who));
-    assert!(table.turns_away(ms(0), txn(100), &KEY));
-    assert!(!table.turns_away(ms(0), txn(2), &KEY), "it holds the lock");
-    assert!(!table.turns_away(ms(0), txn(3), &KEY), "it waits already");
+    assert!(table.turns_away(ms(0), txn(100), &KEY, PATIENT));
+    assert!(!table.turns_away(ms(0), txn(2), &KEY, PATIENT), "it holds the lock");
+    assert!(!table.turns_away(ms(0), txn(3), &KEY, PATIENT), "it waits already");
 
     (2..100).for_each(|who| _ = release(&mut table, who));
     hold(&mut table, 101, Exclusive);
-    assert!(!table.turns_away(ms(100), txn(102), &KEY), "one may wait");
+    assert!(!table.turns_away(ms(100), txn(102), &KEY, PATIENT), "one may wait");
     wait(&mut table, 102, Exclusive);
-    assert!(table.turns_away(ms(900), txn(103), &KEY));
-    assert!(table.turns_away(ms(1800), txn(103), &KEY));
-    assert!(!table.turns_away(ms(2900), txn(103), &KEY));
+    assert!(table.turns_away(ms(900), txn(103), &KEY, PATIENT));
+    assert!(table.turns_away(ms(1800), txn(103), &KEY, PATIENT));
+    assert!(!table.turns_away(ms(2900), txn(103), &KEY, PATIENT));
 }
 
 #[test]
 fn a_jam_ends_once_most_newcomers_find_room() {
     let mut table = convoy();
     [0, 1, 50].into_iter().for_each(|who| _ = release(&mut table, who));
-    assert!(table.turns_away(START, txn(100), &KEY));
+    assert!(table.turns_away(START, txn(100), &KEY, PATIENT));
     (2..100).for_each(|who| _ = release(&mut table, who));
-    assert!((100..200).all(|who| !table.turns_away(START, txn(who), &KEY)));
+    assert!((100..200).all(|who| !table.turns_away(START, txn(who), &KEY, PATIENT)));
     hold(&mut table, 200, Exclusive);
     wait(&mut table, 201, Exclusive);
-    assert!(!table.turns_away(START, txn(202), &KEY));
+    assert!(!table.turns_away(START, txn(202), &KEY, PATIENT));
+}
+
+/// Three come for each that is served, every 10 ms, after one holder that took 5 s. Returns how many
+/// were turned away.
+fn rush(table: &mut LockTable, turns: u64, time_left: Duration) -> u64 {
+    hold(table, 0, Exclusive);
+    let mut admitted = 0;
+    for turn in 0..turns {
+        let now = Duration::from_millis(10 * turn + if turn > 0 { 5000 } else { 0 });
+        for _ in 0..3 {
+            if !table.turns_away(now, txn(admitted + 1), &KEY, time_left) {
+                admitted += 1;
+                wait(table, admitted, Exclusive);
+            }
+        }
+        assert_eq!(release(table, turn).len(), 1, "the lock is never idle");
+    }
+    3 * turns - admitted
+}
+
+#[test]
+fn a_rush_that_can_be_served_in_time_loses_nobody() {
+    assert_eq!(rush(&mut LockTable::new(), 450, Duration::from_secs(10)), 0);
+}
+
+#[test]
+fn a_lasting_rush_leaves_a_short_queue_but_not_for_the_more_patient() {
+    let (mut table, turns) = (LockTable::new(), 2000);
+    let waiters = 2 * turns - rush(&mut table, turns, Duration::from_secs(10));
+    assert!((45..=55).contains(&waiters), "{waiters}");
+    (0..100).for_each(|who| _ = wait(&mut table, 10_000 + who, Exclusive));
+    let now = Duration::from_secs(25);
+    assert!(table.turns_away(now, txn(20_000), &KEY, Duration::from_secs(10)));
+    assert!(!table.turns_away(now, txn(20_000), &KEY, PATIENT));
 }
 
 #[test]

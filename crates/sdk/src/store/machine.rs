@@ -78,6 +78,8 @@ enum Phase {
 #[derive(Default)]
 struct Part {
     age: u64,
+    /// As of its last call.
+    time_left: Duration,
     writes: Writes,
     redo: Redo,
     /// Votes have been asked for, so readers elsewhere may have let go.
@@ -144,7 +146,7 @@ impl Machine {
             if part.late {
                 return part.doom("it needed a new lock while votes were collected");
             }
-            if self.locks.turns_away(now, txn, key) {
+            if self.locks.turns_away(now, txn, key, part.time_left) {
                 part.doomed = true;
                 return Step::Aborted(Abort::new(Reason::Overload, "a lock's queue is jammed"));
             }
@@ -284,6 +286,7 @@ impl Machine {
     fn join(&mut self, invoke: &Invoke) {
         let part = self.parts.entry(invoke.txn).or_default();
         part.age = invoke.age;
+        part.time_left = Duration::from_millis(invoke.timeout_ms.unwrap_or(u32::MAX).into());
         part.late |= invoke.late;
         part.voted = false;
     }
