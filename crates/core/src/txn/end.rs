@@ -71,8 +71,10 @@ impl Manager {
         }
         if branch.is_root() {
             cx.out.count(aborts_counter(abort.reason()));
-            if abort.reason() == Reason::Deadlock {
-                self.retries.note_victim(branch.age);
+            match abort.reason() {
+                Reason::Deadlock => self.retries.note_victim(branch.age),
+                Reason::Overload => self.retries.note_overload(branch.has_token),
+                _ => {}
             }
         }
         branch.tell_owner(cx, Outcome::Aborted, Some(&abort));

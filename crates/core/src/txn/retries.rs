@@ -17,6 +17,9 @@ use crate::{SessionId, Time};
 const TOKEN: Duration = Duration::from_millis(50);
 const TOKENS_MAX: u32 = 8;
 const FIRST_TRIES_PER_TOKEN: u32 = 4;
+/// Time earns half as much after each retry that meets overload, and twice as much after each that
+/// commits. Or a thousand quiet hosts would together retry far more than they ever begin.
+const HALVINGS_MAX: u32 = 5;
 
 /// A retry that has waited this long is refused, so that its owner hears something.
 const WAIT_MAX: Duration = Duration::from_secs(1);
@@ -26,6 +29,7 @@ const VICTIMS_MAX: usize = 1 << 14;
 pub(super) struct Retries {
     saved: Duration,
     earned_until: Time,
+    halvings: u32,
     /// With when each gives up.
     waiting: VecDeque<(Time, SessionId, Begin)>,
     /// The ages of the victims of deadlocks. What stopped those is over, so they need no token.
@@ -51,7 +55,12 @@ impl Retries {
     }
 
     pub fn note_commit(&mut self, had_token: bool) {
+        self.halvings = self.halvings.saturating_sub(had_token.into());
         self.earn(if had_token { TOKEN } else { TOKEN / FIRST_TRIES_PER_TOKEN });
+    }
+
+    pub fn note_overload(&mut self, had_token: bool) {
+        self.halvings = HALVINGS_MAX.min(self.halvings + u32::from(had_token));
     }
 
     pub fn note_victim(&mut self, age: u64) {
@@ -67,7 +76,7 @@ impl Retries {
 
     pub fn poll(&mut self, now: Time) -> Option<Turn> {
         let &(until, session, begin) = self.waiting.front()?;
-        self.earn(now.since(self.earned_until));
+        self.earn(now.since(self.earned_until) / (1 << self.halvings));
         self.earned_until = now;
         let turn = match self.saved.checked_sub(TOKEN) {
             Some(left) => {
@@ -83,7 +92,10 @@ impl Retries {
 
     pub fn wake_at(&self) -> Option<Time> {
         let &(until, ..) = self.waiting.front()?;
-        Some(until.min(self.earned_until + TOKEN.saturating_sub(self.saved)))
+        let missing = TOKEN.saturating_sub(self.saved) * (1 << self.halvings);
+        // Time counts whole microseconds, and a wake-up that comes early would earn too little.
+        let missing = Duration::from_micros(missing.as_nanos().div_ceil(1000) as u64);
+        Some(until.min(self.earned_until + missing))
     }
 
     fn earn(&mut self, amount: Duration) {
@@ -96,7 +108,7 @@ mod tests {
     use super::*;
 
     /// How many of a crowd of retries may begin in one second, and how many are then refused.
-    fn admitted(succeed: bool) -> (usize, usize) {
+    fn admitted(end: impl Fn(&mut Retries)) -> (usize, usize) {
         let (mut retries, start) = (Retries::default(), Time(1 << 30));
         let retry = Begin { tag: 1, timeout_ms: 1, age: Some(1) };
         (0..500).for_each(|_| retries.push(start, SessionId(1), retry));
@@ -106,16 +118,15 @@ mod tests {
                 Turn::Go(..) => begun += 1,
                 Turn::GiveUp(..) => refused += 1,
             }
-            if succeed {
-                retries.note_commit(true);
-            }
+            end(&mut retries);
         }
         (begun, refused)
     }
 
     #[test]
     fn retries_that_fail_trickle_and_those_that_succeed_flow() {
-        assert_eq!(admitted(false), (28, 472));
-        assert_eq!(admitted(true), (500, 0));
+        assert_eq!(admitted(|_| {}), (28, 472));
+        assert_eq!(admitted(|retries| retries.note_overload(true)), (8, 492));
+        assert_eq!(admitted(|retries| retries.note_commit(true)), (500, 0));
     }
 }
