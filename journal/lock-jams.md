@@ -69,4 +69,5 @@ slow detector makes a jam deep. Short queues for every lock of a server that has
 limit (2,700 a second two seconds sooner), and was left out because it could hit a convoy.
 
 None of this cures a lack of CPU. With 40 hosts at 6,000 a second, while other work took half of the 32 cores, a run with a
-pause of 2 s had not drained after 70 s: every refusal is retried, and retries cost CPU too. That needs refusal at `begin`.
+pause of 2 s had not drained after 70 s: every refusal is retried, and retries cost CPU too. That needs a limit at `begin`:
+see [overload.md](overload.md), which also covers a queue that loses nobody.

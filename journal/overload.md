@@ -1,0 +1,67 @@
+# Overload: too much for the processors, or for one key
+
+All figures are single runs on a few cores of a machine that others used too, so only large differences count. Variants
+ran side by side, each on its own cores, without retries.
+
+## Too little processor time
+With no limit but 4,096 transactions a host, overload did not level off. Every lock was held longer, queues formed, and
+the detector (up to 155 letters a transaction) took the CPU that was left. Then pings came late, and healthy hosts were
+deposed.
+
+**What to measure** (reasoned). The time of a call includes lock waits. The time of a force or a ping needs a baseline,
+and a disk that turns slow or a long link would look like a queue. The lateness of the 10 ms watch timer needs none,
+costs nothing, and knows nothing of locks, disks or peers. It was 0.5 to 1.3 ms when healthy, and 4 to 8 ms in a collapse.
+A host whose average is over 3 ms marks its returns, since the busiest host is seldom where a transaction is born.
+
+**What to do about it.** 8 hosts on 3 cores, 8,000 a second, about twice what they carry; the hottest key gets 10 a
+second; marks from 2 ms.
+
+| | commits in each second | aborted as `failure` |
+| --- | --- | --- |
+| nothing | 4,199, 3,567, 553, 259 | 20,496 |
+| a gate that nearly shuts while most answers are marked, after CoDel | 3,206, 4,686, 4,268, 1,073 | 8,362 |
+| a limit on the rate of beginning, which follows the marks | 3,683, 2,838, 3,366, 2,444 | 0 |
+| **a window of young transactions, which follows the marks** | 4,639, 4,800, 3,515, 3,667 | 0 |
+
+The gate lets a crowd in each time it opens. A rate learns of trouble only from marks, while a window also slows down by
+itself. Only the young count in it, so sleepers and waiters keep nobody out. Those who must wait hold nothing, go newest
+first behind a backlog, and are refused when half of their own timeout has gone.
+
+**Wrong guesses**
+- Marks from 2 ms slowed a cluster that could keep up (p99 1.7 s for 121 ms). From 8 ms they came too late to save it.
+- A smallest window of 16 seemed harmless. With 24 hosts on 3 cores it was no better than none (5,164 commits for 5,800),
+  and a window of 2 was (9,882).
+- The first window stood still in an epoch in which nothing ended. On 2 cores, one run of `amalgam convoy` then lost
+  5,053 of its 20,000 waiters. Now those who begin and do not end outvote the few marks, and the next run lost none.
+
+**What is left.** With the standard mix's own hot keys, twice the load still loses most of the goodput: 8 hosts on 4
+cores, offered 12,000 a second, committed 5,561, 2,167, 1,188, 792 and 2,073 (with no window, in another run: 4,895, 2,065,
+497, 321, 771). The locks tangle within half a second, before any timer is late, and a tangle that does not move looks
+like a convoy. Shrinking faster changed nothing. Two things helped, and neither is in:
+
+| | commits in each second | why not |
+| --- | --- | --- |
+| marks from 0.7 ms (3 cores, 10,000 offered) | 3,767, 2,357, 2,537, 2,168, 1,784 | a healthy host on a shared machine is that late |
+| a server with one jam keeps all its queues short | 5,414, 3,249, 2,643, 2,564, 4,407, 4,832 | it would abort a convoy that forms meanwhile |
+
+Next we would tell a server whether a newcomer holds other locks, and apply the second rule only to those. A saturated
+disk or network link makes no timer late, and is limited only by the 64 MiB backlog and `transactions_max`.
+
+## Too much for one key
+Transactions that take one lock cause no deadlocks, so their queue never counted as jammed. It grew until the wait
+equalled the deadline, and then the lock went to those about to time out: offered 2,000 a second for 4 s, the key served
+about 90 a second on a crowded machine, then 11 to 35, and was not back to normal 15 s later.
+
+| option | |
+| --- | --- |
+| refuse when a moving queue has grown for a second or two (reasoned) | quick, but aborts a rush that would have been served in time |
+| serve the newest first (reasoned) | aborts nobody, but undoes the order of age that ends jams |
+| **refuse whoever could not reach the head in its time; after 64 of those, keep the wait to 0.5 s** | costs no commit until some are lost anyway |
+
+8 hosts on 2 cores, 2,500 a second on one key for 20 s, and 300 a second on other keys of the same server:
+
+    609 670 674 585 553 467 540 578 301 327 360 500 505 514 490 533 491 556 647 590
+
+The other keys' p99 stayed at 6 to 41 ms in every second, and the key's own p50 was 3 ms in the first second after the
+rush. The price of patience is the start: the first backlog is as long as the deadline, and goodput halves for three
+seconds as its tail runs out. A rush that ends sooner takes up to a deadline to drain.
