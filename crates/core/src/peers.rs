@@ -1,7 +1,9 @@
 //! Which peers are up. A peer is pinged only while somebody waits for it and it has been silent.
 //!
-//! Silence is counted in unanswered pings, not in time, so that a host which was itself paused does
-//! not wake up and blame everybody else. A wrong verdict costs an abort, never a wrong answer.
+//! Silence is counted in beats, not in time, so that a host which was itself paused does not wake up
+//! and blame everybody else. When all answers are slow the beat slows down too, and pings have a
+//! budget, or congestion would breed pings and false alarms. A wrong verdict costs an abort, never a
+//! wrong answer.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,14 +12,20 @@ use amalgam_wire::{
     peer::{Message, Ping},
 };
 
-use crate::{Config, Outbox, Time};
+use crate::{Config, Outbox, Time, hedge::Hedge};
 
 /// A peer needs no ping if it has answered in the later half of a wait, and at most this long ago.
 const FRESH_MAX: Duration = Duration::from_millis(150);
-const PING_INTERVAL: Duration = Duration::from_millis(25);
+const BEAT: Duration = Duration::from_millis(25);
+const BEAT_MAX: Duration = Duration::from_millis(100);
+/// A link loses nothing unless it breaks, so a ping is seldom worth repeating.
+const BEATS_PER_PING: u32 = 3;
+/// On average, and how many pings may be saved up.
+const PING_PACE: Duration = Duration::from_millis(2);
+const PINGS_SAVED_MAX: u32 = 64;
 /// A peer is quiet after this share of the time after which it is down.
 const QUIET_DIVISOR: u32 = 5;
-const PING_INTERVAL_DOWN: Duration = Duration::from_millis(200);
+const BEAT_DOWN: Duration = Duration::from_millis(200);
 /// A peer that is down is pinged for this long after anybody last cared.
 const INTEREST: Duration = Duration::from_secs(30);
 /// The first ping to a peer also waits for a connection and a handshake.
@@ -38,8 +46,10 @@ pub(crate) enum Health {
 struct Peer {
     answered_at: Option<Time>,
     wanted_at: Time,
-    ping_at: Time,
+    beat_at: Time,
+    /// Beats since the first ping that it has not answered.
     unanswered: u32,
+    pinged_at: Time,
     link_lost: bool,
     has_spoken: bool,
     misses: u8,
@@ -47,19 +57,24 @@ struct Peer {
 
 pub(crate) struct Peers {
     this_host: HostId,
-    pings_max: u32,
+    beats_max: u32,
     peers: Vec<Peer>,
     /// Those that are being pinged.
     suspects: BTreeSet<HostId>,
+    round_trip: Hedge,
+    /// The budget has room for a ping from then on.
+    ping_from: Time,
 }
 
 impl Peers {
     pub fn new(config: &Config) -> Self {
         Self {
             this_host: config.host,
-            pings_max: config.patience.div_duration_f32(PING_INTERVAL).ceil() as u32,
+            beats_max: config.patience.div_duration_f32(BEAT).ceil() as u32,
             peers: vec![Peer::default(); config.placement.hosts() as usize],
             suspects: BTreeSet::new(),
+            round_trip: Hedge::default(),
+            ping_from: Time::default(),
         }
     }
 
@@ -70,11 +85,14 @@ impl Peers {
             message,
             Message::Pong(_) | Message::Return(_) | Message::Voted(_) | Message::Witnessed(_)
         ) {
+            if matches!(message, Message::Pong(_)) && peer.unanswered > 0 {
+                self.round_trip.note(now.since(peer.pinged_at));
+            }
             *peer = Peer { answered_at: Some(now), ..Peer::default() };
             self.suspects.remove(&host);
         } else {
             peer.link_lost = false;
-            peer.ping_at = peer.ping_at.min(now + PING_INTERVAL);
+            peer.beat_at = peer.beat_at.min(now + BEAT);
         }
         peer.has_spoken = true;
     }
@@ -122,32 +140,58 @@ impl Peers {
         self.health(host)
     }
 
+    /// How much slower than usual everything that waits for an answer should be: 1 to 4 times.
+    pub fn slowness(&self) -> f32 {
+        (4 * self.round_trip.delay()).clamp(BEAT, BEAT_MAX).div_duration_f32(BEAT)
+    }
+
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
-        let due = self.suspects.iter().filter(|&&host| self.peers[host as usize].ping_at <= now);
-        for host in due.copied().collect::<Vec<_>>() {
-            let down = self.health(host) == Health::Down;
-            let peer = &mut self.peers[host as usize];
-            if now.since(peer.wanted_at) > INTEREST {
-                *peer = Peer::default();
-                self.suspects.remove(&host);
-                continue;
+        if now < self.ping_from {
+            return;
+        }
+        let due = self.suspects.iter().map(|&host| (self.peers[host as usize].beat_at, host));
+        let mut due: Vec<_> = due.filter(|&(at, _)| at <= now).collect();
+        // Those that are already silent go first, or a crowd of healthy ones could hide them.
+        due.sort_by_key(|&(at, host)| (self.peers[host as usize].unanswered == 0, at));
+        for (_, host) in due {
+            if self.ping_from <= now {
+                self.beat(now, host, out);
             }
-            peer.unanswered = peer.unanswered.saturating_add(1);
-            peer.ping_at = now + if down { PING_INTERVAL_DOWN } else { PING_INTERVAL };
-            out.send(host, Ping {});
         }
     }
 
+    fn beat(&mut self, now: Time, host: HostId, out: &mut Outbox) {
+        let is_down = self.health(host) == Health::Down;
+        let beat = if is_down { BEAT_DOWN } else { BEAT.mul_f32(self.slowness()) };
+        let peer = &mut self.peers[host as usize];
+        if now.since(peer.wanted_at) > INTEREST {
+            *peer = Peer::default();
+            self.suspects.remove(&host);
+            return;
+        }
+        if peer.unanswered == 0 {
+            peer.pinged_at = now;
+        }
+        if is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING) {
+            let saved_us = (PING_PACE * PINGS_SAVED_MAX).as_micros() as u64;
+            self.ping_from = self.ping_from.max(Time(now.0.saturating_sub(saved_us))) + PING_PACE;
+            out.send(host, Ping {});
+        }
+        peer.unanswered = peer.unanswered.saturating_add(1);
+        peer.beat_at = now + beat;
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
-        self.suspects.iter().map(|&host| self.peers[host as usize].ping_at).min()
+        let due = self.suspects.iter().map(|&host| self.peers[host as usize].beat_at).min()?;
+        Some(due.max(self.ping_from))
     }
 
     pub fn health(&self, host: HostId) -> Health {
         let peer = &self.peers[host as usize];
         let factor = if peer.answered_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
-        if peer.link_lost || peer.unanswered > self.pings_max * factor {
+        if peer.link_lost || peer.unanswered > self.beats_max * factor {
             Health::Down
-        } else if peer.unanswered > (self.pings_max / QUIET_DIVISOR).max(1) * factor {
+        } else if peer.unanswered > (self.beats_max / QUIET_DIVISOR).max(1) * factor {
             Health::Quiet
         } else {
             Health::Fine

@@ -5,12 +5,12 @@
 
 use crate::Time;
 
-const QUESTIONS_PER_MS: i64 = 6;
-const QUESTIONS_SAVED_MAX: i64 = 2048;
-const MESSAGES_PER_MS: i64 = 3;
+const QUESTIONS_PER_MS: i64 = 2;
+const QUESTIONS_SAVED_MAX: i64 = 512;
+const MESSAGES_PER_MS: i64 = 2;
 const MESSAGES_SAVED_MAX: i64 = 2048;
 
-/// More is forgiven, so no letter waits over 14 ms. A sweep over hundreds of hosts needs that.
+/// More is forgiven, so no letter waits over 20 ms. A sweep over hundreds of hosts needs that.
 const MESSAGES_OWED_MAX: i64 = 40;
 
 /// Why a question would be asked, in order of importance. Each needs another quarter of the savings.

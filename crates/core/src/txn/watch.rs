@@ -122,7 +122,7 @@ impl Branch {
         let is_quiet = cx.peers.watch(cx.now, self.txn.birth, self.since) != Health::Fine;
         let widely = is_quiet || self.inquiry.unanswered;
         let interval = match self.promised {
-            _ if widely => ASK_URGENTLY,
+            _ if widely => ASK_URGENTLY * cx.peers.slowness() as u32,
             true => ASK_PROMISED,
             false => ASK_WORKING,
         };
