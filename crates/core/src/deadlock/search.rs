@@ -23,7 +23,7 @@ use super::{
 use crate::Time;
 
 /// A quick search stops at this many waits from its start, or at this many questions.
-const QUICK_DEPTH_MAX: u32 = 12;
+const QUICK_DEPTH_MAX: u32 = 32;
 const QUICK_QUESTIONS_MAX: usize = 96;
 const SWEEP_QUESTIONS_MAX: usize = 1 << 17;
 
@@ -68,6 +68,10 @@ pub(super) struct Search {
     active: FxHashMap<TxnId, Vec<QueueId>>,
     /// It has learned something since it last looked for cycles.
     news: bool,
+    /// Its origin obstructs a busy lock. Such a search keeps the graph sparse, so it goes first.
+    is_urgent: bool,
+    /// There is a holder that it did not follow to the end.
+    is_partial: bool,
 }
 
 impl Search {
@@ -79,6 +83,24 @@ impl Search {
             None => search.follow(origin, 0, post),
         }
         search
+    }
+
+    /// Finds out what a transaction that obstructs a busy lock is waiting for.
+    pub fn urgent(id: u64, origin: TxnId, post: &mut Post) -> Self {
+        let mut search = Self { is_urgent: true, ..Self::new(id, Kind::Quick { origin }) };
+        search.follow(origin, 0, post);
+        search
+    }
+
+    /// The origin of an urgent search, if that has shown it to wait, but for nobody who leads back
+    /// to it. One that is in a cycle must be left to end as a deadlock.
+    pub fn obstruction(&self) -> Option<TxnId> {
+        let origin = self.origin().filter(|_| self.is_urgent && !self.is_partial)?;
+        let claims = || self.queues.values().flat_map(|queue| &queue.claims);
+        let waits = claims().any(|it| it.txn == origin && it.standing() != Standing::Holding);
+        let queues: Vec<_> = self.queues.values().collect();
+        let mut knots = graph::knots(&queues, |txn| self.active.contains_key(&txn));
+        (waits && !knots.any(|knot| knot.contains(origin))).then_some(origin)
     }
 
     /// Looks for every cycle that these queues lead to.
@@ -98,6 +120,8 @@ impl Search {
             queues: FxHashMap::default(),
             active: FxHashMap::default(),
             news: false,
+            is_urgent: false,
+            is_partial: false,
         }
     }
 
@@ -111,6 +135,10 @@ impl Search {
     /// Whether it began at a transaction that has turned out to be active.
     pub fn has_active_origin(&self) -> bool {
         self.origin().is_some_and(|origin| self.active.contains_key(&origin))
+    }
+
+    pub fn is_sweep(&self) -> bool {
+        self.origin().is_none()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -185,6 +213,7 @@ impl Search {
                 Some(patience) if patience.due() > now => {}
                 Some(patience) => {
                     if !patience.persist(now) {
+                        self.is_partial = true;
                         return false;
                     }
                     overdue.push(question);
@@ -225,6 +254,7 @@ impl Search {
                 holds && excerpt.pool
             } else {
                 let wanted = holds || links || ahead;
+                self.is_partial |= wanted && depth >= QUICK_DEPTH_MAX;
                 Some(claim.txn) == self.origin() || (wanted && depth < QUICK_DEPTH_MAX)
             };
             if follow {
@@ -247,8 +277,13 @@ impl Search {
             (Some(origin), Question::Seek(_, txn)) if txn == origin => true,
             (Some(_), _) => self.asked.len() < QUICK_QUESTIONS_MAX,
         };
+        if self.asked.contains(&question) {
+            return;
+        }
         if within_limit && self.asked.insert(question) && self.send(question, post) {
             self.unanswered.insert(question, Pending { depth, patience: None });
+        } else {
+            self.is_partial = true;
         }
     }
 
@@ -261,7 +296,9 @@ impl Search {
                 let insists = self.queues.len() >= starts * INSISTS_FROM_GROWTH;
                 post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
-            (_, Question::Seek(host, txn)) if post.budget.spend(Purpose::Continue) => {
+            (_, Question::Seek(host, txn))
+                if post.budget.spend(Purpose::Continue) || self.is_urgent =>
+            {
                 post.send(host, self.id, Seek { txn, sweep: false });
             }
             (Kind::Quick { .. }, _) => return false,

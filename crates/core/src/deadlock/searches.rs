@@ -16,7 +16,10 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::deadlock::{Leads, QueueId};
+use amalgam_wire::{
+    TxnId,
+    deadlock::{Leads, Obstructs, QueueId},
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -84,6 +87,11 @@ impl Searches {
         }
     }
 
+    pub fn handle_obstructs(&mut self, now: Time, txn: TxnId, post: &mut Post, out: &mut Outbox) {
+        out.count("searches_urgent");
+        self.begin(now, None, |id, post| Search::urgent(id, txn, post), post, out);
+    }
+
     pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
@@ -120,6 +128,9 @@ impl Searches {
         let Some(running) = self.running.get_mut(&id) else { return };
         step(&mut running.search, post);
         if running.search.is_complete() {
+            if let Some(txn) = running.search.obstruction() {
+                post.send(txn.birth, id, Obstructs { txn });
+            }
             self.conclude(now, id, post, out);
             self.stop(id);
         } else if running.timer.is_none() {
@@ -203,7 +214,7 @@ impl Searches {
             running.start = Some((claim, REPEAT_AFTER_MS.len()));
         }
         for accusation in accusations {
-            out.count(if running.start.is_some() { "accusations" } else { "sweep_accusations" });
+            out.count(if running.search.is_sweep() { "sweep_accusations" } else { "accusations" });
             post.send(accusation.precedence.victim.birth, id, accusation);
         }
     }
@@ -214,7 +225,7 @@ impl Searches {
         if let Some(due) = running.timer.take() {
             self.timers.remove(&(due, id));
         }
-        if running.start.is_some() {
+        if !running.search.is_sweep() {
             self.running.remove(&id);
         }
     }

@@ -50,6 +50,11 @@ impl Lock {
         self.overrun.turns_away(now, self.departures.granted, self.queue.len(), time_left)
     }
 
+    /// Oldest first.
+    pub fn holders(&self) -> &[Claim] {
+        &self.holders
+    }
+
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
         let strongest = self.holders.iter().rfind(|holder| holder.txn == txn)?;
         Some(if strongest.exclusive { Mode::Exclusive } else { Mode::Shared })

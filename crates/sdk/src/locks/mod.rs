@@ -11,6 +11,7 @@ mod overrun;
 mod own;
 mod reports;
 mod table;
+mod tempo;
 #[cfg(test)]
 mod tests;
 

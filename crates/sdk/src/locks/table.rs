@@ -17,9 +17,14 @@ use super::{
     jam::{Departures, Jams},
     lock::{Lock, Place},
     reports::Reports,
+    tempo::{Motion, Tempos},
 };
 
 const TABLE: u32 = 0;
+
+/// When a busy lock stops: how many may wait for it, and how many of its holders are reported.
+const WAITERS_AT_A_STOP_MAX: usize = 2;
+const OBSTRUCTIONS_MAX: usize = 4;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
@@ -34,6 +39,7 @@ pub struct LockTable {
     young: BTreeMap<u64, YoungWait>,
     grants: VecDeque<Grant>,
     jams: Jams,
+    tempos: Tempos,
     reports: Reports,
     last_id: u64,
 }
@@ -86,6 +92,7 @@ impl LockTable {
             young: BTreeMap::new(),
             grants: VecDeque::new(),
             jams: Jams::default(),
+            tempos: Tempos::default(),
             reports: Reports::new(TABLE),
             last_id: 0,
         }
@@ -105,8 +112,8 @@ impl LockTable {
     }
 
     /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
-    /// because that is jammed, or too long for the time that it has left. A server that asks before
-    /// [`Self::acquire`] recovers from any backlog.
+    /// because that is jammed, has stopped, or is too long for the time that it has left. A server
+    /// that asks before [`Self::acquire`] recovers from any backlog.
     pub fn turns_away(
         &mut self,
         now: Duration,
@@ -115,13 +122,23 @@ impl LockTable {
         time_left: Duration,
     ) -> bool {
         let Some(lock) = self.locks.get_mut(key) else {
+            self.tempos.observe(now, key, None);
             return self.jams.turns_away(now, key, 0, Departures::default());
         };
         let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
         let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
-        is_new
-            && (self.jams.turns_away(now, key, lock.waiters(), lock.departures)
-                || lock.is_overrun(now, time_left))
+        if !is_new {
+            return false;
+        }
+        let holder = lock.holders().first().map(|holder| holder.id);
+        let motion = self.tempos.observe(now, key, holder);
+        if motion == (Motion::Stopped { is_news: true }) && lock.waiters() > 0 {
+            let holders = lock.holders().iter().take(OBSTRUCTIONS_MAX);
+            holders.for_each(|holder| self.reports.obstructs(holder.txn));
+        }
+        (motion != Motion::Usual && lock.waiters() >= WAITERS_AT_A_STOP_MAX)
+            || self.jams.turns_away(now, key, lock.waiters(), lock.departures)
+            || lock.is_overrun(now, time_left)
     }
 
     /// Tells [`Self::turns_away`] why a transaction is about to be released. One whose owner gave up
