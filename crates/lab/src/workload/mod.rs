@@ -31,6 +31,10 @@ pub struct Workload {
     /// For how long
     #[arg(long, default_value_t = 10.0, value_parser = positive)]
     pub seconds: f64,
+    /// The rate rises from nothing over so many first seconds. Hundreds of hosts need that, to make
+    /// their links
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub ramp: u32,
     /// The same seed gives the same traffic
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -65,6 +69,7 @@ impl Workload {
             rate,
             seconds,
             seed,
+            ramp: 0,
             hottest_rate: 50.0,
             ordered: false,
             payload_bytes: 0,
@@ -93,6 +98,7 @@ impl Workload {
             host,
             rng: SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ u64::from(host)),
             gap_us_mean: 1e6 / (self.rate * keys.share_of(host)),
+            ramp_us: f64::from(self.ramp) * 1e6,
             at_us: 0.0,
             born: 0,
         };
@@ -129,14 +135,19 @@ struct Birthplace {
     host: u16,
     rng: SmallRng,
     gap_us_mean: f64,
+    ramp_us: f64,
     at_us: f64,
     born: u64,
 }
 
 impl Birthplace {
     fn advance(&mut self) -> u64 {
-        self.at_us -= self.gap_us_mean * (1.0 - self.rng.random::<f64>()).ln();
-        self.at_us as u64
+        loop {
+            self.at_us -= self.gap_us_mean * (1.0 - self.rng.random::<f64>()).ln();
+            if self.at_us >= self.ramp_us || self.rng.random_bool(self.at_us / self.ramp_us) {
+                return self.at_us as u64;
+            }
+        }
     }
 }
 
