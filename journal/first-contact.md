@@ -35,11 +35,13 @@ So a long shortage of CPU still takes 20 s or more to clear at this width, and i
 and one cycle missed their time limits. No answer was wrong. The detector's sweeps are the next thing to look at.
 
 ## Runs
-`amalgam bench --rate 1000 --seconds 60 --warm-up 0`, with the logs in memory, since the disk had no room for them. So
-fsync cost nothing.
+`amalgam bench --rate 1000 --seconds 60 --warm-up 0`. In all but the last the logs were in memory, since the disk had no
+room for them, so fsync cost nothing. The two quiet runs took about 10 and 7 cores.
 
 | hosts × services | cores | committed | p50 | p99 | checker |
 | --- | --- | --- | --- | --- | --- |
 | 1,000 × 2, before the slower retries | 32, with other load; jammed from 31 s | 90.4% | 8.6 ms | - | clean |
 | 1,000 × 2 | 32, with other load; jammed from 41 s | 99.8% | 5.2 ms | 34 s | late, as above |
 | 400 × 30 | 12, with other load; jammed from 18 to 37 s | 99.8% | 7.1 ms | 23 s | clean |
+| 1,000 × 2 | 32, quiet | 100% | 3.6 ms | 7.0 ms | clean |
+| 400 × 30, on a real disk | 12, quiet | 100% | 4.7 ms | 17 ms | clean |

@@ -34,6 +34,16 @@ first behind a backlog, and are refused when half of their own timeout has gone.
 - The first window stood still in an epoch in which nothing ended. On 2 cores, one run of `amalgam convoy` then lost
   5,053 of its 20,000 waiters. Now those who begin and do not end outvote the few marks, and the next run lost none.
 
+**The result**, on 4 cores that carry 12,000 a second, with the hottest key at 10 a second:
+
+| offered | commits in each second of it | of 12,000 |
+| --- | --- | --- |
+| 18,000 | 13,271, 11,735, 9,306, 11,190, 11,165, 10,518 | 93% |
+| 22,000, between times of 4,400 | 7,381, 10,020, 5,426, 9,187, 9,646 | 69% |
+
+The driver shares those cores, and refusals cost it too. In the third second after the rush, p50 was 27 ms (19 before it)
+and p99 69 ms (41).
+
 **What is left.** With the standard mix's own hot keys, twice the load still loses most of the goodput: 8 hosts on 4
 cores, offered 12,000 a second, committed 5,561, 2,167, 1,188, 792 and 2,073 (with no window, in another run: 4,895, 2,065,
 497, 321, 771). The locks tangle within half a second, before any timer is late, and a tangle that does not move looks
@@ -58,10 +68,18 @@ about 90 a second on a crowded machine, then 11 to 35, and was not back to norma
 | serve the newest first (reasoned) | aborts nobody, but undoes the order of age that ends jams |
 | **refuse whoever could not reach the head in its time; after 64 of those, keep the wait to 0.5 s** | costs no commit until some are lost anyway |
 
-8 hosts on 2 cores, 2,500 a second on one key for 20 s, and 300 a second on other keys of the same server:
+One key serves about 740 such transactions a second. Here 8 hosts offer it more for 20 s, beside 300 a second on other
+keys of the same server:
 
-    609 670 674 585 553 467 540 578 301 327 360 500 505 514 490 533 491 556 647 590
+| offered | commits a second: mean, worst | other keys' p99, worst second | the key's p50 in the second after |
+| --- | --- | --- | --- |
+| 1,800, on 4 quiet cores | 660, 534 | 23 ms | 1 ms |
+| 2,500, on 2 cores | 533, 301 | 41 ms | 3 ms |
+| 4,500, on 4 cores beside other load | 377, 150 | 50 ms | 1 ms |
 
-The other keys' p99 stayed at 6 to 41 ms in every second, and the key's own p50 was 3 ms in the first second after the
-rush. The price of patience is the start: the first backlog is as long as the deadline, and goodput halves for three
-seconds as its tail runs out. A rush that ends sooner takes up to a deadline to drain.
+The price of patience is the start: the first backlog is as long as the deadline, and goodput dips until it is gone. A
+rush that ends sooner takes up to a deadline to drain.
+
+In the standard mix many keys are nearly as hot as the hottest, and the rule for jams acts first. At 2,000 a second on 4
+cores with `--hottest-rate 450`, that key got 95 updates a second, 1,400 to 1,600 transactions a second committed, and
+those without a hot key had a p99 of 31 ms. Two runs at 50 and 150 beside other load tangled, with a p99 of 0.4 and 7 s.
