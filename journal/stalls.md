@@ -38,6 +38,39 @@ each hot lock so held stops 40 transactions a second, which hold 0.4 hot locks e
 Less patience for everybody would abort transactions on every busy machine. So only one that others are waiting for gives up
 early, after 50 ms of unanswered pings. We did not measure this step alone.
 
+## At 200 hosts it all came back
+On 50 VMs, at 30,000 a second, one stall again ended in collapse. There were two more causes.
+
+**Our own alarms.** With 200 peers nothing batches, and a jam bred 25 pings and 73 detector messages a transaction. Answers
+took 30 to 100 ms, so healthy hosts looked down. Pings now have a budget and slow down with the round trip, and the
+detector's budget is a third of what it was. The network then stayed up, and the locks stayed stuck: 50 commits a second
+long after the load had ended, 3,300 timeouts, and a cycle that lasted over 3 s, which is a broken promise.
+
+**Every hot lock held by a waiter.** Each cycle that was broken handed a lock to somebody who closed the next. Trying a
+rule on the machines took two minutes, so we wrote a throw-away event model: the same trace, 1.2 ms each way, four hosts
+stalled for 500 ms. One run each; *harsh* is a stall of 2 s and 1.5 ms each way.
+
+| rule, on top of oldest first and jammed locks | refusals before the stall, of 60,000 | recovers | harsh |
+| --- | --- | --- | --- |
+| none, or more haste | | no | |
+| a busy lock that has stopped turns newcomers away (we had just built this) | | no | |
+| a busy lock whose oldest waiter is 30 ms old does | 45 | no | no |
+| no busy lock ever has more than 3 waiters | 136 | yes | no |
+| the same with 2 | 468 | yes | yes |
+| a wait for a busy lock times out after 100 ms, with refusals | 37 | yes | yes |
+| **the holder of a stopped busy lock is aborted if it waits, outside any cycle; with refusals** | 37 | yes | yes |
+
+Turning newcomers away works only if it is always on, and then it aborts nearly one healthy transaction in a hundred.
+Somebody who already waits has to go. A timeout on waits is the simplest way, but would end real cycles under another name.
+So the server reports the holder, a search must show it to be in no cycle, and only then is it aborted as `overload`. A lock
+that was not changing hands is never touched, so a convoy behind a slow holder is safe.
+
+On the machines the same stall then drained in 2.5 s. An independent check at once found that our search skipped some
+waiters, so that a member of a cycle could be aborted as `overload`. Now any gap in the search spares the holder.
+
+What is left is a heap of rules (haste, tokens, jams, stops, deadlines, admission) where one would like a principle. Each
+cured a collapse that we had measured, and we have not tried taking the earlier ones out again.
+
 ## Wrong guesses
 - That the time to worry about was a dead host's. A host that stalls for half a second and comes back is worse, since its
   own backlog and everybody's retries then arrive at once.
