@@ -27,3 +27,4 @@
 | Each period's sweeps stopped the last one's, so a graph that took longer to read was never read whole | the same at 5% of loss | a sweep that has grown far goes on |
 | One waiter that ran out of time made an honest convoy count as jammed, and half of it was aborted as `overload` | the audit, `convoys_with_quitters` | timeouts and requested aborts are no evidence of a jam (`sdk/locks/table.rs`) |
 | A cut that began while a host was paused let packets through to that host, since only receivers enforced it | the audit, `storm_12` | senders enforce it too (`lab/faults/network.rs`) |
+| A member of a real cycle was aborted as `overload`, because the search for an obstruction took part of a long queue for all of it | reading; then the audit, `buried_cycles` | such a search follows everybody ahead, and gives no verdict on a queue that it cannot see whole (`deadlock/search.rs`) |

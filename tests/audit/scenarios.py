@@ -7,6 +7,7 @@ from traffic import (
     add,
     at_once,
     bank,
+    buried_cycle,
     caught_in_flight,
     chain,
     convoy,
@@ -87,6 +88,15 @@ def cycles(seed, groups):
     rings(trace, 80)
     near_misses(trace, 60)
     strangers(trace, 300, must_commit=True)
+    return trace
+
+
+@scenario
+def buried_cycles(seed, groups):
+    """The holder of a lock that has stopped must not be taken for a mere obstruction."""
+    trace = Trace(seed, 4, 6)
+    for index in range(15):
+        buried_cycle(trace, (500 + index * 330) * MS, between=[0, 8, 30][index % 3])
     return trace
 
 

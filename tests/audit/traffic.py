@@ -140,6 +140,19 @@ def rings(trace, rate):
             trace.begin(at + 75 * MS, [add(cells[1], 1)], ring=ring)
 
 
+def buried_cycle(trace, at, between):
+    """A cycle of two through a busy lock, and through a queue in which so many stand between its members."""
+    busy, slow = trace.fresh_cell(), trace.fresh_cell()
+    trace.begin(at, [add(slow, 1), sleep(600 * MS)])
+    for after_ms in [20, *range(60, 60 + between)]:
+        trace.begin(at + after_ms * MS, [add(slow, 1)])
+    for after_ms in [*range(0, 100, 10), 160, 215]:
+        trace.begin(at + after_ms * MS, [add(busy, 1), sleep(10 * MS)])
+    later = read(trace.fresh_cell(), sleep(140 * MS), add(busy, 1))
+    trace.begin(at + 40 * MS, [at_once([add(slow, 1), later])])
+    trace.begin(at + 150 * MS, [add(busy, 1), add(slow, 1)], ring=at)
+
+
 def knot(trace, at, members, keys):
     """All at once, each takes a lock and then wants two more of a few. No call is nested, so every wait shows."""
     cells = [trace.fresh_cell() for _ in range(keys)]

@@ -70,7 +70,7 @@ pub(super) struct Search {
     news: bool,
     /// Its origin obstructs a busy lock. Such a search keeps the graph sparse, so it goes first.
     is_urgent: bool,
-    /// There is a holder that it did not follow to the end.
+    /// There is somebody in the way whom it did not follow to the end.
     is_partial: bool,
 }
 
@@ -146,13 +146,14 @@ impl Search {
     }
 
     pub fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) {
-        let Sighting { txn, active, callees, queues, excerpts } = seen;
+        let Sighting { txn, active, callees, queues, excerpts, abridged } = seen;
         let Some(depth) = self.answered(Question::Seek(from, txn)) else { return };
         if active {
             self.active.entry(txn).or_default();
         }
         let Some(waits) = self.active.get_mut(&txn) else { return };
         waits.extend(&queues);
+        self.is_partial |= abridged == Some(true);
         let seeks = callees.into_iter().map(|host| Question::Seek(host, txn));
         for question in seeks.chain(queues.into_iter().map(Question::Read)) {
             self.ask(question, depth, post);
@@ -253,7 +254,7 @@ impl Search {
             let follow = if claim.txn == waiter {
                 holds && excerpt.pool
             } else {
-                let wanted = holds || links || ahead;
+                let wanted = holds || links || ahead || self.is_urgent;
                 self.is_partial |= wanted && depth >= QUICK_DEPTH_MAX;
                 Some(claim.txn) == self.origin() || (wanted && depth < QUICK_DEPTH_MAX)
             };
