@@ -47,6 +47,10 @@ keeps it clear. ³ Too large to ride, and the times are within each other's nois
 forced early, and it is three round trips and two forces. My first run on a busy machine collapsed as main's does: the
 design is no cure for a lack of CPU.
 
+On 50 VMs of 8 cores (200 hosts, 30,000 a second, one run each) it had a p99 of 10.5 ms and 13.6 packets with the standard
+hot keys. Main had 20.8 ms and 29.7 packets with keys a tenth as hot, and was close to jamming with the standard ones. At 400
+hosts and 60,000 a second from a cold start both collapsed; this branch has none of the later cures for [stalls](stalls.md).
+
 ## What it costs
 **Restarts depend on strangers.** In a story, 12 hosts have all worked for host 0 and nothing is in doubt. All lose power, and
 hosts 0 and 1 stay down. Eight of the others have a majority of their own groups, and none of them opens. The same with real

@@ -1,0 +1,20 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong.
+
+**Commit.** [How the decision outlives its host](coordinator-survival.md) · [Nobody acknowledges an outcome](outcomes-are-asked-for.md) ·
+[Late calls](late-calls.md) · [Old copies](old-copies.md) · [Early prepare](early-prepare.md) ·
+[Redo that rides the vote](redo-rides-the-vote.md)
+
+**The log.** [The shared log](shared-log.md) · [Its pace](pace.md) · [Raft](replicated-log.md) · [Elections](elections.md) ·
+[The gate](gate.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
+
+**Waits.** [Finding cycles](deadlock-search.md) · [Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) ·
+[Stalls](stalls.md) · [Overload](overload.md)
+
+**Processes.** [The event loop](event-loop.md) · [Links](links.md) · [First contact](first-contact.md) ·
+[Wake-ups](wake-ups.md) · [The SDK's runtime](sdk-runtime.md)
+
+**Testing.** [Every bug, and what found it](bugs.md) · [The simulator](simulator.md) · [Models](gate-model.md) ·
+[Planted bugs](planted-bugs.md) · [Fuzzing](fuzzing.md) · [Real faults](fault-injection.md) · [The driver](driver.md) ·
+[The checker](history-checker.md) · [The audit](audit.md) · [PostgreSQL as the peer](peer.md)
