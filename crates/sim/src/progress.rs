@@ -60,14 +60,16 @@ impl World {
 
     /// A disk may hold a few times what its servers' records take, but no more however old it is.
     fn disk_bytes_max(&self, daemon: &Host, host: HostId) -> u64 {
-        let Config { placement, segment_bytes, outcome_retention, .. } = &self.mix.config;
+        let Config { placement, segment_bytes, .. } = &self.mix.config;
         let groups = placement.wards(host).chain([host]);
         let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
-        let streams = ledgers.flat_map(|ledger| ledger.streams().values());
-        let live: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
-        // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
-        let periods = self.now().0 / outcome_retention.as_micros() as u64;
-        3 * (live + 256 * periods) + 16 * u64::from(*segment_bytes)
+        let live = ledgers.map(|ledger| {
+            let streams = ledger.streams().values();
+            let records: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
+            // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
+            records + 32 * ledger.decisions().milestones().len() as u64
+        });
+        3 * live.sum::<u64>() + 16 * u64::from(*segment_bytes)
     }
 
     pub fn judge_timeliness(&self) {

@@ -22,6 +22,7 @@ pub struct Machine {
     /// What each fsync takes longer, and until when.
     pub slowness: (Duration, Time),
     pub clock: Clock,
+    clock_has_leapt: bool,
     pub daemon: Option<Daemon>,
     pub processes: Vec<ProcessId>,
     /// Its daemon is not started before then.
@@ -64,6 +65,7 @@ impl World {
             disk_harmed: false,
             slowness: (Duration::ZERO, Time(0)),
             clock: Clock::new(EPOCH, 1000),
+            clock_has_leapt: false,
             daemon: None,
             processes: Vec::new(),
             down_until: Time(0),
@@ -86,6 +88,7 @@ impl World {
             let origin = Time(self.dice.any() >> self.dice.between(13, 63));
             let origin = if self.dice.chance(500) { origin } else { EPOCH };
             machine.clock = Clock::new(origin, self.dice.between(950, 1050));
+            machine.clock_has_leapt = true;
             self.truth.clock_leapt_at = Some(now);
         }
         if machine.soundness == Soundness::Spoilt {
@@ -119,7 +122,8 @@ impl World {
             // A forgotten run with a faster clock told one peer its incarnation, and died at the
             // gate. Nothing tells that from a newer copy which is at the gate now.
             Fatal::Replaced => (
-                machine.has_forgotten && self.truth.clock_leapt_at.is_some(),
+                machine.has_forgotten
+                    && self.machines.iter().any(|it| it.host == machine.host && it.clock_has_leapt),
                 "sim_stops_for_ghosts",
             ),
             Fatal::Unusable(_) => (false, "sim_stops_for_unusable_disk"),
@@ -194,6 +198,7 @@ impl World {
 
     pub fn leap_clock(&mut self, id: MachineId, ahead: Duration) {
         self.machines[id].clock.leap(ahead);
+        self.machines[id].clock_has_leapt = true;
         self.truth.clock_leapt_at = Some(self.now());
         self.schedule_turn(id, self.now());
     }
