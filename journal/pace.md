@@ -1,0 +1,39 @@
+# The log's pace
+
+## The problem
+A log that starts an fsync as soon as the last one ends makes as many as the disk will take. Forty hosts on one disk made
+31,000 a second, and a bare loop gets 27,000 to 38,000 from it. Our guess was that the disk caused their p99 of over 20 ms,
+and that a *pace*, a least time between the starts of two fsyncs, would cure it.
+
+## Measurements
+`amalgam bench --seconds 5 --force-pace-us P` at `c381ade`, on a 32-core virtual machine that ran nothing else. Three
+rounds, each with its own seed and the paces in random order.
+
+| 8 hosts, 3,000 a second | p50, ms | p99, ms | fsyncs a second, each host | commits per core-second |
+| --- | --- | --- | --- | --- |
+| no pace | 3.1, 3.6, 2.9 | 5.3, 7.4, 6.0 | 1,643, 1,496, 1,684 | 519, 490, 537 |
+| 500 µs | 3.1, 3.4, 2.9 | 5.2, 6.6, 5.1 | 1,488, 1,419, 1,508 | 529, 509, 557 |
+| 1,000 µs | 3.6, 4.0, 3.5 | 6.2, 7.2, 6.3 | 906, 894, 907 | 611, 554, 621 |
+| 2,000 µs | 5.3, 5.5, 5.2 | 9.8, 10.2, 9.8 | 485, 483, 486 | 651, 608, 678 |
+
+At 40 hosts only the first round was undisturbed. In the others the hypervisor withheld 27% and 16% of the CPU on average.
+
+| 40 hosts of 30, 6,000 a second | p50, ms | p99, ms | fsyncs a second, each host | commits per core-second | p99 in the disturbed rounds |
+| --- | --- | --- | --- | --- | --- |
+| no pace | 4.8 | 21 | 782 | 347 | 13 s, 17 s |
+| 500 µs | 5.3 | 24 | 735 | 344 | 1.4 s, 23 ms |
+| 1,000 µs | 5.8 | 24 | 661 | 340 | collapse, 272 ms |
+| 2,000 µs | 6.7 | 23 | 443 | 371 | 17 s, 14 ms |
+| 4,000 µs | 9.2 | 23 | 242 | 420 | collapse, 17 s |
+
+## What follows
+- **The guess was wrong, or not enough.** With a third of the fsyncs, p99 was the same. One run at 2,000 µs reached 14 ms,
+  and none reached 10.
+- **A pace is no cure for a shortage of CPU.** Six of the ten disturbed runs fell seconds behind and stayed there. That
+  needed [admission](overload.md) and the work on [stalls](stalls.md), which came later.
+- **Up to 500 µs it is free, and saves little.** At 1,000 µs, 8 hosts make 45% fewer fsyncs and about 15% more commits per
+  core-second, for half a millisecond. Beyond that, each millisecond of pace adds 1.2 to 1.7 to the p50.
+
+The default is **750 µs**, between those two. Without a pace, a disk took about 900 fsyncs a second at the target load on
+separate machines, and the limit is 800. With it, the 8 hosts above make 1,100 a second instead of 1,600. Their p50 was
+3.6 to 4.2 ms, against 3.3 to 3.5 without, but on another, noisier machine.
