@@ -98,7 +98,8 @@ pub(super) enum Haste {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Inquiry {
     pub at: Time,
-    pub unanswered: bool,
+    /// How many in a row have had no answer.
+    pub unanswered: u32,
 }
 
 /// A server of this host that wants to vote, or to hear the end.

@@ -129,7 +129,7 @@ impl Manager {
             return;
         }
         match outcome {
-            Outcome::Undecided => branch.inquiry.unanswered = false,
+            Outcome::Undecided => branch.inquiry.unanswered = 0,
             Outcome::Committed if branch.promised => {
                 cx.out.count("commits_learned_by_asking");
                 self.commit_branch(cx, txn, false);

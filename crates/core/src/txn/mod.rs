@@ -206,7 +206,7 @@ impl Manager {
             let Branch { txn, since, .. } = *branch;
             let why = match branch.phase {
                 Phase::Deciding => "its decision is not yet on a majority of the replicas".into(),
-                Phase::Voted(_) if branch.inquiry.unanswered => {
+                Phase::Voted(_) if branch.inquiry.unanswered > 0 => {
                     format!("neither host {} nor a majority of its replicas answers", txn.birth)
                 }
                 Phase::Voted(_) => format!("it has voted, and host {} is deciding", txn.birth),

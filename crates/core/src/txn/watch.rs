@@ -27,6 +27,8 @@ const WATCH_INTERVAL_SETTLED: Duration = Duration::from_millis(50);
 const ASK_URGENTLY: Duration = Duration::from_millis(100);
 const ASK_PROMISED: Duration = Duration::from_millis(250);
 const ASK_WORKING: Duration = Duration::from_secs(1);
+/// A birth host that answers pings but not these has lost its majority, or has restarted.
+const UNANSWERED_MAX: u32 = 12;
 /// How long an owner waits for a decision before it hears that there is none yet: when the host
 /// knows that it has no majority, and at most.
 const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
@@ -64,6 +66,10 @@ impl Manager {
             {
                 let detail =
                     format!("host {} cannot reach a majority of its replicas", cx.config.host);
+                self.fail(cx, txn, Abort::new(Reason::Failure, detail));
+            }
+            _ if !branch.promised && branch.inquiry.unanswered >= UNANSWERED_MAX => {
+                let detail = format!("host {} no longer answers for it", txn.birth);
                 self.fail(cx, txn, Abort::new(Reason::Failure, detail));
             }
             _ if overdue && !branch.promised => {
@@ -120,7 +126,7 @@ impl Branch {
     /// Whether it is time to ask for the outcome, and if so, whether to ask the guardians too.
     fn inquiry_due(&mut self, cx: &mut Context) -> Option<bool> {
         let is_quiet = cx.peers.watch(cx.now, self.txn.birth, self.since) != Health::Fine;
-        let widely = is_quiet || self.inquiry.unanswered;
+        let widely = is_quiet || self.inquiry.unanswered > 0;
         let interval = match self.promised {
             _ if widely => ASK_URGENTLY * cx.peers.slowness() as u32,
             true => ASK_PROMISED,
@@ -137,7 +143,7 @@ impl Branch {
         let is_due = period(self.inquiry.at) < period(cx.now);
         if is_due {
             self.inquiry.at = cx.now;
-            self.inquiry.unanswered = true;
+            self.inquiry.unanswered = self.inquiry.unanswered.saturating_add(1);
         }
         is_due
     }

@@ -241,3 +241,17 @@ fn a_commit_is_not_forgotten_while_a_host_may_be_in_doubt() {
     let leaf = stage.server(5, "s");
     assert_eq!(stage.scan(leaf), [false]);
 }
+
+#[test]
+fn who_has_not_promised_lets_go_when_the_birth_host_is_back_but_cannot_answer() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(5, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.crash(1);
+    stage.crash(2);
+    stage.restart(0);
+    stage.pass_ms(2500);
+    assert!(!stage.status(0).open);
+    assert!(!stage.ended(server));
+}
