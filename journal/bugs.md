@@ -29,3 +29,4 @@
 | A cut that began while a host was paused let packets through to that host, since only receivers enforced it | the audit, `storm_12` | senders enforce it too (`lab/faults/network.rs`) |
 | A member of a real cycle was aborted as `overload`, because the search for an obstruction took part of a long queue for all of it | reading; then the audit, `buried_cycles` | such a search follows everybody ahead, and gives no verdict on a queue that it cannot see whole (`deadlock/search.rs`) |
 | A birth host that restarted unnoticed and stuck at its gate answered pings but no inquiries, so unprepared orphans kept their locks until their deadlines, and a cycle through one stood for over 3 s | one seed in a million (1808022) | a branch that has not promised lets go after twelve unanswered inquiries |
+| A waiter with a deadline of 20 ms was refused as `overload` by a queue of 50 ms on a healthy cluster | the audit's `convoys_with_quitters` | a queue of under half a second turns nobody away |

@@ -10,6 +10,7 @@ use std::time::Duration;
 /// The pace is measured over this many hand-overs.
 const STRETCH: u64 = 16;
 const HOPELESS_MIN: u32 = 64;
+/// No shorter queue turns anybody away: who runs out of time there has simply timed out.
 const WAIT_WHEN_OVERRUN: Duration = Duration::from_millis(500);
 
 /// What a queue's newcomers have found since it was last empty.
@@ -39,13 +40,15 @@ impl Overrun {
             (self.stretch, self.paces) = (Some((now, granted)), [self.paces[1], pace]);
         }
         let wait = self.paces[0].min(self.paces[1]).mul_f64(waiters as f64);
+        if wait <= WAIT_WHEN_OVERRUN {
+            return false;
+        }
         if wait > time_left {
             self.hopeless = self.hopeless.saturating_add(1);
             self.hopeless_time_max = self.hopeless_time_max.max(time_left);
             return true;
         }
         self.hopeless >= HOPELESS_MIN
-            && wait > WAIT_WHEN_OVERRUN
             && time_left <= self.hopeless_time_max + self.hopeless_time_max / 4
     }
 }
