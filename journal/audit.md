@@ -35,3 +35,41 @@ commit, so that scenario passes without a gate. With three replicas it does not.
 
 Two rules proved too much at first. One took every listed nested op for a wait. The other timed an `unknown` commit to when
 its owner gave up, and so found it faster than the disk. [The guarantees](../docs/guarantees.md) have the runs.
+
+## Tests that were changed, and a second opinion
+Each of these was changed by its own author after it failed. Somebody who had written none of them then read the change.
+The verdicts are reasoned unless they give a number. Where the first version was never committed, only its description
+and the present test could be read.
+
+| the change | as strict as before? | was the old test wrong? |
+| --- | --- | --- |
+| **Simulator.** A host may stop as "replaced" with no rival | no | Yes, and the fault model says so. But the judge took a leap of *any* host's clock as the excuse. **Tightened** to that host's own |
+| A group of three owes no decision while its gate cannot be passed | no, for three replicas only | It asked what three cannot give. That is a real gap in promise 2, which is therefore made for four |
+| A paused server is not late | no | Yes: it cannot hear. It is judged again once it wakes, with no new allowance |
+| An id from an old copy may be "forgotten" at once | no | Yes: its term had closed. "Committed" and "aborted" are judged as before |
+| Rival copies that take turns count as a leap of the clock | no | Yes. The excuse is wider than needed: any leap spares every transaction then open from the checks that a timeout or "forgotten" came too soon |
+| A disk at rest may hold its saved ledgers | **no: the bound grew with the time of the run**, so a slow leak would pass | Yes, but the cure was too wide. **Tightened** to the milestones that the ledgers hold, and perhaps too far; see below |
+| A running old copy is its group's one bad disk | the judges are; the faults are milder | Yes for three replicas, where two old copies are a majority. It also spares groups of four, which the fault model allows. So no seed now has an old copy beside another bad disk |
+| A store may turn a newcomer away as `overload` | no | Yes: the behaviour is new. The judge believes the store, so only the audit's `no_false_overload` would see one that is too eager |
+| A transaction that a store reported as an obstruction may end as `overload` | no | The same, but **it hid a bug**; see below |
+| The seed for a thousand hosts went from 1 to 31 | yes, now that both run | No. Replacing it was a mistake |
+| **Log.** A synced frame may be missing if its segment was released | yes, for every frame that is still owed | Yes. A segment that goes unreleased, or too early, is caught by the next assertion |
+| The test of a full disk flushes before it reads `wake_at` | yes | Yes: it never reached the retry |
+| **Replicas.** `a_busy_ward_…` allows half as much again on random disks | yes, with the exact bound on steady disks that it gained | Yes: of two like samples, the second has the larger maximum half of the time |
+| **Audit.** `cycles_are_broken` skips a nested op if another cell of its call was ever shared | no | Yes: such an op may not have been reached. It is now blind to most nested waits on busy keys. Built rings and the simulator's `BrokenInTime` still see nested waits |
+| `faults_are_real` times an `unknown` commit to its resolution | yes, for every acknowledged commit | Yes: an owner that gives up has been told nothing |
+
+**The bug.** The holder of a stopped lock is aborted as `overload` if a search finds it in no cycle. That search saw only
+six of those ahead in a queue, and soon stopped following them, yet took itself for complete. With 30 waiters between the
+two members of a cycle, real daemons gave the wrong label 10 times of 10, and after the fix never. `buried_cycles` holds it.
+
+A search is not an instant, so a cycle can still close behind it. We counted against the simulator's true graph, with a
+probe that was not kept: in 10,000 seeds, 12 of 351 such aborts hit a member of a cycle. Eleven of those cycles were under
+5 ms old, and the other under 20. No judge holds that bound. To close the gap, the search would have to stop new waits.
+
+**Our own mistake, probably.** The tighter bound on a disk passed 46,000 seeds, and then failed 29 of a million and one of
+30,000 more. The cleaner goes by the size of the last *saved* ledger, which may hold milestones that have since been
+forgotten, and the bound does not. That is reasoned, not shown, so the bound stays and those seeds fail. The next step is to
+count the saved size in it, and to bound that separately. This change has had no second opinion.
+
+`buried_cycles` has 35 ms between the closing of a cycle and the report of its holder. A longer stall could fail it falsely.
