@@ -62,7 +62,7 @@ packets saturated the hosts, so there are budgets, and they cost time. With queu
 Refusing searches is worse than delaying their letters, since what is refused waits for a sweep.
 
 ## With real processes
-`amalgam convoy --seconds 10`: 40 hosts on one machine of 32 cores, 1,000 transactions a second of the standard mix,
+`amalgam convoy --seconds 10` (since folded into `bench --waits --cycles`): 40 hosts on one machine of 32 cores, 1,000 transactions a second of the standard mix,
 and 20,000 waits that stand still. Others kept the machine's load average near 50.
 
 | | others' p99 | daemons' cores | cycles, p50 and p99 |

@@ -6,7 +6,7 @@ use amalgam_lab::{
     bench,
     history::{Fault, FaultKind, History},
     replay::{self, Options},
-    report::Micros,
+    report::{Facts, Micros},
     workload::Workload,
 };
 use anyhow::{Result, bail, ensure};
@@ -70,7 +70,8 @@ fn measure(args: &Args, workload: &Workload) -> Result<(History, Findings)> {
     }
     let summary = summary?;
     crate::replay::warn_if_behind(summary.tally);
-    let facts = summary.facts(args.options.warm_up_us);
+    let facts =
+        Facts { convoys_us: workload.convoys_us(), ..summary.facts(args.options.warm_up_us) };
     history.header.unknown.insert(FACTS_FIELD.into(), serde_json::to_value(&facts)?);
     // A share lacks the writes of other machines, and owners alone do not know of the faults.
     let is_whole = summary.hosts == u32::from(workload.hosts) && !args.options.owners_only;

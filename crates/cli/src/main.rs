@@ -5,7 +5,6 @@ mod cells;
 mod chaos;
 mod check;
 mod compare;
-mod convoy;
 mod daemon;
 mod demo;
 mod findings;
@@ -63,8 +62,6 @@ enum Command {
     Chaos(chaos::Args),
     /// Measure what the loss of a birth host costs the others
     Takeover(takeover::Args),
-    /// Measure the deadlock detector amid long queues of waiters
-    Convoy(convoy::Args),
     /// Join the histories that several machines recorded, check the whole and report on it
     Merge(merge::Args),
     #[command(hide = true)]
@@ -107,7 +104,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Compare(args) => compare::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Takeover(args) => takeover::run(args),
-        Command::Convoy(args) => convoy::run(args),
         Command::Merge(args) => merge::run(args),
         Command::Cells(args) => cells::run(args),
         Command::Check(args) => check::run(args),

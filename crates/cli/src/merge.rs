@@ -46,6 +46,7 @@ fn sum(a: Facts, b: Facts) -> Facts {
     Facts {
         cpu_seconds: add(a.cpu_seconds, b.cpu_seconds),
         packets: add(a.packets, b.packets),
+        detector_messages: add(a.detector_messages, b.detector_messages),
         fsyncs: add(a.fsyncs, b.fsyncs),
         log_bytes: add(a.log_bytes, b.log_bytes),
         hosts: add(a.hosts, b.hosts),

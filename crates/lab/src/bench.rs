@@ -25,7 +25,10 @@ pub fn record(workload: &Workload, options: &Options, history: &mut History) -> 
     for line in &faults {
         line.check(&header).map_err(|why| anyhow::anyhow!("bad fault: {why}"))?;
     }
-    let options = Options { peak_rate: workload.rate, note_groups: true, ..options.clone() };
+    // The convoys take long to drain, which is no part of the load.
+    let timed_until_us = workload.convoys_us().map(|during_us| during_us.end);
+    let options =
+        Options { peak_rate: workload.rate, note_groups: true, timed_until_us, ..options.clone() };
     replay(Trace { header, faults, transactions: transactions.map(Ok) }, &options, history)
 }
 
@@ -37,9 +40,11 @@ impl Summary {
             warm_up_us,
             cpu_seconds: self.usage.machine_cpu_seconds,
             packets: self.usage.counter("packets"),
+            detector_messages: self.usage.counter("detector_messages"),
             fsyncs: self.usage.counter("fsyncs"),
             log_bytes: self.usage.counter("log_bytes"),
             hosts: Some(self.hosts),
+            convoys_us: None,
         }
     }
 }

@@ -6,7 +6,6 @@ pub mod cells;
 pub mod chaos;
 pub mod check;
 pub mod cluster;
-pub mod convoy;
 pub mod cpu;
 pub mod faults;
 pub mod history;

@@ -6,19 +6,24 @@
 
 mod bystanders;
 mod chart;
+mod convoys;
 mod html;
 mod latency;
 mod text;
 mod timeline;
 mod transactions;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
+pub use convoys::Convoys;
 pub use latency::{Latency, Micros, NEVER};
 use serde::{Deserialize, Serialize};
 pub use timeline::Interval;
 
-use crate::history::{Fault, History, Outcome, Reason};
+use crate::{
+    history::{Fault, History, Outcome, Reason},
+    workload::Part,
+};
 use transactions::Transaction;
 
 /// How many keys count as hot.
@@ -35,12 +40,16 @@ pub struct Facts {
     pub cpu_seconds: Option<f64>,
     /// Socket writes between hosts.
     pub packets: Option<u64>,
+    /// Messages between detectors, each in a packet of its own at worst.
+    pub detector_messages: Option<u64>,
     /// Of all logs.
     pub fsyncs: Option<u64>,
     /// Written to all logs.
     pub log_bytes: Option<u64>,
     /// How many hosts those totals cover, if not all.
     pub hosts: Option<u32>,
+    /// When convoys stood and cycles closed beside the mix. Their members are reported apart.
+    pub convoys_us: Option<Range<u64>>,
 }
 
 /// The figures of a run.
@@ -72,6 +81,8 @@ pub struct Report {
     pub unknowns: u64,
     /// What the transactions cost.
     pub costs: Costs,
+    /// If there were any beside the mix.
+    pub convoys: Option<Convoys>,
     /// The faults that were applied.
     pub faults: Vec<Fault>,
     /// With faults: the second with the worst p99, among transactions that neither touched a failed
@@ -88,6 +99,8 @@ pub struct Costs {
     pub commits_per_core_second: Option<f64>,
     /// Socket writes between hosts.
     pub packets_per_transaction: Option<f64>,
+    /// Between hosts.
+    pub detector_messages_per_transaction: Option<f64>,
     /// On all replicas together.
     pub fsyncs_per_transaction: Option<f64>,
     /// On all replicas together.
@@ -108,14 +121,15 @@ pub struct WorstSecond {
 impl Report {
     /// Works out the figures.
     pub fn new(history: &History, facts: &Facts) -> Self {
-        let attempts = transactions::sorted_attempts(history);
+        let mut attempts = transactions::sorted_attempts(history);
+        attempts.retain(|it| facts.convoys_us.is_none() || Part::of(it.id) == Part::Mix);
         let all = transactions::group(&attempts);
         let measured = || all.iter().filter(|it| it.due_us() >= facts.warm_up_us);
         let is_hot = transactions::touches_hottest(&all, HOT_KEYS);
         let seconds = all.iter().map(Transaction::due_us).max().unwrap_or(0) as f64 / 1e6;
         let commits = all.iter().filter(|it| it.is_committed()).count() as u64;
         let mut aborts = BTreeMap::new();
-        for reason in history.attempts.iter().filter_map(|attempt| attempt.reason) {
+        for reason in attempts.iter().filter_map(|attempt| attempt.reason) {
             *aborts.entry(reason).or_default() += 1;
         }
         Self {
@@ -135,6 +149,7 @@ impl Report {
             aborts,
             unknowns: attempts.iter().filter(|it| it.outcome == Outcome::Unknown).count() as u64,
             costs: Costs::new(history, facts, measured(), seconds),
+            convoys: facts.convoys_us.as_ref().map(|during_us| Convoys::new(history, during_us)),
             faults: history.faults.clone(),
             worst_bystander_second: bystanders::worst_second(
                 &all,
@@ -161,6 +176,7 @@ impl Costs {
         Self {
             commits_per_core_second: facts.cpu_seconds.and_then(|cpu| ratio(commits, cpu)),
             packets_per_transaction: each(facts.packets),
+            detector_messages_per_transaction: each(facts.detector_messages),
             fsyncs_per_transaction: each(facts.fsyncs),
             log_bytes_per_transaction: each(facts.log_bytes),
             fsyncs_per_disk_second: facts.fsyncs.and_then(|it| ratio(it as f64, disk_seconds)),

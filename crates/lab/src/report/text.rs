@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Latency, Micros, Report};
+use super::{Convoys, Latency, Micros, Report};
 use crate::history::Fault;
 
 impl Report {
@@ -25,6 +25,9 @@ impl Report {
         rows.extend(
             worst.map(|it| (format!("bystanders, worst second ({})", it.second), &it.latency)),
         );
+        rows.extend(
+            self.convoys.as_ref().map(|it| ("built cycles, broken in".into(), &it.broken_after)),
+        );
         rows
     }
 
@@ -34,9 +37,14 @@ impl Report {
         let aborts = if aborts.is_empty() { "none".to_owned() } else { aborts.join(", ") };
         let mut rows = vec![("aborted tries", aborts)];
         rows.extend((self.unknowns > 0).then(|| ("told unknown", self.unknowns.to_string())));
+        if let Some(Convoys { waits, aborted, victims, without_victim, .. }) = self.convoys {
+            rows.push(("convoys", format!("{waits} waits stood throughout, {aborted} aborted")));
+            rows.push(("built cycles", format!("{victims} victims, {without_victim} without one")));
+        }
         for (label, figure, decimals) in [
             ("commits per core-second", self.costs.commits_per_core_second, 0),
             ("packets a transaction", self.costs.packets_per_transaction, 1),
+            ("detector messages a transaction", self.costs.detector_messages_per_transaction, 2),
             ("fsyncs a transaction", self.costs.fsyncs_per_transaction, 2),
             ("log bytes a transaction", self.costs.log_bytes_per_transaction, 0),
             ("fsyncs a second per disk", self.costs.fsyncs_per_disk_second, 0),

@@ -3,11 +3,16 @@
 //! Each host has a random stream of its own for the transactions born there, so a machine makes its
 //! share of a large run without making the rest, and the shares add up to the very same trace.
 
+mod convoys;
 mod keys;
 mod shape;
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
 
+pub(crate) use convoys::Part;
 use keys::Keys;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -50,6 +55,13 @@ pub struct Workload {
     /// Further tries after an abort
     #[arg(long, default_value_t = 16)]
     pub retries: u32,
+    /// Beside the mix, keep so many transactions waiting, in queues of 100. They come in the 6 s
+    /// after the ramp, so warm up for that long
+    #[arg(long, default_value_t = 0)]
+    pub waits: u32,
+    /// And from then on, close so many cycles a second, each over 2 to 8 hosts
+    #[arg(long, default_value_t = 0)]
+    pub cycles: u16,
     /// KIND@AT[+FOR]:HOSTS[/DETAIL], such as kill@5s+3s:0, cut@2s+1s:0-3/one_way,
     /// kill_service@1s+1s:0/2, rollback@5s+1s:0/2s or slow_disk@0s:0,1/5ms
     #[arg(long = "fault", value_name = "FAULT")]
@@ -74,6 +86,8 @@ impl Workload {
             ordered: false,
             payload_bytes: 0,
             retries: 16,
+            waits: 0,
+            cycles: 0,
             faults: Vec::new(),
         }
     }
@@ -105,7 +119,9 @@ impl Workload {
         let mut birthplaces: Vec<_> = hosts.into_iter().map(birthplace).collect();
         let first = birthplaces.iter_mut().map(Birthplace::advance);
         let due = first.zip(0..).map(Reverse).collect();
-        Transactions { workload: self.clone(), keys, birthplaces, due }
+        let mut built = VecDeque::from(convoys::transactions(self));
+        built.retain(|it| birthplaces.iter().any(|place| place.host == it.from));
+        Transactions { workload: self.clone(), keys, birthplaces, due, built }
     }
 
     /// Its trace.
@@ -128,6 +144,8 @@ pub struct Transactions {
     birthplaces: Vec<Birthplace>,
     /// When each birthplace, by its index, has its next transaction.
     due: BinaryHeap<Reverse<(u64, usize)>>,
+    /// The members of convoys and cycles.
+    built: VecDeque<Transaction>,
 }
 
 /// One host's Poisson process.
@@ -157,8 +175,10 @@ impl Iterator for Transactions {
     fn next(&mut self) -> Option<Transaction> {
         let mut earliest = self.due.peek_mut()?;
         let Reverse((at_us, index)) = *earliest;
-        if at_us as f64 >= self.workload.seconds * 1e6 {
-            return None;
+        if at_us as f64 >= self.workload.seconds * 1e6
+            || self.built.front().is_some_and(|built| built.at_us < at_us)
+        {
+            return self.built.pop_front();
         }
         let place = &mut self.birthplaces[index];
         let id = place.born * u64::from(self.workload.hosts) + u64::from(place.host);

@@ -9,6 +9,20 @@ fn assert_near(actual: f64, expected: f64, tolerance: f64) {
 }
 
 #[test]
+fn shares_of_convoys_and_cycles_add_up_to_the_whole() {
+    let workload = Workload { waits: 300, cycles: 7, ..Workload::new(9, 3, 100.0, 8.0, 1) };
+    let mut whole: Vec<_> = workload.transactions().map(|it| (it.at_us, it.id)).collect();
+    assert!(whole.is_sorted_by_key(|&(at_us, _)| at_us));
+    let built = whole.iter().filter(|&&(_, id)| Part::of(id) != Part::Mix).count();
+    assert_eq!(built, 3 * 101 + 2 * (2..=8).sum::<usize>());
+    let shares = workload.transactions_from(0..4).chain(workload.transactions_from(4..9));
+    let mut shares: Vec<_> = shares.map(|it| (it.at_us, it.id)).collect();
+    shares.sort_unstable();
+    whole.sort_unstable();
+    assert_eq!(shares, whole);
+}
+
+#[test]
 fn the_mix_has_the_stated_shape() {
     let all: Vec<_> = Workload::new(40, 30, 6000.0, 5.0, 1).transactions().collect();
     let (mut servers_sum, mut hosts_sum, mut updates, mut nested) = (0, 0, 0, 0);
