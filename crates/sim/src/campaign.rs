@@ -60,6 +60,7 @@ pub const RARE_PATHS: &[&str] = &[
     "sweep_accusations",
     "takeovers",
     "unprepared_records_aborted",
+    "wards_reminded",
     "witness_hedges",
     "witness_refused",
 ];

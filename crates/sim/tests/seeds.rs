@@ -6,9 +6,9 @@ use amalgam_sim::{Campaign, Cost, SEEDS_FOR_RARE_PATHS, cost, run};
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
 /// a host also has a story among the tests of the core.
-const ONCE_FAILED: [u64; 15] = [
+const ONCE_FAILED: &[u64] = &[
     29, 1028, 1726, 1864, 11384, 12181, 13652, 14874, 16681, 28524, 32037, 42452, 60467, 65528,
-    1808022,
+    108900, 220623, 1223318, 1362834, 1808022, 1868118,
 ];
 
 #[test]
@@ -25,7 +25,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
 
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for seed in ONCE_FAILED {
+    for &seed in ONCE_FAILED {
         assert_eq!(run(seed, None, None).violation, None, "seed {seed}");
     }
 }

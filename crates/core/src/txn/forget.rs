@@ -84,13 +84,14 @@ impl Manager {
             return;
         }
         let is_old = |it: &&Milestone| cx.now.since(Time(it.at_us)) >= cx.config.outcome_retention;
-        self.forgetter.canvass =
-            milestones(cx).iter().take_while(is_old).last().map(|old| Canvass {
-                below: old.below,
-                next_host: 0,
-                ask_at: cx.now,
-                awaited: (0..cx.config.placement.hosts()).collect(),
-            });
+        // One from the future was written by a wrong clock, and is older than any that follows it.
+        let past = milestones(cx).iter().filter(|it| Time(it.at_us) <= cx.now);
+        self.forgetter.canvass = past.take_while(is_old).last().map(|old| Canvass {
+            below: old.below,
+            next_host: 0,
+            ask_at: cx.now,
+            awaited: (0..cx.config.placement.hosts()).collect(),
+        });
     }
 
     /// Agrees, unless in doubt, once the ends that this host has written can no longer be lost.

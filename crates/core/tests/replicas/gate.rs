@@ -175,3 +175,16 @@ fn a_host_whose_clock_and_disk_both_went_back_finds_a_higher_incarnation() {
     world.reopen().unwrap();
     assert!(world.count("stale_incarnations_refused") > 0);
 }
+
+#[test]
+fn a_start_with_a_clock_that_is_centuries_ahead_spoils_nothing() {
+    let mut world = open(0, 4);
+    let true_time = world.now;
+    for now in [true_time + ms(300 * 365 * 86_400_000), true_time] {
+        world.runs.clone().into_iter().for_each(|run| world.kill(run));
+        world.now = now;
+        (0..4).for_each(|host| world.start(host));
+        world.reopen().unwrap();
+        world.force(1);
+    }
+}

@@ -8,8 +8,8 @@ use amalgam_core::{
     replica::{Replicas, Standing},
 };
 use amalgam_wire::{
-    HostId, Outcome, TxnId,
-    record::{Data, Record, Tail},
+    HostId, Outcome, Stamp, TxnId,
+    record::{Data, Forget, Milestone, Record, Tail},
 };
 
 use crate::world::{Process, SEGMENT_BYTES, World, ms};
@@ -38,6 +38,14 @@ impl World {
     pub fn force(&mut self, records: usize) -> Duration {
         self.start_force(records);
         self.finish_force().unwrap()
+    }
+
+    fn force_record(&mut self, record: impl Into<Record>) {
+        self.turn(self.runs[0], |process, _| {
+            process.replicas.write(record.into());
+            process.replicas.force();
+        });
+        self.pass(ms(20));
     }
 
     pub fn cut_off(&mut self, host: HostId) {
@@ -211,6 +219,42 @@ fn a_ward_catches_up_by_itself_when_the_guardian_that_took_over_is_gone() {
 }
 
 #[test]
+fn an_idle_ward_learns_that_it_was_deposed_although_its_guardians_have_restarted_since() {
+    let mut world = open(0, 4);
+    let txn =
+        TxnId { birth: 0, term: world.process(0).replicas.ledger(0).unwrap().term(), sequence: 1 };
+    world.cut_off(0);
+    world.resolve(&[1, 2, 3], txn);
+    for host in 1..4 {
+        world.kill(world.runs[host as usize]);
+        world.start(host);
+        world.pass(ms(500));
+    }
+    world.weather.cuts.clear();
+    world.pass(ms(1000));
+    let txn = world.start_force(1);
+    world.finish_force().unwrap();
+    assert_eq!(world.process(0).replicas.ledger(0).unwrap().outcome(txn), Outcome::Committed);
+    world.pass(ms(1000));
+    assert!(world.processes.values().all(|process| process.replicas.wake_at().is_none()));
+}
+
+#[test]
+fn a_ledger_that_has_forgotten_gives_its_space_back() {
+    let mut world = open(0, 4);
+    let below = |sequence| Stamp { term: 1, sequence };
+    for sequence in 0..5000 {
+        world.force_record(Milestone { below: below(sequence), at_us: world.now.0 });
+    }
+    let used_bytes =
+        |world: &World| (0..4).map(|host| world.process(host).storage.used_bytes()).max().unwrap();
+    assert!(used_bytes(&world) > 16 * u64::from(SEGMENT_BYTES));
+    world.force_record(Forget { below: below(5000) });
+    world.pass(ms(1000));
+    assert!(used_bytes(&world) <= 9 * u64::from(SEGMENT_BYTES), "{}", used_bytes(&world));
+}
+
+#[test]
 fn the_log_stops_growing_although_a_guardian_is_dead() {
     let mut world = open(0, 4);
     world.kill(world.runs[3]);
@@ -228,19 +272,12 @@ fn a_crash_straight_after_cleaning_finds_the_tail_that_allowed_it() {
     // The danger is a pass that saves no snapshot, which depends on when the last one did.
     for churn in (0..1000).step_by(20) {
         let mut world = open(0, 1);
-        let force = |world: &mut World, record: Record| {
-            world.turn(world.runs[0], |process, _| {
-                process.replicas.write(record);
-                process.replicas.force();
-            });
-            world.pass(ms(20));
-        };
         for lsn in 0..30 {
             let (server, data) = ("hoard".into(), vec![0; 1000].into());
-            force(&mut world, Data { server, lsn, txn: None, data, void: false }.into());
+            world.force_record(Data { server, lsn, txn: None, data, void: false });
         }
         (0..churn).for_each(|_| _ = world.force(1));
-        force(&mut world, Tail { server: "hoard".into(), lsn: 30, kept_bytes: 0 }.into());
+        world.force_record(Tail { server: "hoard".into(), lsn: 30, kept_bytes: 0 });
         let mut storage = world.process(0).storage.clone();
         Replicas::recover(&world.config(0), &mut storage, world.now, 0).unwrap();
     }

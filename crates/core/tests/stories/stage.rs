@@ -39,7 +39,7 @@ pub struct Process {
 type Filter = Box<dyn Fn(HostId, HostId, &Message) -> bool>;
 
 pub struct Stage {
-    now: Time,
+    pub now: Time,
     configs: Vec<Config>,
     disks: Vec<MemoryStorage>,
     hosts: Vec<Option<Host>>,
@@ -107,6 +107,15 @@ impl Stage {
         self.crash(host);
         self.boot(host);
         self.settle();
+    }
+
+    /// All hosts lose power, and start again with their clocks set to `now`.
+    pub fn restart_all_at(&mut self, now: Time) {
+        let hosts = 0..self.hosts.len() as HostId;
+        hosts.clone().for_each(|host| self.crash(host));
+        self.now = now;
+        hosts.for_each(|host| self.boot(host));
+        self.pass_ms(100);
     }
 
     /// While the host is paused, a successor starts from an empty disk and `lives`. Then the old

@@ -243,6 +243,24 @@ fn a_commit_is_not_forgotten_while_a_host_may_be_in_doubt() {
 }
 
 #[test]
+fn a_run_with_a_clock_that_was_years_ahead_does_not_stop_the_forgetting() {
+    let mut stage = Stage::with(4, |config| config.outcome_retention = Duration::from_secs(8));
+    let true_time = stage.now;
+    stage.restart_all_at(true_time + Duration::from_secs(10 * 365 * 86_400));
+    stage.pass_ms(3000);
+    stage.restart_all_at(true_time);
+    let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.commit(owner, txn);
+    stage.vote(server, Vote::Recoverable);
+    stage.pass_ms(7000);
+    assert_eq!(stage.outcome(2, txn), Outcome::Committed);
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(2, txn), Outcome::Forgotten);
+}
+
+#[test]
 fn who_has_not_promised_lets_go_when_the_birth_host_is_back_but_cannot_answer() {
     let mut stage = Stage::new(8);
     let (owner, server) = (stage.owner(0), stage.server(5, "s"));

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{Ballot, Canvass, Position, Probe};
+use amalgam_wire::replica::{Ballot, Canvass, CaughtUp, Position, Probe};
 use rand::Rng;
 
 use super::{Group, RETRY, backoff};
@@ -32,6 +32,9 @@ const FIRST_TRIAL: Duration = Duration::from_millis(10);
 /// How long a candidate whom nobody has refused waits for votes, each of which costs an fsync.
 const CANDIDACY: Duration = Duration::from_secs(2);
 
+/// How often a ward is told of a term that it has not spoken in.
+const REMINDER: Duration = Duration::from_millis(400);
+
 #[derive(Default)]
 pub struct Election {
     /// Who leads or is about to, as far as this replica knows.
@@ -49,6 +52,9 @@ pub struct Election {
     attempts: u32,
     began_at: Time,
     is_refused: bool,
+    /// The last term that the ward is known to have reached.
+    ward_term: u64,
+    remind_at: Option<Time>,
 }
 
 struct Doubt {
@@ -61,7 +67,10 @@ impl Election {
         self.led_term == term
     }
 
-    pub fn note_heard(&mut self, from: Seat) {
+    pub fn note_heard(&mut self, from: Seat, term: u64) {
+        if from == WARD {
+            self.ward_term = self.ward_term.max(term);
+        }
         if from == self.presumed {
             self.lost_at = None;
         }
@@ -139,9 +148,8 @@ impl Group {
 
     pub(super) fn tick_election(&mut self, turn: &mut Turn) {
         let now = turn.now;
-        // A term that nobody leads would depose an idle ward when it next has work, and abort that.
-        let is_led = self.election.led_term == self.node.term();
-        self.election.doubt.take_if(|doubt| doubt.until <= now && is_led);
+        self.remind_ward(turn);
+        self.election.doubt.take_if(|doubt| doubt.until <= now);
         if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
             doubt.probe_at = now + backoff(self.election.attempts / 2);
             if self.gate.is_none() && self.election.presumed != self.seat {
@@ -155,7 +163,7 @@ impl Group {
 
     pub(super) fn election_wake_at(&self) -> Option<Time> {
         let probe_at = self.election.doubt.as_ref().map(|doubt| doubt.probe_at);
-        probe_at.into_iter().chain(self.campaign_at()).min()
+        probe_at.into_iter().chain(self.campaign_at()).chain(self.election.remind_at).min()
     }
 
     pub(super) fn handle_canvass(&mut self, from: Seat, canvass: Canvass, turn: &mut Turn) {
@@ -172,6 +180,21 @@ impl Group {
     pub(super) fn handle_ballot(&mut self, from: Seat, ballot: Ballot) {
         self.election.is_refused |= !ballot.trial && !ballot.granted;
         self.node.receive(from, ballot.into());
+    }
+
+    /// An idle ward would otherwise learn of a later term only from its next work, and abort that.
+    /// Whoever raised the term may have restarted since, so every guardian does this. A leader does
+    /// it with its polls.
+    fn remind_ward(&mut self, turn: &mut Turn) {
+        let follows = self.seat != WARD && self.gate.is_none() && self.leader.is_none();
+        let election = &mut self.election;
+        if !follows || election.ward_term >= self.node.term() {
+            election.remind_at = None;
+        } else if *election.remind_at.get_or_insert(turn.now + REMINDER) <= turn.now {
+            election.remind_at = Some(turn.now + REMINDER);
+            turn.out.count("wards_reminded");
+            self.send(WARD, CaughtUp {}, turn);
+        }
     }
 
     fn campaign_at(&self) -> Option<Time> {

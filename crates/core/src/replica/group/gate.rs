@@ -15,12 +15,18 @@ use rand::Rng;
 use super::{Group, backoff};
 use crate::{
     Fatal, Output, Time,
-    replica::{Seat, Turn, consensus::Role},
+    replica::{
+        Seat, Turn,
+        consensus::{NUMBER_MAX, Role},
+    },
 };
 
 /// An incarnation is a count of milliseconds and this many random bits, which tell apart two runs
 /// that started from the same disk.
 const RANDOM_BITS: u32 = 20;
+
+/// A later clock counts as this one, in the year 2109, so that there is always a higher incarnation.
+const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
 
 pub struct Gate {
     has_incarnation: bool,
@@ -145,7 +151,7 @@ impl Group {
 
     /// The clock only saves a round trip: an incarnation that is too low is refused, and raised.
     fn incarnate_above(&mut self, known: u64, turn: &mut Turn) {
-        let count = ((known >> RANDOM_BITS) + 1).max(turn.now.0 / 1000);
+        let count = ((known >> RANDOM_BITS) + 1).max(CLOCK_MS_MAX.min(turn.now.0 / 1000));
         let incarnation = count << RANDOM_BITS | turn.rng.random_range(0..1 << RANDOM_BITS);
         self.store.promises.incarnations[self.seat] = incarnation;
         self.write_promises(turn);

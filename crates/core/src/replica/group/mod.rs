@@ -125,7 +125,7 @@ impl Group {
                 self.election.note_later_term(turn.now, self.seat);
                 self.settle(turn);
             }
-            self.election.note_heard(from);
+            self.election.note_heard(from, term);
             self.dispatch(from, term, body, turn);
         }
         self.settle(turn);

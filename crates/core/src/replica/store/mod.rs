@@ -148,6 +148,8 @@ impl Store {
                 match record {
                     Record::Data(data) => self.index.insert(data, location),
                     Record::Tail(tail) => self.index.drop_below(&tail.server, tail.lsn),
+                    // Until the next snapshot the cleaner would take what was forgotten for live.
+                    Record::Forget(_) => self.snapshot_bytes = self.snapshot().encoded_len(),
                     _ => {}
                 }
             }
