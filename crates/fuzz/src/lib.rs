@@ -1,22 +1,33 @@
 //! Seeded mutation fuzzing of everything that parses. Bad input may be refused, but must not cause
 //! a panic, a hang or an unbounded allocation.
 //!
-//! The samples are never written by hand: a small [`cluster`] does real work, and its messages,
-//! disks and records are [`mutate`]d. So new messages are fuzzed as soon as they are used.
+//! The samples are never written by hand: a small `cluster` does real work, and its messages,
+//! disks and records are [`mutate`]d. So new messages are fuzzed as soon as they are used. The
+//! targets are the tests of this crate, and one of the daemon's, whose links are private.
 //!
-//! ```text
-//! FUZZ_INPUTS=10000000 FUZZ_SEED=7 cargo test --release -p amalgam-fuzz -- --nocapture
-//! ```
-#![cfg(test)]
+//! `scripts/fuzz` gives each ten million inputs, and `FUZZ_SEED` repeats a round that failed.
 
+#[cfg(test)]
 mod cluster;
+#[cfg(test)]
 mod config;
+#[cfg(test)]
 mod disks;
-mod mutate;
+pub mod mutate;
+#[cfg(test)]
 mod processes;
+#[cfg(test)]
 mod protocols;
 
-use std::{env, sync::mpsc, thread, time::Duration};
+use std::{
+    env,
+    sync::{
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
 
 use rand::{SeedableRng, rngs::SmallRng};
 
@@ -26,24 +37,35 @@ const INPUTS: u64 = 20_000;
 const ROUND_BYTES_MAX: u64 = 64 << 20;
 const HANG: Duration = Duration::from_secs(300);
 
+/// Tries some inputs, and says how many.
+pub trait Round: Fn(&mut SmallRng) -> u64 + Clone + Send + Sync + 'static {}
+
+impl<F: Fn(&mut SmallRng) -> u64 + Clone + Send + Sync + 'static> Round for F {}
+
 fn setting(name: &str, default: u64) -> u64 {
     env::var(name).map_or(default, |value| value.parse().expect("a number"))
 }
 
 /// Plays rounds, each from a seed of its own, until they have tried enough inputs between them.
-fn fuzz(round: fn(&mut SmallRng) -> u64) {
+pub fn fuzz(round: impl Round) {
     let (wanted, first_seed) = (setting("FUZZ_INPUTS", INPUTS), setting("FUZZ_SEED", 0));
-    let (mut inputs, mut peak_bytes, mut seed) = (0, 0, first_seed);
-    while inputs < wanted {
-        let (tried, bytes) = play(round, seed);
-        (inputs, peak_bytes, seed) = (inputs + tried, peak_bytes.max(bytes), seed + 1);
-    }
+    let [inputs, peak_bytes, seed] = [0, 0, first_seed].map(AtomicU64::new);
+    let work = || {
+        while inputs.load(Relaxed) < wanted {
+            let (tried, bytes) = play(round.clone(), seed.fetch_add(1, Relaxed));
+            inputs.fetch_add(tried, Relaxed);
+            peak_bytes.fetch_max(bytes, Relaxed);
+        }
+    };
+    thread::scope(|scope| (0..setting("FUZZ_THREADS", 1)).for_each(|_| drop(scope.spawn(work))));
     let target = thread::current().name().unwrap_or_default().to_owned();
-    println!("{target}: {inputs} inputs, seeds {first_seed}..{seed}, at most {peak_bytes} bytes");
+    println!(
+        "{target}: {inputs:?} inputs, seeds {first_seed}..{seed:?}, at most {peak_bytes:?} bytes"
+    );
 }
 
 /// The number of inputs that a round tried, and the most memory that it held.
-fn play(round: fn(&mut SmallRng) -> u64, seed: u64) -> (u64, u64) {
+fn play(round: impl Round, seed: u64) -> (u64, u64) {
     let (sender, receiver) = mpsc::channel();
     thread::spawn(move || {
         let mut tried = 0;

@@ -1,5 +1,7 @@
 //! Real sockets and real TLS, on one thread, so that a test chooses whose turn it is.
 
+mod fuzz;
+
 use std::{fs, path::Path, time::Instant};
 
 use amalgam_wire::{Stamp, peer::MayForget};
@@ -18,6 +20,7 @@ struct End {
     turn: Turn,
     heard: Vec<(HostId, u64)>,
     losses: usize,
+    expects_nonsense: bool,
 }
 
 impl End {
@@ -25,7 +28,7 @@ impl End {
         let turn = Turn::new().unwrap();
         let patience = Duration::from_secs(30);
         let links = Links::listen(config, patience, Box::new(()), &turn.poller).unwrap();
-        Self { links, turn, heard: Vec::new(), losses: 0 }
+        Self { links, turn, heard: Vec::new(), losses: 0, expects_nonsense: false }
     }
 
     fn say(&mut self, to: HostId, sequence: u64) {
@@ -50,7 +53,8 @@ impl End {
                     self.heard.push((from, it.below.sequence));
                 }
                 Input::LinkLost(_) => self.losses += 1,
-                other => panic!("nobody said {other:?}"),
+                other if !self.expects_nonsense => panic!("nobody said {other:?}"),
+                _ => {}
             }
         }
     }
