@@ -48,7 +48,7 @@ and the present test could be read.
 | A paused server is not late | no | Yes: it cannot hear. It is judged again once it wakes, with no new allowance |
 | An id from an old copy may be "forgotten" at once | no | Yes: its term had closed. "Committed" and "aborted" are judged as before |
 | Rival copies that take turns count as a leap of the clock | no | Yes. The excuse is wider than needed: any leap spares every transaction then open from the checks that a timeout or "forgotten" came too soon |
-| A disk at rest may hold its saved ledgers | **no: the bound grew with the time of the run**, so a slow leak would pass | Yes, but the cure was too wide. **Tightened** to the milestones that the ledgers hold, and perhaps too far; see below |
+| A disk at rest may hold its saved ledgers | **no: the bound grew with the time of the run**, so a slow leak would pass | Yes, but the cure was too wide. **Tightened** to the milestones that the ledgers hold; see below |
 | A running old copy is its group's one bad disk | the judges are; the faults are milder | Yes for three replicas, where two old copies are a majority. It also spares groups of four, which the fault model allows. So no seed now has an old copy beside another bad disk |
 | A store may turn a newcomer away as `overload` | no | Yes: the behaviour is new. The judge believes the store, so only the audit's `no_false_overload` would see one that is too eager |
 | A transaction that a store reported as an obstruction may end as `overload` | no | The same, but **it hid a bug**; see below |
@@ -67,9 +67,7 @@ A search is not an instant, so a cycle can still close behind it. We counted aga
 probe that was not kept: in 10,000 seeds, 12 of 351 such aborts hit a member of a cycle. Eleven of those cycles were under
 5 ms old, and the other under 20. No judge holds that bound. To close the gap, the search would have to stop new waits.
 
-**Our own mistake, probably.** The tighter bound on a disk passed 46,000 seeds, and then failed 29 of a million and one of
-30,000 more. The cleaner goes by the size of the last *saved* ledger, which may hold milestones that have since been
-forgotten, and the bound does not. That is reasoned, not shown, so the bound stays and those seeds fail. The next step is to
-count the saved size in it, and to bound that separately. This change has had no second opinion.
+**We blamed the wrong party.** The tighter bound on a disk failed 30 seeds in a million, and we took it for too tight. It was
+right, and [the cleaner was not](second-attack.md).
 
 `buried_cycles` has 35 ms between the closing of a cycle and the report of its holder. A longer stall could fail it falsely.

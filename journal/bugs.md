@@ -30,3 +30,8 @@
 | A member of a real cycle was aborted as `overload`, because the search for an obstruction took part of a long queue for all of it | reading; then the audit, `buried_cycles` | such a search follows everybody ahead, and gives no verdict on a queue that it cannot see whole (`deadlock/search.rs`) |
 | A birth host that restarted unnoticed and stuck at its gate answered pings but no inquiries, so unprepared orphans kept their locks until their deadlines, and a cycle through one stood for over 3 s | one seed in a million (1808022) | a branch that has not promised lets go after twelve unanswered inquiries |
 | A waiter with a deadline of 20 ms was refused as `overload` by a queue of 50 ms on a healthy cluster | the audit's `convoys_with_quitters` | a queue of under half a second turns nobody away |
+| The cleaner counted a ledger at its last saved size, so an idle host kept the space of all that it had since forgotten | 30 seeds in a million (220623) | it is measured when it forgets ([second-attack.md](second-attack.md), as are those below) |
+| The one guardian that was telling an idle ward of a takeover restarted, and the ward's next commit aborted | 2 seeds in a million (1223318) | every guardian reminds it |
+| Logs that looked damaged on all hosts at once were all erased | reading; `daemon/bad_disks.rs` | they are kept until the rebuild is done |
+| A flood of local connections used up the open files, and the daemon stopped | reading; `daemon/bad_input.rs` | sessions get half of the limit |
+| After one run with a clock far ahead, commits were never forgotten; beyond the year 2248, the host never started again | reading; `stories::survival`, `replicas::gate` | such times are passed over, and capped |

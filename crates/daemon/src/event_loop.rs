@@ -2,7 +2,7 @@
 //! once to each socket that the core had something for. So the busier a host is, the more each
 //! system call carries, and nothing ever waits for a batch to fill.
 
-use std::{convert::Infallible, fs::File, io, time::Duration};
+use std::{convert::Infallible, fs::File, io, thread, time::Duration};
 
 use amalgam_core::{Fatal, Host, Output, SessionId, log::Storage};
 use anyhow::{Context, Result};
@@ -38,22 +38,27 @@ pub fn run_with<S: Storage + Clone + Send + 'static>(
     let log = config.log.display();
     let files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
     let lock = disk::lock(&config.log)?;
-    make_room_for_files(&lock)?;
+    let files_max = make_room_for_files(&lock)?;
 
-    let mut daemon = Daemon::start(config, wrap(files), tap)?;
+    let mut may_hold_wreck = Some(config.log.clone());
+    let mut daemon = Daemon::start(config, wrap(files), tap, files_max)?;
     let mut events = Events::with_capacity(1024);
     loop {
         daemon.turn(&events)?;
+        if let Some(log) = may_hold_wreck.take_if(|_| daemon.host.replicas().is_caught_up()) {
+            thread::spawn(move || disk::wreck::clear(&log));
+        }
         daemon.wait(&mut events)?;
     }
 }
 
 /// Lifts the limit on open files, and grows the kernel's table of them now. Once there are threads,
-/// each doubling of that table stalls the caller for tens of milliseconds.
-fn make_room_for_files(any: &File) -> nix::Result<()> {
+/// each doubling of that table stalls the caller for tens of milliseconds. Returns the limit.
+fn make_room_for_files(any: &File) -> nix::Result<u64> {
     let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, limit, limit)?;
-    close(fcntl(any, FcntlArg::F_DUPFD_CLOEXEC(limit.min(FILES_EXPECTED) as i32 - 1))?)
+    close(fcntl(any, FcntlArg::F_DUPFD_CLOEXEC(limit.min(FILES_EXPECTED) as i32 - 1))?)?;
+    Ok(limit)
 }
 
 struct Daemon {
@@ -71,6 +76,7 @@ impl Daemon {
         config: HostConfig,
         mut storage: impl Storage + Clone + Send + 'static,
         tap: Box<dyn Tap>,
+        files_max: u64,
     ) -> Result<Self> {
         let turn = Turn::new()?;
         let clock = Clock::new(&turn.poller)?;
@@ -79,7 +85,7 @@ impl Daemon {
         let host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         let links = Links::listen(&config, patience, tap, &turn.poller)?;
-        let sessions = Sessions::listen(&config.socket, &turn.poller)
+        let sessions = Sessions::listen(&config.socket, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, turn.poller.waker()?)?;
         tracing::info!(host = config.host, address = %config.listen, "started");

@@ -18,12 +18,13 @@ use crate::{
     stream::{Listener, Stream, release_if_empty},
 };
 
-/// Leaves open files for links and the log.
-const SESSIONS_MAX: usize = 8192;
+const SESSIONS_MAX: u64 = 8192;
 
 pub struct Sessions {
     listener: Listener,
     open: FxHashMap<SessionId, Session>,
+    /// Leaves half of the open files, at least, to links and the log.
+    open_max: usize,
     accepted: u64,
     /// Those with something to write in this turn.
     due: Vec<SessionId>,
@@ -38,14 +39,15 @@ struct Session {
 
 impl Sessions {
     /// Takes the place of the socket that an earlier run left behind.
-    pub fn listen(path: &Path, poller: &Poller) -> io::Result<Self> {
+    pub fn listen(path: &Path, files_max: u64, poller: &Poller) -> io::Result<Self> {
         if fs::metadata(path).is_ok_and(|old| old.file_type().is_socket()) {
             fs::remove_file(path)?;
         }
         let short = SocketPath::new(path)?;
         let address = SockAddr::unix(short.as_path())?;
         let listener = Listener::bind(&address, Source::SessionListener, poller)?;
-        Ok(Self { listener, open: FxHashMap::default(), accepted: 0, due: Vec::new() })
+        let open_max = SESSIONS_MAX.min(files_max / 2) as usize;
+        Ok(Self { listener, open: FxHashMap::default(), open_max, accepted: 0, due: Vec::new() })
     }
 
     pub fn accept(&mut self, poller: &Poller) -> io::Result<()> {
@@ -54,8 +56,8 @@ impl Sessions {
             let id = SessionId(self.accepted);
             let stream = Stream::new(socket, Source::Session(id.0), poller)?;
             self.open.insert(id, Session { stream, received: BytesMut::new(), closing: false });
-            if self.open.len() > SESSIONS_MAX {
-                self.refuse(id, format!("this host has {SESSIONS_MAX} connections already"));
+            if self.open.len() > self.open_max {
+                self.refuse(id, format!("this host has {} connections already", self.open_max));
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! A disk that is full, failing or damaged loses nothing that was acknowledged.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use amalgam_lab::{cluster::Spec, faults::Fault};
 use amalgam_wire::{Abort, HostId, Reason};
@@ -84,6 +84,40 @@ fn a_damaged_block_is_repaired_from_the_guardians() {
     damage_a_block(&cluster, 2);
     assert_eq!(cluster.balance(2), 20);
     assert_eq!(eventually(|| cluster.begin(2)?.call(2, "billing", "balance landmark")), "7");
+    eventually(|| {
+        ensure!(kept_files(&cluster, 2).is_empty(), "the damaged log is still kept");
+        Ok(())
+    });
+}
+
+fn kept_files(cluster: &Fixture, host: HostId) -> Vec<PathBuf> {
+    let paths = fs::read_dir(cluster.layout().log(host)).unwrap().map(|it| it.unwrap().path());
+    paths.filter(|path| path.to_string_lossy().contains(".segment.damaged-")).collect()
+}
+
+#[test]
+fn logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back() {
+    let (cluster, hosts) = (Fixture::plain(4), [0, 1, 2, 3]);
+    cluster.deposit(0, &[0]);
+    let file = |host, number: u32| cluster.layout().log(host).join(format!("{number:08}.segment"));
+    let off = cluster.apply(Fault::Kill, &hosts).unwrap();
+    for host in hosts {
+        // A stray file makes each log look like a mixture of two.
+        fs::copy(file(host, 1), file(host, 99)).unwrap();
+    }
+    cluster.heal(off).unwrap();
+    eventually(|| hosts.iter().try_for_each(|&host| cluster.status(host).map(drop)));
+    assert_says(cluster.status(0).unwrap().standing, "rebuilding");
+
+    cluster.during(Fault::Kill, &hosts, || {
+        for host in hosts {
+            for kept in kept_files(&cluster, host) {
+                fs::rename(&kept, kept.with_extension("")).unwrap();
+            }
+            fs::remove_file(file(host, 99)).expect("the stray file was kept too");
+        }
+    });
+    assert_eq!(cluster.balance(0), 1);
 }
 
 #[test]

@@ -4,10 +4,13 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    os::unix::net::UnixStream,
+    process::{Child, Command},
     sync::Arc,
 };
 
-use amalgam_daemon::{Cluster, Probe};
+use amalgam_daemon::{Cluster, Probe, SocketPath};
+use amalgam_lab::faults::Fault;
 use amalgam_wire::local::{Commit, Hello, Notice};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
@@ -44,6 +47,35 @@ fn a_bad_frame_ends_its_own_session_and_no_other() {
 
     bystander.commit().unwrap();
     assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn a_flood_of_connections_leaves_the_log_some_open_files() {
+    struct Daemon(Child);
+    impl Drop for Daemon {
+        fn drop(&mut self) {
+            let _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let cluster = Fixture::start(1, |spec| spec.service("files", ["freight", "files"]));
+    let _killed = cluster.apply(Fault::KillManager, &[0]).unwrap();
+    // The lock is free once the kill has taken effect.
+    fs::File::open(cluster.layout().log(0)).unwrap().lock().unwrap();
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 256 && exec "$0" daemon "$1""#, BINARY]);
+    let _daemon = Daemon(limited.arg(cluster.layout().config(0)).spawn().unwrap());
+    let append = format!("append papers {}", "x".repeat(256 << 10));
+    let mut txn = eventually(|| {
+        let mut txn = cluster.begin(0)?;
+        txn.call(0, "files", &append).map(|_| txn)
+    });
+
+    let socket = SocketPath::new(&cluster.socket(0)).unwrap();
+    let _flood = Vec::from_iter((0..300).map(|_| UnixStream::connect(socket.as_path()).unwrap()));
+    for _ in 0..48 {
+        txn.call(0, "files", &append).unwrap();
+    }
+    txn.commit().unwrap();
 }
 
 #[test]

@@ -20,6 +20,7 @@ use bytes::Bytes;
 pub use self::{
     disk::{DiskReply, DiskRequest, Storage},
     memory::MemoryStorage,
+    recovery::ERASE_MARKER,
 };
 use self::{
     disk::{Done, Source, Work},

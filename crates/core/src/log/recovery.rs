@@ -23,8 +23,8 @@ use super::{
 };
 use crate::Fatal;
 
-/// This empty file exists while the log is being replaced.
-const ERASE_MARKER: u64 = 0;
+/// This empty file exists while the log is being replaced. What is removed meanwhile was a damaged log.
+pub const ERASE_MARKER: u64 = 0;
 const FIRST_SEGMENT: u64 = 1;
 
 /// A log on disk, all of it durable.

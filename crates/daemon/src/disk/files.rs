@@ -9,8 +9,10 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use amalgam_core::log::Storage;
+use amalgam_core::log::{ERASE_MARKER, Storage};
 use rustc_hash::FxHashMap;
+
+use super::wreck;
 
 /// A file gets its real name only once it is written in full.
 const UNFINISHED: &str = "unfinished";
@@ -77,8 +79,14 @@ impl Storage for Files {
         let made = fill(&unfinished, len).and_then(|()| fs::rename(&unfinished, self.path(file)));
         if let Err(error) = made {
             let _ = fs::remove_file(unfinished);
-            let over_quota = error.kind() == ErrorKind::QuotaExceeded;
-            return Err(if over_quota { ErrorKind::StorageFull.into() } else { error });
+            if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+                return Err(error);
+            }
+            // A rebuild needs the room more.
+            return match wreck::clear(&self.directory)? {
+                true => self.create(file, len),
+                false => Err(ErrorKind::StorageFull.into()),
+            };
         }
         self.handles().remove(&file);
         self.sync_directory()
@@ -86,7 +94,11 @@ impl Storage for Files {
 
     fn remove(&mut self, file: u64) -> io::Result<()> {
         self.handles().remove(&file);
-        fs::remove_file(self.path(file))?;
+        if file != ERASE_MARKER && self.path(ERASE_MARKER).exists() {
+            wreck::keep(&self.path(file))?;
+        } else {
+            fs::remove_file(self.path(file))?;
+        }
         self.sync_directory()
     }
 

@@ -2,6 +2,7 @@
 //! commit waits while a segment is made or a guardian's records are read.
 
 mod files;
+pub(crate) mod wreck;
 
 use std::{
     fs::{File, TryLockError},
