@@ -30,11 +30,8 @@ impl Manager {
             cx.out.count("failures_after_promise");
             branch.doomed = true;
             cx.send(txn.birth, peer::Abort { txn, abort: abort.clone() });
-            for call in branch.calls.drain(..) {
-                self.calls.remove(&call.stamp.sequence);
-                call.caller.answer(cx, abort.clone().into(), None);
-            }
-            return;
+            let calls = std::mem::take(&mut branch.calls);
+            return self.abort_calls(cx, calls, &abort);
         }
         if let Some(superior) = branch.superior() {
             cx.send(superior, peer::Abort { txn, abort: abort.clone() });
@@ -65,10 +62,7 @@ impl Manager {
         for host in below {
             cx.send(host, peer::Abort { txn, abort: abort.clone() });
         }
-        for call in branch.calls.drain(..) {
-            self.calls.remove(&call.stamp.sequence);
-            call.caller.answer(cx, abort.clone().into(), None);
-        }
+        self.abort_calls(cx, std::mem::take(&mut branch.calls), &abort);
         if branch.is_root() {
             cx.out.count(aborts_counter(abort.reason()));
             match abort.reason() {
@@ -80,6 +74,13 @@ impl Manager {
         branch.tell_owner(cx, Outcome::Aborted, Some(&abort));
         if let Some(owner) = branch.owner() {
             self.failed.insert(txn, (owner, abort));
+        }
+    }
+
+    fn abort_calls(&mut self, cx: &mut Context, calls: Vec<Call>, abort: &Abort) {
+        for call in calls {
+            self.calls.remove(&call.stamp.sequence);
+            call.caller.answer(cx, abort.clone().into(), None);
         }
     }
 
