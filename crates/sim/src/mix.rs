@@ -59,6 +59,8 @@ pub struct Workload {
     pub slow: Permille,
     /// Calls that make their server veto, stay mute, call late or abort.
     pub quirks: Permille,
+    /// Replies of a store that come without its vote.
+    pub reticent: Permille,
     /// Owners that cancel or die.
     pub fickle: Permille,
     pub short_deadlines: Permille,
@@ -162,6 +164,7 @@ impl Workload {
             nested: dice.sometimes(600),
             slow: dice.sometimes(600),
             quirks: dice.sometimes(150),
+            reticent: 200,
             fickle: dice.sometimes(200),
             short_deadlines: dice.sometimes(400),
             questions: dice.sometimes(1000),

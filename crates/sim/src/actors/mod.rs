@@ -17,7 +17,7 @@ use amalgam_wire::{
 
 pub use self::{
     owner::Errand,
-    script::{Job, Jobs, LONG_DEADLINE},
+    script::{Job, Jobs, LONG_DEADLINE, Script},
 };
 use crate::{dice::Dice, mix::Workload, truth::Truth, world::ProcessId};
 

@@ -79,6 +79,13 @@ impl Job {
     }
 }
 
+impl Script {
+    /// It has all the time that it needs, and commits.
+    pub fn plain(stages: Vec<Vec<JobId>>) -> Self {
+        Self { stages, timeout: LONG_DEADLINE, ending: Ending::Commit }
+    }
+}
+
 impl Jobs {
     pub fn add(&mut self, job: Job) -> JobId {
         self.all.push(Rc::new(job));
@@ -87,8 +94,7 @@ impl Jobs {
 
     /// A script that makes these calls at once, and commits.
     pub fn errand(&mut self, jobs: impl IntoIterator<Item = Job>) -> Script {
-        let stage = jobs.into_iter().map(|job| self.add(job)).collect();
-        Script { stages: vec![stage], timeout: LONG_DEADLINE, ending: Ending::Commit }
+        Script::plain(vec![jobs.into_iter().map(|job| self.add(job)).collect()])
     }
 
     pub fn call(&self, id: JobId, tag: u64, txn: TxnId, within: Option<u64>) -> Call {

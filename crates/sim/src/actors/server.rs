@@ -148,7 +148,8 @@ impl Server {
 
     /// The store always offers its vote. Other servers do not, so this one mostly does.
     fn offer(&mut self, txn: TxnId, cx: &mut Context) -> Option<Offer> {
-        self.parts.get(&txn).filter(|part| part.quirks.is_empty() && cx.dice.chance(800))?;
+        let offers = 1000 - cx.workload.reticent;
+        self.parts.get(&txn).filter(|part| part.quirks.is_empty() && cx.dice.chance(offers))?;
         let offer = self.store.as_mut()?.offer(txn)?;
         self.send_requests(cx);
         if offer.vote > Vote::ReadOnly {

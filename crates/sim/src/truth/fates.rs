@@ -34,6 +34,8 @@ pub struct Attempt {
     pub(super) accesses: Vec<AccessId>,
     begun_at: Time,
     timeout: Duration,
+    /// From then until its owner heard "committed".
+    latency: Option<Duration>,
     /// It was born on an old copy of a host, in a term that may have closed long before.
     stillborn: bool,
     /// When its owner asked to commit, cancelled, or was lost.
@@ -71,6 +73,10 @@ impl Truth {
 
     pub fn commits(&self) -> usize {
         self.attempts.values().filter(|attempt| attempt.is_committed()).count()
+    }
+
+    pub fn latency(&self, txn: TxnId) -> Option<Duration> {
+        self.attempts[&txn].latency
     }
 
     /// Since when the transaction's end has been up to the hosts alone.
@@ -117,8 +123,10 @@ impl Truth {
 
     pub fn acknowledge(&mut self, txn: TxnId) {
         self.witness(txn, true, Witness::Owner);
-        let instant = self.tick();
-        self.attempt(txn).acknowledged = Some(instant);
+        let (instant, now) = (self.tick(), self.now);
+        let attempt = self.attempt(txn);
+        attempt.acknowledged = Some(instant);
+        attempt.latency = Some(now.since(attempt.begun_at));
         self.publish(txn);
     }
 
