@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use crate::{
     Error, Result,
     link::{Link, unexpected},
+    owner::Deadline,
 };
 
 /// More calls than this at once, from one owner's transaction or one handler, wait their turn.
@@ -27,23 +28,29 @@ pub struct Caller {
     /// The call that this server is handling.
     within: Option<u64>,
     late: bool,
+    /// Only an owner has one. A handler is stopped when its transaction ends.
+    deadline: Option<Deadline>,
     outstanding: Arc<Semaphore>,
 }
 
 impl Caller {
-    pub(crate) fn for_owner(link: Link, txn: TxnId, age: u64) -> Self {
+    fn new(link: Link, txn: TxnId, age: u64) -> Self {
         let outstanding = Arc::new(Semaphore::new(CALLS_MAX as usize));
-        Self { link, txn, age, within: None, late: false, outstanding }
+        Self { link, txn, age, within: None, late: false, deadline: None, outstanding }
+    }
+
+    pub(crate) fn for_owner(link: Link, txn: TxnId, age: u64, deadline: Deadline) -> Self {
+        Self { deadline: Some(deadline), ..Self::new(link, txn, age) }
     }
 
     pub(crate) fn for_handler(link: Link, invoke: &Invoke) -> Self {
         let (within, late) = (Some(invoke.call), invoke.late);
-        Self { within, late, ..Self::for_owner(link, invoke.txn, invoke.age) }
+        Self { within, late, ..Self::new(link, invoke.txn, invoke.age) }
     }
 
     /// A voter waits for no lock, so its age does not matter.
     pub(crate) fn for_voter(link: Link, txn: TxnId) -> Self {
-        Self { late: true, ..Self::for_owner(link, txn, 0) }
+        Self { late: true, ..Self::new(link, txn, 0) }
     }
 
     /// The transaction.
@@ -71,6 +78,13 @@ impl Caller {
         request: impl Into<Bytes>,
     ) -> Result<Bytes> {
         let payload = within_limit(request.into())?;
+        match self.deadline {
+            Some(deadline) => deadline.bound(self.ask(host, service, payload)).await,
+            None => self.ask(host, service, payload).await,
+        }
+    }
+
+    async fn ask(&self, host: HostId, service: &str, payload: Bytes) -> Result<Bytes> {
         let permit = self.outstanding.clone().acquire_owned().await;
         let permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         let (txn, within, service) = (self.txn, self.within, service.to_owned());

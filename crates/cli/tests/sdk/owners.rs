@@ -6,7 +6,7 @@ use amalgam::{Error, Outcome, PAYLOAD_BYTES_MAX, Reason, store::Durability};
 use amalgam_lab::faults::Fault;
 use futures::{FutureExt, future::try_join_all};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, LIMIT};
 
 #[tokio::test]
 async fn many_tasks_share_a_connection_and_no_update_is_lost() {
@@ -87,6 +87,29 @@ async fn requests_fail_while_the_daemon_is_away_and_work_when_it_is_back() {
     assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Failure));
     fleet.cluster.heal(killed).unwrap();
     assert_eq!(fleet.call(1, "inventory", "count tea").await, "0");
+}
+
+#[tokio::test]
+async fn deadlines_hold_while_the_daemon_stands_still() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let host = fleet.hosts[0].with_timeout(Duration::from_secs(3));
+    let (calling, committing) = (host.begin().await.unwrap(), host.begin().await.unwrap());
+    committing.call(1, "inventory", "add tea 1").await.unwrap();
+    let id = committing.id();
+    let paused = fleet.cluster.apply(Fault::Pause, &[0]).unwrap();
+    let call = calling.call(1, "inventory", "add rice 1");
+    let all = async { tokio::join!(host.begin(), call, committing.commit()) };
+    let (begun, called, committed) = tokio::time::timeout(LIMIT, all).await.unwrap();
+    assert_eq!(begun.err().unwrap().reason(), Some(Reason::Timeout));
+    assert_eq!(called.unwrap_err().reason(), Some(Reason::Timeout));
+    assert_eq!(committed, Err(Error::Unknown(id)));
+
+    fleet.cluster.heal(paused).unwrap();
+    assert_eq!(calling.commit().await.unwrap_err().reason(), Some(Reason::Timeout));
+    let tea = if host.resolve(id).await.unwrap() { "1" } else { "0" };
+    assert_eq!(fleet.call(1, "inventory", "count tea").await, tea);
+    assert_eq!(fleet.call(1, "inventory", "count rice").await, "0");
+    fleet.settle().await;
 }
 
 #[tokio::test]

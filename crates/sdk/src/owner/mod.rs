@@ -1,5 +1,6 @@
 //! The owner's side: beginning transactions, ending them, and asking what became of them.
 
+mod deadline;
 mod transaction;
 
 use std::{
@@ -18,6 +19,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+pub(crate) use self::deadline::Deadline;
 pub use self::transaction::Transaction;
 use crate::{
     Caller, Error, Result,
@@ -52,7 +54,9 @@ impl Host {
         })
     }
 
-    /// A clone whose transactions are aborted this long after they begin, instead of 10 s.
+    /// A clone whose transactions are aborted this long after they begin, instead of 10 s. If the
+    /// daemon stands still, their owners hear so a second later, or [`Error::Unknown`] if they had
+    /// asked to commit.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
     }
@@ -121,8 +125,10 @@ impl Host {
     /// Begins a transaction. A retry passes the [`Caller::age`] of the first try, so that it does
     /// not lose every deadlock.
     pub async fn begin_aged(&self, age: Option<u64>) -> Result<Transaction> {
-        let begin = async { Transaction::begin(self.link().await?, self.timeout, age).await };
-        begin.await.map_err(Error::before_commit)
+        let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
+        let deadline = Deadline::after(timeout_ms);
+        let begin = async { Transaction::begin(self.link().await?, timeout_ms, deadline, age).await };
+        deadline.bound(begin).await.map_err(Error::before_commit)
     }
 
     /// What is known now of a transaction that was born on any host.

@@ -1,12 +1,14 @@
 //! One transaction, in the hands of its owner.
 
-use std::{ops::Deref, time::Duration};
+use std::ops::Deref;
 
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId,
     local::{Begin, Cancel, Commit, Notice},
 };
+use futures::FutureExt;
 
+use super::Deadline;
 use crate::{
     Caller, Error, Result,
     link::{Link, unexpected},
@@ -17,16 +19,16 @@ use crate::{
 #[must_use = "a transaction that is dropped is aborted"]
 pub struct Transaction {
     caller: Caller,
+    deadline: Deadline,
     commit_sent: bool,
 }
 
 impl Transaction {
-    pub(super) async fn begin(link: Link, timeout: Duration, age: Option<u64>) -> Result<Self> {
-        let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
+    pub(super) async fn begin(link: Link, timeout_ms: u32, deadline: Deadline, age: Option<u64>) -> Result<Self> {
         match link.ask(|tag| Begin { tag, timeout_ms, age }).await? {
             Notice::Begun(begun) => {
-                let caller = Caller::for_owner(link, begun.txn, begun.age);
-                Ok(Self { caller, commit_sent: false })
+                let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);
+                Ok(Self { caller, deadline, commit_sent: false })
             }
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),
@@ -36,13 +38,16 @@ impl Transaction {
     /// Commits, once all calls have returned. The error is [`Error::Aborted`] or
     /// [`Error::Unknown`].
     pub async fn commit(mut self) -> Result<()> {
-        self.settle().await;
+        self.deadline.bound(self.settle().map(Ok)).await?;
         let txn = self.id();
         if self.link.is_closed() {
             return Err(Error::Disconnected("the connection closed".into()).before_commit());
         }
+        if self.deadline.has_passed() {
+            return Err(Deadline::error());
+        }
         self.commit_sent = true;
-        match self.link.ask(|tag| Commit { tag, txn }).await {
+        match self.deadline.bound(self.link.ask(|tag| Commit { tag, txn })).await {
             Ok(Notice::Finished(finished)) => match finished.outcome() {
                 Outcome::Committed => Ok(()),
                 Outcome::Aborted => Err(finished.abort.unwrap_or_default().into()),
