@@ -2,6 +2,7 @@
 //! Nothing here touches a socket, a file, a thread or a clock, so the daemon and the simulator run
 //! the very same code. Start at [`Host`].
 
+mod bucket;
 mod config;
 mod context;
 pub mod deadlock;

@@ -12,7 +12,7 @@ use amalgam_wire::{
     peer::{Message, Ping},
 };
 
-use crate::{Config, Outbox, Time, hedge::Hedge};
+use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge};
 
 /// A peer needs no ping if it has answered in the later half of a wait, and at most this long ago.
 const FRESH_MAX: Duration = Duration::from_millis(150);
@@ -20,9 +20,8 @@ const BEAT: Duration = Duration::from_millis(25);
 const BEAT_MAX: Duration = Duration::from_millis(100);
 /// A link loses nothing unless it breaks, so a ping is seldom worth repeating.
 const BEATS_PER_PING: u32 = 3;
-/// On average, and how many pings may be saved up.
-const PING_PACE: Duration = Duration::from_millis(2);
-const PINGS_SAVED_MAX: u32 = 64;
+const PINGS_PER_SECOND: f64 = 500.0;
+const PINGS_SAVED_MAX: f64 = 64.0;
 /// A peer is quiet after this share of the time after which it is down.
 const QUIET_DIVISOR: u32 = 5;
 const BEAT_DOWN: Duration = Duration::from_millis(200);
@@ -44,13 +43,14 @@ pub(crate) enum Health {
 
 #[derive(Clone, Default)]
 struct Peer {
-    answered_at: Option<Time>,
+    answered_at: Time,
     wanted_at: Time,
     beat_at: Time,
     /// Beats since the first ping that it has not answered.
     unanswered: u32,
     pinged_at: Time,
     link_lost: bool,
+    /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
     misses: u8,
 }
@@ -62,8 +62,7 @@ pub(crate) struct Peers {
     /// Those that are being pinged.
     suspects: BTreeSet<HostId>,
     round_trip: Hedge,
-    /// The budget has room for a ping from then on.
-    ping_from: Time,
+    pings: Bucket,
 }
 
 impl Peers {
@@ -74,7 +73,7 @@ impl Peers {
             peers: vec![Peer::default(); config.placement.hosts() as usize],
             suspects: BTreeSet::new(),
             round_trip: Hedge::default(),
-            ping_from: Time::default(),
+            pings: Bucket::full(PINGS_PER_SECOND, PINGS_SAVED_MAX),
         }
     }
 
@@ -88,7 +87,7 @@ impl Peers {
             if matches!(message, Message::Pong(_)) && peer.unanswered > 0 {
                 self.round_trip.note(now.since(peer.pinged_at));
             }
-            *peer = Peer { answered_at: Some(now), ..Peer::default() };
+            *peer = Peer { answered_at: now, ..Peer::default() };
             self.suspects.remove(&host);
         } else {
             peer.link_lost = false;
@@ -134,7 +133,7 @@ impl Peers {
         let fresh = FRESH_MAX.min(now.since(since) / 2);
         let peer = &mut self.peers[host as usize];
         peer.wanted_at = now;
-        if host != self.this_host && peer.answered_at.is_none_or(|at| now.since(at) >= fresh) {
+        if host != self.this_host && now.since(peer.answered_at) >= fresh {
             self.suspects.insert(host);
         }
         self.health(host)
@@ -146,7 +145,7 @@ impl Peers {
     }
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
-        if now < self.ping_from {
+        if now < self.pings.ready_at() {
             return;
         }
         let due = self.suspects.iter().map(|&host| (self.peers[host as usize].beat_at, host));
@@ -154,7 +153,7 @@ impl Peers {
         // Those that are already silent go first, or a crowd of healthy ones could hide them.
         due.sort_by_key(|&(at, host)| (self.peers[host as usize].unanswered == 0, at));
         for (_, host) in due {
-            if self.ping_from <= now {
+            if self.pings.ready_at() <= now {
                 self.beat(now, host, out);
             }
         }
@@ -173,8 +172,7 @@ impl Peers {
             peer.pinged_at = now;
         }
         if is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING) {
-            let saved_us = (PING_PACE * PINGS_SAVED_MAX).as_micros() as u64;
-            self.ping_from = self.ping_from.max(Time(now.0.saturating_sub(saved_us))) + PING_PACE;
+            self.pings.add(now, -1.0);
             out.send(host, Ping {});
         }
         peer.unanswered = peer.unanswered.saturating_add(1);
@@ -183,12 +181,12 @@ impl Peers {
 
     pub fn wake_at(&self) -> Option<Time> {
         let due = self.suspects.iter().map(|&host| self.peers[host as usize].beat_at).min()?;
-        Some(due.max(self.ping_from))
+        Some(due.max(self.pings.ready_at()))
     }
 
     pub fn health(&self, host: HostId) -> Health {
         let peer = &self.peers[host as usize];
-        let factor = if peer.answered_at.is_some() { 1 } else { FIRST_CONTACT_FACTOR };
+        let factor = if peer.has_spoken { 1 } else { FIRST_CONTACT_FACTOR };
         if peer.link_lost || peer.unanswered > self.beats_max * factor {
             Health::Down
         } else if peer.unanswered > (self.beats_max / QUIET_DIVISOR).max(1) * factor {

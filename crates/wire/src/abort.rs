@@ -2,12 +2,17 @@
 
 use std::fmt;
 
-use crate::{Abort, Answer, CallResult, Reason};
+use crate::{Abort, Answer, CallResult, HostId, Reason};
 
 impl Abort {
     /// An abort with no cycle attached.
     pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
-        Self { reason: reason.into(), detail: detail.into(), cycle: Vec::new() }
+        Self { reason: reason.into(), detail: detail.into(), cycle: Vec::new(), lost_host: None }
+    }
+
+    /// A failure for want of a host, or of one of its services.
+    pub fn lost(host: HostId, detail: impl Into<String>) -> Self {
+        Self { lost_host: Some(host), ..Self::new(Reason::Failure, detail) }
     }
 }
 

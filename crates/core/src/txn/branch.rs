@@ -2,7 +2,7 @@
 
 use amalgam_wire::{HostId, Stamp, Style, TxnId, Vote};
 
-use super::witness::Hearing;
+use super::{retries::Lane, witness::Hearing};
 use crate::{SessionId, Time, servers::ServerId};
 
 pub(super) struct Branch {
@@ -37,8 +37,8 @@ pub(super) struct Branch {
     pub hearings: Vec<Hearing>,
     pub inquiry: Inquiry,
     pub haste: Haste,
-    /// It is the root of a retry, and gives its token back if it commits.
-    pub has_token: bool,
+    /// Where it got its token, if it is the root of a retry.
+    pub lane: Option<Lane>,
     /// A host that it called was strained.
     pub met_strain: bool,
 }
@@ -208,7 +208,7 @@ impl Branch {
             hearings: Vec::new(),
             inquiry: Inquiry::default(),
             haste: Haste::None,
-            has_token: false,
+            lane: None,
             met_strain: false,
         }
     }

@@ -102,7 +102,7 @@ impl Manager {
             let logged = cx.replicas.ledger(host).is_some_and(|log| log.stream(name).is_some());
             if server.is_some() || logged {
                 let detail = format!("the service {name:?} on host {host} is not running");
-                return self.fail_call(cx, txn, caller, Abort::new(Reason::Failure, detail));
+                return self.fail_call(cx, txn, caller, Abort::lost(host, detail));
             }
             let unknown = Answer::Rejected(format!("host {host} has no service named {name:?}"));
             return self.answer(cx, txn, caller, unknown.into());
@@ -293,9 +293,9 @@ impl Caller {
 }
 
 pub(super) fn unreachable(host: HostId) -> Abort {
-    Abort::new(Reason::Failure, format!("host {host} cannot be reached"))
+    Abort::lost(host, format!("host {host} cannot be reached"))
 }
 
 pub(super) fn lost_its_part(host: HostId) -> Abort {
-    Abort::new(Reason::Failure, format!("host {host} has lost its part"))
+    Abort::lost(host, format!("host {host} has lost its part"))
 }

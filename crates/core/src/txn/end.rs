@@ -65,11 +65,7 @@ impl Manager {
         self.abort_calls(cx, std::mem::take(&mut branch.calls), &abort);
         if branch.is_root() {
             cx.out.count(aborts_counter(abort.reason()));
-            match abort.reason() {
-                Reason::Deadlock => self.retries.note_victim(branch.age),
-                Reason::Overload => self.retries.note_overload(branch.has_token),
-                _ => {}
-            }
+            self.retries.note_abort(cx.now, branch.age, branch.lane, &abort);
         }
         branch.tell_owner(cx, Outcome::Aborted, Some(&abort));
         if let Some(owner) = branch.owner() {
@@ -100,7 +96,7 @@ impl Manager {
         let delayed = branch.delayed && may_linger;
         if branch.is_root() {
             cx.out.count("commits");
-            self.retries.note_commit(branch.has_token);
+            self.retries.note_commit(cx.now, branch.lane);
         }
         branch.log_end(cx, true);
         branch.tell_owner(cx, Outcome::Committed, None);
@@ -151,7 +147,7 @@ impl Manager {
     /// A server's process has gone, and its locks with it.
     pub fn handle_server_lost(&mut self, cx: &mut Context, server: ServerId, session: SessionId) {
         let (name, host) = (&cx.servers[server].name, cx.config.host);
-        let abort = Abort::new(Reason::Failure, format!("{name:?} on host {host} has gone"));
+        let abort = Abort::lost(host, format!("{name:?} on host {host} has gone"));
         for txn in self.select(|branch| branch.needs(server, session)) {
             self.fail(cx, txn, abort.clone());
         }

@@ -8,6 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::local::Begin;
 
+use super::retries::Lane;
 use crate::{SessionId, Time};
 
 const BACKLOG: Duration = Duration::from_millis(100);
@@ -18,7 +19,7 @@ pub(super) struct Applicant {
     pub session: SessionId,
     pub begin: Begin,
     pub since: Time,
-    pub has_token: bool,
+    pub lane: Option<Lane>,
 }
 
 impl Applicant {

@@ -57,6 +57,7 @@ pub(crate) struct Manager {
     term: u64,
     last_txn: u64,
     last_stamp: u64,
+    last_age: u64,
 
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,

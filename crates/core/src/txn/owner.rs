@@ -18,10 +18,9 @@ const BACKLOG_BYTES_MAX: usize = 64 << 20;
 
 impl Manager {
     pub fn begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
-        if self.retries.needs_token(&begin) && self.retries.len() < cx.config.transactions_max {
-            self.retries.push(cx.now, session, begin);
-        } else {
-            self.apply(cx, Applicant { session, begin, since: cx.now, has_token: false });
+        let has_room = self.retries.len() < cx.config.transactions_max;
+        if !(has_room && self.retries.hold(cx.now, session, begin)) {
+            self.apply(cx, Applicant { session, begin, since: cx.now, lane: None });
         }
     }
 
@@ -36,12 +35,11 @@ impl Manager {
         }
         while let Some(turn) = self.retries.poll(cx.now) {
             match turn {
-                Turn::Go(session, begin) => {
-                    self.apply(cx, Applicant { session, begin, since: cx.now, has_token: true });
+                Turn::Go(session, begin, lane) => {
+                    self.apply(cx, Applicant { session, begin, since: cx.now, lane: Some(lane) });
                 }
-                Turn::GiveUp(session, begin) => {
+                Turn::GiveUp(session, begin, abort) => {
                     cx.out.count("retries_refused");
-                    let abort = Abort::new(Reason::Overload, "too many retries are failing");
                     refuse(cx, session, begin, abort);
                 }
             }
@@ -57,7 +55,8 @@ impl Manager {
     }
 
     fn apply(&mut self, cx: &mut Context, applicant: Applicant) {
-        let waiting = self.lobby.len() + if applicant.has_token { 0 } else { self.retries.len() };
+        let waiting =
+            self.lobby.len() + if applicant.lane.is_some() { 0 } else { self.retries.len() };
         let unfinished = self.roots + self.failed.len() + waiting;
         if let Err(abort) = self.admit(cx, unfinished >= cx.config.transactions_max) {
             refuse(cx, applicant.session, applicant.begin, abort);
@@ -70,13 +69,17 @@ impl Manager {
     }
 
     fn start(&mut self, cx: &mut Context, applicant: Applicant) {
-        let Applicant { session, begin, since, has_token } = applicant;
+        let Applicant { session, begin, since, lane } = applicant;
         self.last_txn += 1;
         let txn = TxnId { birth: cx.config.host, term: self.term, sequence: self.last_txn };
-        let age = begin.age.unwrap_or(since.0);
+        // A retry is known by its age, so no two first tries share one.
+        let age = begin.age.unwrap_or_else(|| {
+            self.last_age = since.0.max(self.last_age + 1);
+            self.last_age
+        });
         let role = Role::Root { owner: Some(session), commit: None };
         let branch = Branch::new(txn, txn.stamp(), age, role, cx.now, since + applicant.timeout());
-        self.branches.insert(txn, Branch { has_token, ..branch });
+        self.branches.insert(txn, Branch { lane, ..branch });
         self.roots += 1;
         self.window.note_begin(txn);
         cx.notify(session, Begun { tag: begin.tag, txn, age });
@@ -86,17 +89,17 @@ impl Manager {
     pub(super) fn admit(&self, cx: &mut Context, crowded: bool) -> Result<(), Abort> {
         let host = cx.config.host;
         let standing = cx.replicas.standing();
-        let (reason, detail) = if standing != Standing::Open || !self.has_opened() {
-            (Reason::Failure, format!("host {host} is not open: {standing}"))
+        let abort = if standing != Standing::Open || !self.has_opened() {
+            Abort::lost(host, format!("host {host} is not open: {standing}"))
         } else if cx.replicas.is_short_of_space() {
-            (Reason::Overload, format!("the disk of host {host} is full"))
+            Abort::new(Reason::Overload, format!("the disk of host {host} is full"))
         } else if crowded || cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
-            (Reason::Overload, format!("host {host} has too much unfinished work"))
+            Abort::new(Reason::Overload, format!("host {host} has too much unfinished work"))
         } else {
             return Ok(());
         };
         cx.out.count("refusals");
-        Err(Abort::new(reason, detail))
+        Err(abort)
     }
 
     pub fn commit(&mut self, cx: &mut Context, session: SessionId, Commit { tag, txn }: Commit) {

@@ -3,130 +3,189 @@
 //! A try that fails has used the network and held locks almost like one that commits. If everybody
 //! keeps trying, the load multiplies, locks are held longer, and still more tries fail: a stall of a
 //! moment would never end. So a retry needs a token, and waits for one before it begins, holding
-//! nothing. Commits earn tokens. Retries that succeed thus cost nothing and drain a backlog as fast
-//! as it goes, while those that fail stay a small part of the load.
+//! nothing. It waits in the *lane* of whatever stopped it, and a lane's tokens come faster while its
+//! retries commit, and slower while they fail. So those that are bound to fail hold up no others.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
-use amalgam_wire::local::Begin;
-use rustc_hash::FxHashSet;
+use amalgam_wire::{Abort, HostId, Reason, local::Begin};
+use rustc_hash::FxHashMap;
 
-use crate::{SessionId, Time};
+use crate::{SessionId, Time, bucket::Bucket};
 
-/// Savings are counted in the time that it takes to earn them without any commit.
-const TOKEN: Duration = Duration::from_millis(50);
-const TOKENS_MAX: u32 = 8;
-const FIRST_TRIES_PER_TOKEN: u32 = 4;
-/// Time earns half as much after each retry that meets overload, and twice as much after each that
-/// commits. Or a thousand quiet hosts would together retry far more than they ever begin.
-const HALVINGS_MAX: u32 = 5;
-
+const TOKENS_PER_COMMIT: f64 = 0.25;
+const PER_SECOND_FIRST: f64 = 20.0;
 /// A retry that has waited this long is refused, so that its owner hears something.
-const WAIT_MAX: Duration = Duration::from_secs(1);
-const VICTIMS_MAX: usize = 1 << 14;
+const WAIT_MAX: Duration = Duration::from_millis(500);
+const REMEMBERED_MAX: usize = 1 << 14;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    /// Commits earn its tokens too. So a retry seldom waits, and yet those that fail stay a small
+    /// part of the load.
+    Common,
+    /// For those that the common lane had no room for, so that it soon has room again.
+    Backlog,
+    /// For want of this host.
+    Lost(HostId),
+}
+
+/// How a lane gets tokens by time alone.
+struct Pace {
+    per_second: RangeInclusive<f64>,
+    /// What each retry that commits multiplies the rate by. One that fails halves it.
+    growth: f64,
+    saved_max: f64,
+}
+
+impl Lane {
+    fn pace(self) -> Pace {
+        match self {
+            // At a fixed rate, a thousand quiet hosts would retry far more than they ever begin.
+            Self::Common => Pace { per_second: 0.625..=20.0, growth: 2.0, saved_max: 8.0 },
+            // Every host has such a crowd, and all want the same few locks. So they start slowly.
+            _ => Pace { per_second: 1.0..=1000.0, growth: 1.5, saved_max: 2.0 },
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Retries {
-    saved: Duration,
-    earned_until: Time,
-    halvings: u32,
-    /// With when each gives up.
-    waiting: VecDeque<(Time, SessionId, Begin)>,
-    /// The ages of the victims of deadlocks. What stopped those is over, so they need no token.
-    victims: FxHashSet<u64>,
+    tokens: BTreeMap<Lane, Bucket>,
+    /// With when each gives up. No queue is empty.
+    waiting: BTreeMap<Lane, VecDeque<(Time, SessionId, Begin)>>,
+    /// The lane for the next try of each age, or else it is the common one. The victim of a
+    /// deadlock needs none, since what stopped it is over.
+    lanes: FxHashMap<u64, Option<Lane>>,
 }
 
 pub(super) enum Turn {
-    Go(SessionId, Begin),
-    GiveUp(SessionId, Begin),
+    Go(SessionId, Begin, Lane),
+    GiveUp(SessionId, Begin, Abort),
 }
 
 impl Retries {
     pub fn len(&self) -> usize {
-        self.waiting.len()
+        self.waiting.values().map(VecDeque::len).sum()
     }
 
-    pub fn needs_token(&mut self, begin: &Begin) -> bool {
-        begin.age.is_some_and(|age| !self.victims.remove(&age))
+    /// Takes the request, unless it needs no token.
+    pub fn hold(&mut self, now: Time, session: SessionId, begin: Begin) -> bool {
+        let lane_of = |age| self.lanes.remove(&age).unwrap_or(Some(Lane::Common));
+        let Some(lane) = begin.age.and_then(lane_of) else { return false };
+        self.waiting.entry(lane).or_default().push_back((now + WAIT_MAX, session, begin));
+        true
     }
 
-    pub fn push(&mut self, now: Time, session: SessionId, begin: Begin) {
-        self.waiting.push_back((now + WAIT_MAX, session, begin));
-    }
-
-    pub fn note_commit(&mut self, had_token: bool) {
-        self.halvings = self.halvings.saturating_sub(had_token.into());
-        self.earn(if had_token { TOKEN } else { TOKEN / FIRST_TRIES_PER_TOKEN });
-    }
-
-    pub fn note_overload(&mut self, had_token: bool) {
-        self.halvings = HALVINGS_MAX.min(self.halvings + u32::from(had_token));
-    }
-
-    pub fn note_victim(&mut self, age: u64) {
-        if self.victims.len() == VICTIMS_MAX {
-            self.victims.clear();
+    /// `came_by` is the lane of a retry.
+    pub fn note_commit(&mut self, now: Time, came_by: Option<Lane>) {
+        if let Some(lane) = came_by {
+            self.scale(now, lane, lane.pace().growth);
         }
-        self.victims.insert(age);
+        let earned = if came_by == Some(Lane::Common) { 1.0 } else { TOKENS_PER_COMMIT };
+        bucket(&mut self.tokens, Lane::Common).add(now, earned);
+    }
+
+    pub fn note_abort(&mut self, now: Time, age: u64, came_by: Option<Lane>, abort: &Abort) {
+        let lane = match (abort.lost_host, abort.reason(), came_by) {
+            (Some(host), ..) => Lane::Lost(host),
+            (_, Reason::Overload, Some(lane)) => lane,
+            (_, Reason::Deadlock, _) => return self.remember(age, None),
+            _ => return,
+        };
+        self.scale(now, lane, 0.5);
+        self.remember(age, Some(lane));
     }
 
     pub fn forget(&mut self, session: SessionId) {
-        self.waiting.retain(|&(_, owner, _)| owner != session);
+        self.waiting.retain(|_, queue| {
+            queue.retain(|&(_, owner, _)| owner != session);
+            !queue.is_empty()
+        });
     }
 
     pub fn poll(&mut self, now: Time) -> Option<Turn> {
-        let &(until, session, begin) = self.waiting.front()?;
-        self.earn(now.since(self.earned_until) / (1 << self.halvings));
-        self.earned_until = now;
-        let turn = match self.saved.checked_sub(TOKEN) {
-            Some(left) => {
-                self.saved = left;
-                Turn::Go(session, begin)
-            }
-            None if until <= now => Turn::GiveUp(session, begin),
-            None => return None,
+        let (_, lane) = self.due().find(|&(at, _)| at <= now)?;
+        let queue = self.waiting.get_mut(&lane)?;
+        let (_, session, begin) = queue.pop_front()?;
+        if queue.is_empty() {
+            self.waiting.remove(&lane);
+        }
+        if bucket(&mut self.tokens, lane).take(now) {
+            return Some(Turn::Go(session, begin, lane));
+        }
+        let (next, abort) = match lane {
+            Lane::Lost(host) => (lane, Abort::lost(host, format!("retries wait for host {host}"))),
+            _ => (Lane::Backlog, Abort::new(Reason::Overload, "too many retries are failing")),
         };
-        self.waiting.pop_front();
-        Some(turn)
+        self.remember(begin.age?, Some(next));
+        Some(Turn::GiveUp(session, begin, abort))
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let &(until, ..) = self.waiting.front()?;
-        let missing = TOKEN.saturating_sub(self.saved) * (1 << self.halvings);
-        // Time counts whole microseconds, and a wake-up that comes early would earn too little.
-        let missing = Duration::from_micros(missing.as_nanos().div_ceil(1000) as u64);
-        Some(until.min(self.earned_until + missing))
+        self.due().map(|(at, _)| at).min()
     }
 
-    fn earn(&mut self, amount: Duration) {
-        self.saved = (self.saved + amount).min(TOKEN * TOKENS_MAX);
+    /// When the first of each lane gets its token, or gives up.
+    fn due(&self) -> impl Iterator<Item = (Time, Lane)> {
+        self.waiting.iter().map(|(&lane, queue)| {
+            let ready_at = self.tokens.get(&lane).map(Bucket::ready_at).unwrap_or_default();
+            (ready_at.min(queue[0].0), lane)
+        })
     }
+
+    fn scale(&mut self, now: Time, lane: Lane, factor: f64) {
+        let (least, most) = lane.pace().per_second.into_inner();
+        let bucket = bucket(&mut self.tokens, lane);
+        let per_second = (bucket.per_second() * factor).clamp(least, most);
+        bucket.set_per_second(now, per_second);
+    }
+
+    fn remember(&mut self, age: u64, lane: Option<Lane>) {
+        if self.lanes.len() == REMEMBERED_MAX {
+            self.lanes.clear();
+        }
+        self.lanes.insert(age, lane);
+    }
+}
+
+fn bucket(tokens: &mut BTreeMap<Lane, Bucket>, lane: Lane) -> &mut Bucket {
+    tokens.entry(lane).or_insert_with(|| Bucket::full(PER_SECOND_FIRST, lane.pace().saved_max))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// How many of a crowd of retries may begin in one second, and how many are then refused.
-    fn admitted(end: impl Fn(&mut Retries)) -> (usize, usize) {
-        let (mut retries, start) = (Retries::default(), Time(1 << 30));
-        let retry = Begin { tag: 1, timeout_ms: 1, age: Some(1) };
-        (0..500).for_each(|_| retries.push(start, SessionId(1), retry));
-        let (mut begun, mut refused) = (0, 0);
-        while let Some(now) = retries.wake_at().map(|at| at.max(start)) {
-            match retries.poll(now).unwrap() {
-                Turn::Go(..) => begun += 1,
-                Turn::GiveUp(..) => refused += 1,
-            }
-            end(&mut retries);
+    /// How many of a crowd in one lane may begin before the rest are refused.
+    fn admitted(lane: Lane, end: impl Fn(&mut Retries, Time)) -> usize {
+        let (mut retries, mut now) = (Retries::default(), Time(1 << 30));
+        for age in 0..500 {
+            retries.remember(age, Some(lane));
+            retries.hold(now, SessionId(1), Begin { tag: 1, timeout_ms: 1, age: Some(age) });
         }
-        (begun, refused)
+        let mut begun = 0;
+        while let Some(at) = retries.wake_at() {
+            now = now.max(at);
+            if let Turn::Go(..) = retries.poll(now).unwrap() {
+                begun += 1;
+                end(&mut retries, now);
+            }
+        }
+        begun
     }
 
     #[test]
     fn retries_that_fail_trickle_and_those_that_succeed_flow() {
-        assert_eq!(admitted(|_| {}), (28, 472));
-        assert_eq!(admitted(|retries| retries.note_overload(true)), (8, 492));
-        assert_eq!(admitted(|retries| retries.note_commit(true)), (500, 0));
+        let overload = Abort::new(Reason::Overload, "");
+        for (lane, failing, succeeding) in [(Lane::Common, 8, 500), (Lane::Lost(1), 4, 400)] {
+            let fail = |it: &mut Retries, now| it.note_abort(now, 0, Some(lane), &overload);
+            assert!(admitted(lane, fail) <= failing);
+            assert!(admitted(lane, |it, now| it.note_commit(now, Some(lane))) >= succeeding);
+        }
     }
 }

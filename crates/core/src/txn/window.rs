@@ -85,7 +85,8 @@ impl Window {
         let slack = MARKED_MAX - marked as f64 / judged as f64;
         let scale = |size: usize| size as f64 * (1.0 + GAIN * slack);
         if slack < 0.0 {
-            let size = self.size.unwrap_or(usize::MAX).min(2 * running_max);
+            // What cannot end within an epoch only stands in queues, with its locks.
+            let size = self.size.unwrap_or(usize::MAX).min(2 * running_max).min(ended);
             Some(SIZE_MIN.max(scale(size) as usize))
         } else {
             let size = self.size.filter(|&size| marked > 0 || running_max >= size)?;

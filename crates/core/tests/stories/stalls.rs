@@ -109,7 +109,32 @@ fn retries_wait_for_commits_and_hold_up_no_first_try() {
     }
     assert_eq!(begun(&mut stage, retrying).len(), 1);
 
-    stage.pass_ms(1000);
-    assert_eq!(begun(&mut stage, retrying).len(), 20);
-    assert_eq!(stage.counter(0, "retries_refused"), 70);
+    stage.pass_ms(500);
+    assert_eq!(begun(&mut stage, retrying).len(), 10);
+    assert_eq!(stage.counter(0, "retries_refused"), 80);
+}
+
+#[test]
+fn retries_that_wait_for_a_lost_host_hold_up_no_others() {
+    let mut stage = Stage::new(8);
+    let ([doomed, other], server) = ([(); 2].map(|()| stage.owner(0)), stage.server(4, "s"));
+    stage.lose(|_, to, _| to == 4);
+    let mut ages = Vec::new();
+    for tag in 0..50 {
+        stage.ask(doomed, Begin { tag, timeout_ms: 10_000, age: None });
+        let first = hears!(stage, doomed, Begun);
+        ages.push(first.age);
+        stage.send_call(doomed, None, first.txn, server);
+    }
+    stage.pass_ms(2000);
+    ages.iter().for_each(|_| assert_eq!(stage.returned(doomed), Err(Reason::Failure)));
+
+    for age in ages {
+        stage.ask(doomed, Begin { tag: age, timeout_ms: 10_000, age: Some(age) });
+    }
+    (0..8).for_each(|tag| stage.ask(other, Begin { tag, timeout_ms: 10_000, age: Some(1) }));
+    assert_eq!(begun(&mut stage, other).len(), 8);
+    stage.pass_ms(500);
+    assert_eq!(begun(&mut stage, doomed).len(), 2);
+    assert_eq!(stage.counter(0, "retries_refused"), 48);
 }

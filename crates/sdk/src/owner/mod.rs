@@ -127,7 +127,8 @@ impl Host {
     pub async fn begin_aged(&self, age: Option<u64>) -> Result<Transaction> {
         let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
         let deadline = Deadline::after(timeout_ms);
-        let begin = async { Transaction::begin(self.link().await?, timeout_ms, deadline, age).await };
+        let begin =
+            async { Transaction::begin(self.link().await?, timeout_ms, deadline, age).await };
         deadline.bound(begin).await.map_err(Error::before_commit)
     }
 

@@ -24,7 +24,12 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(super) async fn begin(link: Link, timeout_ms: u32, deadline: Deadline, age: Option<u64>) -> Result<Self> {
+    pub(super) async fn begin(
+        link: Link,
+        timeout_ms: u32,
+        deadline: Deadline,
+        age: Option<u64>,
+    ) -> Result<Self> {
         match link.ask(|tag| Begin { tag, timeout_ms, age }).await? {
             Notice::Begun(begun) => {
                 let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);

@@ -1,0 +1,50 @@
+//! A token bucket: how everything that must not become a storm is rationed.
+
+use std::time::Duration;
+
+use crate::Time;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Bucket {
+    per_second: f64,
+    capacity: f64,
+    /// How many tokens it held at `counted_at`.
+    tokens: f64,
+    counted_at: Time,
+}
+
+impl Bucket {
+    pub fn full(per_second: f64, capacity: f64) -> Self {
+        Self { per_second, capacity, tokens: capacity, counted_at: Time::default() }
+    }
+
+    /// From when it has a token.
+    pub fn ready_at(&self) -> Time {
+        let missing_us = (1.0 - self.tokens).max(0.0) * 1e6 / self.per_second;
+        self.counted_at + Duration::from_micros(missing_us.ceil() as u64)
+    }
+
+    /// Takes a token, if there is one.
+    pub fn take(&mut self, now: Time) -> bool {
+        let is_ready = self.ready_at() <= now;
+        if is_ready {
+            self.add(now, -1.0);
+        }
+        is_ready
+    }
+
+    pub fn add(&mut self, now: Time, tokens: f64) {
+        let earned = now.since(self.counted_at).as_secs_f64() * self.per_second;
+        self.tokens = (self.capacity.min(self.tokens + earned) + tokens).clamp(0.0, self.capacity);
+        self.counted_at = now;
+    }
+
+    pub fn per_second(&self) -> f64 {
+        self.per_second
+    }
+
+    pub fn set_per_second(&mut self, now: Time, per_second: f64) {
+        self.add(now, 0.0);
+        self.per_second = per_second;
+    }
+}
