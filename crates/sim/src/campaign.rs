@@ -20,6 +20,7 @@ pub const RARE_PATHS: &[&str] = &[
     "aborts_timeout",
     "aborts_vetoed",
     "batches_proposed_again",
+    "begins_delayed",
     "branches_lost_before_vote",
     "calls_out_of_order",
     "checkpoints",

@@ -3,7 +3,8 @@
 //! 1. **Storm.** Owners work while faults of every kind come and go. Only safety is judged.
 //! 2. **Siege.** The storm's faults are mended, and a few new ones strike and stay. Whoever has a
 //!    majority in reach is owed its decisions, and the end of its deadlocks, in time.
-//! 3. **Peace.** All is mended, and everything must come to rest.
+//! 3. **Peace.** All is mended, and everything must come to rest. In a few runs a *rush* follows:
+//!    a crowd meets hosts that are short of processor time, and all must come to rest again.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use amalgam_wire::HostId;
 
 use crate::{
     actors::{Errand, Job, LONG_DEADLINE, Role},
-    dice::{Dice, ms},
+    dice::{Dice, Permille, ms},
     mix::Mix,
     progress::LOOK_INTERVAL,
     truth::Violation,
@@ -26,6 +27,8 @@ const SIEGE: Duration = ms(6000);
 const RECOVERY_TIME_MAX: Duration = ms(5000);
 /// After everybody is back, hosts may for this long still believe that somebody is not.
 const GRUDGE: Duration = ms(1000);
+const RUSHES: Permille = 40;
+const CROWD: u32 = 32;
 /// No workload uses it.
 const AUDIT_KEY: u8 = u8::MAX;
 
@@ -92,6 +95,9 @@ impl World {
         self.announce("peace");
         self.nemesis.struck_at = self.now();
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        if self.dice.chance(RUSHES) {
+            self.rush();
+        }
         self.run_until(self.now() + GRUDGE);
 
         self.announce("audit");
@@ -105,6 +111,30 @@ impl World {
         }
         self.expect_rest(RECOVERY_TIME_MAX);
         before
+    }
+
+    /// Owners arrive at one host faster than it serves them. Some are impatient, and some die.
+    fn rush(&mut self) {
+        self.announce("rush");
+        let (machine, stock) = (self.dice.pick(&self.current), self.mix.workload.services[0]);
+        let turn = self.mix.speeds.turn;
+        self.mix.speeds.turn = self.dice.span(ms(4), ms(10));
+        self.truth.healthy_since = None;
+        let first = self.processes.len();
+        for _ in 0..CROWD {
+            let host = self.dice.below(self.mix.hosts());
+            let mut script = self.jobs.errand([Job::plain(host, stock, 0, self.dice.chance(500))]);
+            script.timeout = self.dice.pick(&[ms(400), script.timeout]);
+            self.add_process(machine, Role::Messenger(Errand { script, questions: Vec::new() }));
+            let gap = self.dice.span(ms(1), ms(60));
+            self.run_until(self.now() + gap);
+        }
+        for process in (first..self.processes.len()).step_by(5) {
+            self.kill_process(process, self.now());
+        }
+        self.run_until(self.now() + ms(200));
+        self.mix.speeds.turn = turn;
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
     }
 
     /// Reads all that the next host stores, and writes here and there.

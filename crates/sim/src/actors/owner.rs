@@ -30,7 +30,7 @@ pub struct Owner {
     insistent: bool,
     tag: u64,
     current: Option<Current>,
-    /// The script and the age of a deadlock's victim.
+    /// The script and the age of one that is to be tried again.
     retry: Option<(Script, u64)>,
     questions: BTreeMap<u64, TxnId>,
 }
@@ -58,7 +58,7 @@ impl Owner {
 
     fn begin(&mut self, cx: &mut Context) {
         let (script, age) = match (&self.errand, self.retry.take()) {
-            (Some(errand), _) => (errand.script.clone(), None),
+            (Some(errand), retry) => (errand.script.clone(), retry.map(|(_, age)| age)),
             _ if !cx.working || self.insistent => return,
             (None, Some((script, age))) => (script, Some(age)),
             (None, None) => (cx.jobs.draw_script(cx.workload, cx.dice), None),
@@ -140,7 +140,7 @@ impl Owner {
     fn hear_abort(&mut self, abort: &Abort, cx: &mut Context) {
         let Some(Current { begun: Some(begun), script, .. }) = &self.current else { return };
         cx.truth.report_abort(begun.txn, abort);
-        if abort.reason() == Reason::Deadlock {
+        if abort.reason() == Reason::Deadlock || self.errand.is_some() {
             self.retry = Some((script.clone(), begun.age));
         }
     }
