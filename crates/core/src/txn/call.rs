@@ -173,6 +173,7 @@ impl Manager {
                 }
             }
         }
+        self.retries.note_answer(cx.now, from);
         self.answer(cx, txn, caller, returned.result);
     }
 

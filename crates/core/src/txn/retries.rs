@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::{SessionId, Time, bucket::Bucket};
 
 const TOKENS_PER_COMMIT: f64 = 0.25;
+const TOKENS_PER_ANSWER: f64 = 0.125;
 const PER_SECOND_FIRST: f64 = 20.0;
 /// A retry that has waited this long is refused, so that its owner hears something.
 const WAIT_MAX: Duration = Duration::from_millis(500);
@@ -30,7 +31,7 @@ pub(super) enum Lane {
     Common,
     /// For those that the common lane had no room for, so that it soon has room again.
     Backlog,
-    /// For want of this host.
+    /// For want of this host, whose answers earn its tokens too.
     Lost(HostId),
 }
 
@@ -99,6 +100,13 @@ impl Retries {
         };
         self.scale(now, lane, 0.5);
         self.remember(age, Some(lane));
+    }
+
+    /// Only its answers show that a host is back, and how much it is used to taking from here.
+    pub fn note_answer(&mut self, now: Time, host: HostId) {
+        if self.waiting.contains_key(&Lane::Lost(host)) {
+            bucket(&mut self.tokens, Lane::Lost(host)).add(now, TOKENS_PER_ANSWER);
+        }
     }
 
     pub fn forget(&mut self, session: SessionId) {

@@ -129,12 +129,21 @@ fn retries_that_wait_for_a_lost_host_hold_up_no_others() {
     stage.pass_ms(2000);
     ages.iter().for_each(|_| assert_eq!(stage.returned(doomed), Err(Reason::Failure)));
 
-    for age in ages {
-        stage.ask(doomed, Begin { tag: age, timeout_ms: 10_000, age: Some(age) });
-    }
-    (0..8).for_each(|tag| stage.ask(other, Begin { tag, timeout_ms: 10_000, age: Some(1) }));
+    let retry = |stage: &mut Stage, owner, age| {
+        stage.ask(owner, Begin { tag: age, timeout_ms: 10_000, age: Some(age) });
+    };
+    ages.iter().for_each(|&age| retry(&mut stage, doomed, age));
+    (1..=8).for_each(|age| retry(&mut stage, other, age));
     assert_eq!(begun(&mut stage, other).len(), 8);
     stage.pass_ms(500);
     assert_eq!(begun(&mut stage, doomed).len(), 2);
     assert_eq!(stage.counter(0, "retries_refused"), 48);
+
+    stage.heal();
+    stage.pass_ms(400);
+    ages[40..].iter().for_each(|&age| retry(&mut stage, doomed, age));
+    begun(&mut stage, doomed);
+    let txn = stage.begin(other);
+    (0..16).for_each(|_| stage.call(txn, &[other, server]));
+    assert_eq!(begun(&mut stage, doomed).len(), 2, "its answers let them go");
 }
