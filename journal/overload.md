@@ -57,6 +57,19 @@ like a convoy. Shrinking faster changed nothing. Two things helped, and neither 
 Next we would tell a server whether a newcomer holds other locks, and apply the second rule only to those. A saturated
 disk or network link makes no timer late, and is limited only by the 64 MiB backlog and `transactions_max`.
 
+**The window closed too slowly.** In [the model](retries.md), 8 hosts that carry about 8,800 a second were offered 17,600 for
+4 s, and 5,300 afterwards. The window began at twice what was running and took 0.6 s to come down. By then the locks had
+tangled, so the processors were idle, the marks stopped, and it opened again.
+
+| | commits in each second of the rush | and after it |
+| --- | --- | --- |
+| as above | 8,446, 5,074, 5,546, 3,649 | 1,377, 479, 709 |
+| it grows by 2 at most | 8,446, 4,014, 5,224, 4,549 | 3,082, 1,263, 822 |
+| **while it shrinks, it is no larger than the number that ended in the last 50 ms** | 9,076, 11,896, 10,792, 11,667 | 7,832, 7,845, 5,281 |
+| both | 8,446, 10,439, 11,958, 12,187 | 9,066, 7,556, 5,277 |
+
+With hotter keys, counting a lock's refusal as a mark changed nothing, and nor did marks from 1 ms.
+
 ## Too much for one key
 Transactions that take one lock cause no deadlocks, so their queue never counted as jammed. It grew until the wait
 equalled the deadline, and then the lock went to those about to time out: offered 2,000 a second for 4 s, the key served

@@ -29,6 +29,7 @@ itself become one: each refusal was retried, and each retry cost nearly a whole 
 
 A retry that commits gives its token back, so a backlog drains as fast as it can succeed. Retries that fail are held to a
 quarter of the commits, and twenty a second. Victims of deadlocks need no token: what stopped them is over.
+One line for all retries [turned out badly](retries.md) when a host came back.
 
 ## Haste
 A transaction that calls a silent host keeps its locks elsewhere until that host counts as down, 350 ms later. On paper,

@@ -1,0 +1,73 @@
+# A host comes back, and its backlog jams the fleet
+
+## The problem
+On 100 VMs, four hosts were killed for 3 s. Transactions that had nothing to do with them had a p99 of 977 ms, and the
+fleet was normal only 6 s after the hosts had returned. That figure was suspicious: a retry could wait 1 s for a token.
+
+We wrote a throw-away event model around the real hosts and stores: the standard mix with the driver's retries, 150
+transactions a second and 30 services a host, 0.7 to 1.05 ms each way, fsyncs of 0.3 to 0.9 ms, and a price in processor
+time for each turn. Figures are from it, one seed each, unless we say otherwise. *Others* are all transactions that
+touched no failed host, so they include those that queued behind one that did. Their healthy p99 is 34 ms.
+
+With 100 hosts, a busy one was lost for 3 s. Others' p99 in ms, by the second in which they were due:
+
+| | lost | | | back | | | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| killed | 31 | 30 | 31 | 2,525 | 1,653 | 678 | 52 |
+| paused | 133 | 31 | 30 | 2,496 | 1,616 | 747 | 66 |
+| cut off | 115 | 30 | 30 | 181 | 33 | 32 | 30 |
+| without power | 121 | 30 | 30 | a quarter | of all | never | commit |
+
+So **the loss is cheap, and the return is not.** Every host had a crowd of retries for the lost one, and each that committed
+gave its token to the next. They all wanted the same few hot locks, and held others while they queued. The jam spread, and
+locks turned bystanders away. Their retries then stood in the same line for tokens as the crowd: after the kill, the 67
+slow bystanders that had been turned away took 636 ms on average, 612 of them at `begin`.
+
+## Options
+| option | |
+| --- | --- |
+| a retry waits until its host answers a ping (reasoned) | releases the whole crowd at once; and a retry that would use another host waits for nothing |
+| a backoff with no ceiling (reasoned) | every client must get it right, and several times the usual load still arrives at the return |
+| the host that returns opens its own window slowly | no better: others' p99 72 ms for 38 |
+| **an abort names the lost host, and retries wait in a lane for each cause** | below |
+
+A lane's tokens come half as fast after each failure, down to one a second, so doomed tries cost almost nothing (850
+aborts a second for 5,500), and use nobody else's tokens. What is left to choose is how fast a lane gathers speed. Each cell
+is others' p99 in the second of the return, and the p99 of all that were due in the first second of the loss:
+
+| growth for each commit | least rate | tokens for each answer of that host | 100 hosts, lost for 3 s | 8 hosts, for 2 s |
+| --- | --- | --- | --- | --- |
+| one lane, as before | | | collapse | 443; 2,759 |
+| 1.1 | 1 | | 38; some run out of retries | |
+| 1.25 | 1 | | 38; 7,588 | |
+| 1.5 | 1 | | 45; 5,796 | 13; 5,306 |
+| 2 | 1 | | 38; 5,216 | 13; 4,285 |
+| 2 | 2 | | 63; 4,125 | 41; 3,329 |
+| 2 | 4 | | 1,103; 4,469 | 389; 3,145 |
+| 2 | 1 | 0.1 | 62; 4,099 | 293; 2,802 |
+| 1.5 | 1 | 0.1 | | 173; 2,832 |
+| 1.5 | 1 | 0.25 | 65; 4,094 | 654; 3,079 |
+| 1.5 | 1 | 0.5 | 476; 4,167 | 1,132; 3,411 |
+
+A rate for each host is too much in a large fleet and too little in a small one. The host's own answers scale with
+what it is used to, so we took 1.5, 1 and **an eighth**. It is a real trade: a backlog that goes faster hurts others more.
+
+**The slowest definite answer** after a silent cut was 1.24 s, which is a second's wait for a token and then a try that
+found the host silent. A retry now waits half a second at most.
+
+## The backlog after a rush
+The same happens without a fault. 8 hosts were offered 8,800 a second for 4 s, about 1.5 times what their hot keys allow.
+The p99 of the transactions due in each of the four seconds after it:
+
+| | p99, ms | never commit, of 50,000 |
+| --- | --- | --- |
+| one lane | 6,553, 4,948, 3,712, 2,889 | 0 |
+| each refusal by a lock costs four tokens | 4,707, 3,651, 2,820 | 0 |
+| who is refused a token goes to a lane of its own, with a growth of 1.25 | 5,304, 247, 25, 21 | 1,417 |
+| **the same with 1.5** | 3,739, 195, 344, 288 | 0 |
+| the same with 2 | 4,366, 628, 1,327, 1,283 | 2 |
+
+## Wrong guesses
+- That doomed retries did their harm while the host was away, by taking hot locks. A call to a host that is down fails
+  at once, and others' p99 was as low as ever.
+- That a lost guardian or witness would show. Neither did.
