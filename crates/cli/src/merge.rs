@@ -6,7 +6,7 @@ use amalgam_lab::{
     history::{Fault, History},
     report::Facts,
 };
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use crate::findings::{FACTS_FIELD, Findings, Outputs};
 
@@ -23,17 +23,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut parts = args.histories.iter().map(|path| {
-        let mut history = History::load(&[path])?;
-        let facts = history.header.unknown.remove(FACTS_FIELD).map(serde_json::from_value);
-        anyhow::Ok((history, facts.and_then(Result::ok).unwrap_or_default()))
-    });
-    let (mut history, mut facts) = parts.next().context("no history was given")??;
-    for part in parts {
-        let (other_history, other_facts) = part?;
-        history.merge(other_history)?;
-        facts = sum(facts, other_facts);
-    }
+    let mut facts = Vec::new();
+    let mut history = History::merge(args.histories.iter().map(|path| {
+        let mut part = History::load(&[path])?;
+        let own = part.header.unknown.remove(FACTS_FIELD).map(serde_json::from_value);
+        facts.push(own.and_then(Result::ok).unwrap_or_default());
+        Ok(part)
+    }))?;
+    let facts = facts.into_iter().reduce(sum).unwrap_or_default();
     history.faults.extend(args.faults);
     history.header.unknown.insert(FACTS_FIELD.into(), serde_json::to_value(&facts)?);
     args.outputs.deliver(&history, &Findings::new(&history, &facts, true))

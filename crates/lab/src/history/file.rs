@@ -18,16 +18,8 @@ impl History {
     /// Reads the files that the machines of one run recorded, and merges them.
     pub fn load(paths: &[impl AsRef<Path>]) -> anyhow::Result<Self> {
         let load = |path: &Path| Self::read(BufReader::with_capacity(1 << 20, File::open(path)?));
-        let mut merged: Option<Self> = None;
-        for path in paths.iter().map(AsRef::as_ref) {
-            let name = || path.display().to_string();
-            let history = load(path).with_context(name)?;
-            match &mut merged {
-                Some(merged) => merged.merge(history).with_context(name)?,
-                None => merged = Some(history),
-            }
-        }
-        merged.context("no history was given")
+        let paths = paths.iter().map(AsRef::as_ref);
+        Self::merge(paths.map(|path| load(path).with_context(|| path.display().to_string())))
     }
 
     /// Reads one history. An error names its line.
@@ -153,10 +145,10 @@ mod tests {
 
     #[test]
     fn merging_keeps_each_fault_once_and_the_worst_clock() {
-        let mut history = read(SAMPLE).unwrap();
-        history.merge(read(&SAMPLE.replace("seed", "clock_error_us")).unwrap()).unwrap();
+        let merge_with = |other: String| History::merge([read(SAMPLE), read(&other)]);
+        let history = merge_with(SAMPLE.replace("seed", "clock_error_us")).unwrap();
         assert_eq!((history.attempts.len(), history.faults.len()), (4, 2));
         assert_eq!(history.header.clock_error_us, Some(9));
-        assert!(history.merge(read(&SAMPLE.replace("two", "other")).unwrap()).is_err());
+        assert!(merge_with(SAMPLE.replace("two", "other")).is_err());
     }
 }

@@ -9,8 +9,10 @@ mod cell;
 mod file;
 mod run;
 
+use anyhow::Context;
 pub use attempt::{Attempt, AttemptId, Op, OpKind, Outcome, Reason, Txn};
 pub use cell::{Cell, CellId, Final, Key};
+use rayon::slice::ParallelSliceMut;
 pub use run::{Fault, FaultKind, Header, Service, State};
 use rustc_hash::FxHashMap;
 
@@ -33,8 +35,26 @@ impl History {
         Self { header, attempts: Vec::new(), faults: Vec::new(), finals: Vec::new() }
     }
 
-    /// Adds what another machine recorded of the same run.
-    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+    /// Joins what the machines of one run recorded. The parts are taken one at a time, since all
+    /// together may fill most of the memory.
+    pub fn merge(parts: impl IntoIterator<Item = anyhow::Result<Self>>) -> anyhow::Result<Self> {
+        let mut parts = parts.into_iter().peekable();
+        let mut whole = parts.next().context("no history was given")??;
+        if parts.peek().is_none() {
+            return Ok(whole);
+        }
+        for (number, part) in (2..).zip(parts) {
+            whole.append(part?).with_context(|| format!("history {number}"))?;
+        }
+        // Each machine reads the cells that its own attempts wrote, so the hot ones come twice.
+        whole.finals.par_sort_unstable_by(|a, b| a.cell.cmp(&b.cell));
+        whole.finals.dedup();
+        whole.finals.shrink_to_fit();
+        whole.name_cycles();
+        Ok(whole)
+    }
+
+    fn append(&mut self, other: Self) -> anyhow::Result<()> {
         let (ours, theirs) = (&mut self.header, other.header);
         anyhow::ensure!(
             (&ours.name, ours.hosts, &ours.services)
@@ -43,16 +63,12 @@ impl History {
         );
         ours.clock_error_us = ours.clock_error_us.max(theirs.clock_error_us);
         self.attempts.extend(other.attempts);
-        // Each machine reads the cells that its own attempts wrote, so the hot ones come twice.
         self.finals.extend(other.finals);
-        self.finals.sort_by(|a, b| a.cell.cmp(&b.cell));
-        self.finals.dedup();
         for fault in other.faults {
             if !self.faults.contains(&fault) {
                 self.faults.push(fault);
             }
         }
-        self.name_cycles();
         Ok(())
     }
 

@@ -233,7 +233,7 @@ mod tests {
         };
         assert_eq!(cycles(&here), [2, 1, 3]);
         elsewhere.attempts.push(attempt(9, 0, &[]));
-        here.merge(elsewhere).unwrap();
+        let here = History::merge([Ok(here), Ok(elsewhere)]).unwrap();
         assert_eq!(cycles(&here), [2, 1, 3, 4, 9]);
     }
 }
