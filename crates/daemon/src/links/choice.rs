@@ -13,7 +13,11 @@
 use std::io;
 
 use amalgam_core::Input;
-use amalgam_wire::HostId;
+use amalgam_wire::{
+    HostId,
+    frame::Framed,
+    peer::{Message, Ping},
+};
 
 use super::{
     ConnectionId, Links,
@@ -81,6 +85,10 @@ impl Links {
         }
         let peer = &mut self.peers[host as usize];
         peer.link = Some((id, greeting));
+        if peer.dial.is_some() && peer.queued.is_empty() {
+            // It was dialled ahead. Each core takes the other for a stranger until it has spoken.
+            Message::from(Ping {}).write(&mut peer.queued);
+        }
         if let Some(dial) = peer.dial.take().filter(|&dial| dial != id) {
             self.connections.remove(&dial);
         }

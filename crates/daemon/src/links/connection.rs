@@ -84,6 +84,11 @@ impl Connection {
         info.is_ok_and(|[_state, _congestion, retransmits]| retransmits > 0)
     }
 
+    /// Has the next acknowledgement wait for an answer to ride on. A failure costs only a packet.
+    pub fn delay_acks(&self) {
+        let _ = self.stream.socket.set_tcp_quickack(false);
+    }
+
     /// Reads and decrypts.
     pub fn read(&mut self, event: &Event, scratch: &mut [u8], poller: &Poller) -> io::Result<()> {
         let mut sealed = self.stream.read(event, scratch, poller)?;

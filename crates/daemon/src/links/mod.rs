@@ -1,4 +1,4 @@
-//! One link to each peer, made when there is something to say.
+//! One link to each peer, made soon after the start or when there is something to say.
 //!
 //! Messages on a link keep their order. When a link breaks or cannot be made, whatever was queued
 //! is dropped and the core hears `LinkLost`. Nothing is ever sent twice.
@@ -7,6 +7,8 @@
 //! links early would make a loss of every short stall. So a link that is stuck stays, and a second
 //! connection is dialled beside it, which replaces it only by getting through first.
 
+mod acks;
+mod ahead;
 mod choice;
 mod connection;
 #[cfg(test)]
@@ -22,6 +24,8 @@ use std::{
     time::Duration,
 };
 
+use acks::Acks;
+use ahead::Ahead;
 use amalgam_core::{Input, Time};
 use amalgam_wire::{HostId, frame::Framed, peer::Message};
 use anyhow::Context as _;
@@ -74,6 +78,8 @@ pub(crate) struct Links {
     connections: FxHashMap<ConnectionId, Connection>,
     opened: ConnectionId,
     timers: BTreeSet<(Time, Timer)>,
+    ahead: Ahead,
+    acks: Acks,
     /// Those with new messages in this turn.
     addressed: Vec<HostId>,
     /// Those with something to write in this turn.
@@ -95,6 +101,7 @@ struct Peer {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
+    Ahead,
     Redial(HostId),
     Connect(ConnectionId),
     Handshake(ConnectionId),
@@ -127,7 +134,9 @@ impl Links {
             peers: peers.collect(),
             connections: FxHashMap::default(),
             opened: 0,
-            timers: BTreeSet::new(),
+            timers: BTreeSet::from([(Time(0), Timer::Ahead)]),
+            ahead: Ahead::new(config),
+            acks: Acks::default(),
             addressed: Vec::new(),
             due: Vec::new(),
             quiet_until: Time(0),
@@ -159,6 +168,7 @@ impl Links {
     pub fn on_ready(&mut self, id: ConnectionId, event: &Event, turn: &mut Turn) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let read = connection.read(event, &mut turn.scratch, &turn.poller);
+        self.acks.heard(id);
         if event.is_writable() || connection.tls.wants_write() {
             self.due.push(id);
         }
@@ -193,12 +203,16 @@ impl Links {
                 Some(Ok(false)) | None => {}
             }
         }
+        for id in self.acks.take_lapsed(turn.now) {
+            self.connections.get(&id).inspect(|connection| connection.delay_acks());
+        }
         writes
     }
 
     fn fire(&mut self, timer: Timer, turn: &mut Turn) {
         let connection = |id| self.connections.get(&id);
         match timer {
+            Timer::Ahead => self.dial_ahead(turn),
             Timer::Redial(host) => self.addressed.push(host),
             Timer::Connect(id) if connection(id).is_none_or(Connection::is_connected) => {}
             Timer::Handshake(id) if connection(id).is_none_or(Connection::is_link) => {}
@@ -296,7 +310,12 @@ impl Links {
             self.connections.retain(|_, other| other.stage != Stage::Spare(host));
             self.lose(host, turn);
         } else if peer.dial.take_if(|dial| *dial == id).is_some() && peer.link.is_none() {
-            self.lose(host, turn);
+            if peer.queued.is_empty() {
+                // Nobody was waiting for it. Its end may have taken it for the link, though.
+                peer.losses += 1;
+            } else {
+                self.lose(host, turn);
+            }
         }
     }
 

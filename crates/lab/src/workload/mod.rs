@@ -36,8 +36,8 @@ pub struct Workload {
     /// For how long
     #[arg(long, default_value_t = 10.0, value_parser = positive)]
     pub seconds: f64,
-    /// The rate rises from nothing over so many first seconds. Hundreds of hosts need that, to make
-    /// their links
+    /// The rate rises from nothing over so many first seconds. Hundreds of hosts on one machine need
+    /// that, to make their links
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub ramp: u32,
     /// The same seed gives the same traffic

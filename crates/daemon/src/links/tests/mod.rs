@@ -19,6 +19,7 @@ struct End {
     links: Links,
     turn: Turn,
     heard: Vec<(HostId, u64)>,
+    pinged_by: Vec<HostId>,
     losses: usize,
     expects_nonsense: bool,
 }
@@ -28,7 +29,14 @@ impl End {
         let turn = Turn::new().unwrap();
         let patience = Duration::from_secs(30);
         let links = Links::listen(config, patience, Box::new(()), &turn.poller).unwrap();
-        Self { links, turn, heard: Vec::new(), losses: 0, expects_nonsense: false }
+        Self {
+            links,
+            turn,
+            heard: Vec::new(),
+            pinged_by: Vec::new(),
+            losses: 0,
+            expects_nonsense: false,
+        }
     }
 
     fn say(&mut self, to: HostId, sequence: u64) {
@@ -52,6 +60,7 @@ impl End {
                 Input::Message(from, Message::MayForget(it)) => {
                     self.heard.push((from, it.below.sequence));
                 }
+                Input::Message(from, Message::Ping(_)) => self.pinged_by.push(from),
                 Input::LinkLost(_) => self.losses += 1,
                 other if !self.expects_nonsense => panic!("nobody said {other:?}"),
                 _ => {}
@@ -182,6 +191,28 @@ fn what_was_queued_for_a_failed_dial_is_never_sent_and_the_next_dial_waits() {
     ends[0].turn.now = ends[0].turn.now + REDIAL_PAUSE;
     run_until(&mut ends, |ends| !ends[1].heard.is_empty());
     assert_eq!(ends[1].heard, [(0, 2)]);
+}
+
+/// Hosts 0 and 1 share a machine, and host 2 has one of its own.
+fn two_machines(directory: &Path) -> Vec<HostConfig> {
+    let (layout, mut sites) = (Layout(directory.to_owned()), setup::loopback_sites(2).unwrap());
+    sites.extend(setup::loopback_sites(1).unwrap());
+    setup::init(&layout, &sites, Some(1), &Settings::default()).unwrap();
+    (0..3).map(|host| HostConfig::load(&layout.config(host)).unwrap()).collect()
+}
+
+#[test]
+fn hosts_link_ahead_to_other_machines_and_a_peer_that_is_not_there_yet_is_no_loss() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = two_machines(directory.path());
+    let mut ends = vec![End::start(&configs[0]), End::start(&configs[1])];
+    let is_at_rest = |end: &End| end.links.opened == 1 && end.links.connections.is_empty();
+    run_until(&mut ends, |ends| ends.iter().all(is_at_rest));
+
+    ends.push(End::start(&configs[2]));
+    run_until(&mut ends, |ends| ends[0].pinged_by == [2] && ends[1].pinged_by == [2]);
+    assert!(ends[0].links.peers[1].link.is_none());
+    assert!(ends.iter().all(|end| end.losses == 0));
 }
 
 #[test]
