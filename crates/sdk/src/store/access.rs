@@ -160,7 +160,7 @@ impl Drop for Waiting<'_> {
     }
 }
 
-/// What a handler passes is often a slice of a frame, and keeping that would keep the whole buffer.
+/// What a handler passes is often a slice of its request, and keeping that would keep all of it.
 fn copy(bytes: impl AsRef<[u8]>) -> Bytes {
     Bytes::copy_from_slice(bytes.as_ref())
 }

@@ -98,7 +98,7 @@ impl Machine {
         Self {
             durability,
             phase: Phase::Attaching,
-            values: Values::new(),
+            values: Values::default(),
             parts: FxHashMap::default(),
             locks: LockTable::new(),
             writer: Writer::default(),
@@ -305,12 +305,7 @@ impl Machine {
     fn end(&mut self, txn: TxnId, committed: bool) {
         let Some(part) = self.parts.remove(&txn) else { return };
         if committed {
-            for (key, value) in part.writes {
-                match value {
-                    Some(value) => self.values.insert(key, value),
-                    None => self.values.swap_remove(&key),
-                };
-            }
+            part.writes.into_iter().for_each(|(key, value)| self.values.set(key, value));
         }
         self.writer.retire(&part.redo);
         self.locks.release(txn);

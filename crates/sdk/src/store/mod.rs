@@ -13,6 +13,7 @@ mod machine;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod values;
 mod writer;
 
 use std::{
@@ -25,22 +26,19 @@ use std::{
 
 use amalgam_wire::local::{Invoke, Notice};
 use bytes::Bytes;
-use indexmap::IndexMap;
 
 use self::access::Shared;
 pub use self::{
     access::Access,
     batch::ENTRY_BYTES_MAX,
     machine::{Hurdle, Machine, Operation, Step},
+    values::Values,
 };
 use crate::{
     Caller, Result,
     link::{Link, Socket, lock},
     server::{Alarm, Handlers, keep_connected},
 };
-
-/// Its order depends on what was inserted and removed, never on a hash.
-type Values = IndexMap<Bytes, Bytes>;
 
 /// `None` deletes.
 type Writes = BTreeMap<Bytes, Option<Bytes>>;

@@ -34,7 +34,7 @@ pub(super) struct InDoubt {
 impl Recovery {
     pub fn new(attached: &Attached) -> Self {
         Self {
-            values: Values::new(),
+            values: Values::default(),
             in_doubt: attached.in_doubt.iter().map(|&txn| (txn, InDoubt::default())).collect(),
             next: attached.next,
             backlog: Vec::new(),
@@ -67,16 +67,14 @@ impl Recovery {
 
     fn fill_in(&mut self, key: Bytes, value: Bytes) {
         if !self.deleted.contains(&key) {
-            self.values.entry(key).or_insert(value);
+            self.values.set_if_absent(key, value);
         }
     }
 
     fn redo(&mut self, key: Bytes, value: Option<Bytes>) {
-        if let Some(value) = value {
-            self.values.insert(key, value);
-        } else {
-            self.values.swap_remove(&key);
-            self.deleted.insert(key);
+        if value.is_none() {
+            self.deleted.insert(key.clone());
         }
+        self.values.set(key, value);
     }
 }

@@ -64,6 +64,11 @@ impl Rig {
         Self::start(Durability::Recoverable, log, self.tail, voted, self.committed.clone())
     }
 
+    fn contents(&self) -> BTreeMap<Bytes, Bytes> {
+        let all = self.machine.values().walk(values::Cursor::START);
+        all.map(|(_, key, value)| (key.clone(), value.clone())).collect()
+    }
+
     fn tell(&mut self, notice: impl Into<Notice>) {
         self.machine.handle_notice(&notice.into()).unwrap();
         self.serve_requests();
@@ -253,7 +258,7 @@ fn a_stale_chunk_does_not_bring_back_a_deleted_key() {
     rig.end(4, true);
     // The chunk with "c" lies above the redo of 5, and the delete below it.
     rig.checkpoint();
-    assert!(!rig.restarted().machine.values().contains_key(&b"c"[..]));
+    assert!(rig.restarted().machine.values().get(b"c").is_none());
     rig.end(5, true);
     rig.checkpoint();
     assert_eq!(rig.restarted().machine.values(), rig.machine.values());
@@ -293,19 +298,27 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
     prop::collection::vec(event, 100)
 }
 
+/// A checkpoint must cope with changes within a shard, and with going on to the next.
+fn keys_in_two_shards() -> Vec<Bytes> {
+    let keys = (0..).map(|number| Bytes::from(format!("{number}")));
+    let of = |shard| keys.clone().filter(move |key| values::shard_of(key) == shard);
+    of(0).take(4).chain(of(1).take(2)).collect()
+}
+
 proptest! {
     #[test]
     fn a_crash_at_any_step_recovers_exactly_what_committed(events in events()) {
         let mut rig = Rig::new(Durability::Recoverable);
         let mut slots = [0, 1, 2].map(|txn| (txn, Writes::new()));
-        let mut expected = Values::new();
+        let mut expected = BTreeMap::new();
+        let keys = keys_in_two_shards();
         let renew = |slot: &mut (u64, Writes)| std::mem::replace(slot, (slot.0 + 3, Writes::new()));
         for (step, event) in events.into_iter().enumerate() {
             let has_voted = |slot: &(u64, Writes)| rig.voted.contains_key(&id(slot.0));
             match event {
                 Event::Write { slot, .. } if has_voted(&slots[slot]) => {}
                 Event::Write { slot, key, delete } => {
-                    let key = Bytes::from(vec![key]);
+                    let key = keys[usize::from(key)].clone();
                     let value = (!delete).then(|| Bytes::from(vec![step as u8; LARGE]));
                     match rig.run(slots[slot].0, &Operation::Write(key.clone(), value.clone())) {
                         Step::Wait(hurdle) => rig.machine.withdraw(hurdle),
@@ -328,8 +341,8 @@ proptest! {
                     lost.for_each(|slot| _ = renew(slot));
                 }
             }
-            prop_assert!(rig.machine.values() == &expected, "live, at step {step}");
-            prop_assert!(rig.restarted().machine.values() == &expected, "recovered, at step {step}");
+            prop_assert!(rig.contents() == expected, "live, at step {step}");
+            prop_assert!(rig.restarted().contents() == expected, "recovered, at step {step}");
         }
     }
 }

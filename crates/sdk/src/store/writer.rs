@@ -18,7 +18,7 @@ use amalgam_wire::{
     local::{Force, MoveTail, Request, Write},
 };
 
-use super::{Values, batch::Batch};
+use super::{Values, batch::Batch, values::Cursor};
 
 /// The machine has one question open at most, so it needs only one tag.
 pub(super) const TAG: u64 = 1;
@@ -54,9 +54,8 @@ enum Checkpoint {
     Idle,
     /// Until no undecided redo lies below `floor`.
     Waiting { floor: Lsn },
-    /// Has yet to copy the first `left` values. It goes backwards, because a delete moves the last
-    /// value into the gap: that may get copied twice, but is never missed.
-    Copying { base: Lsn, left: usize },
+    /// Has yet to copy the values from `next` on.
+    Copying { base: Lsn, next: Cursor },
     /// Until its last chunk is forced.
     Copied { base: Lsn },
 }
@@ -125,19 +124,17 @@ impl Writer {
 
     /// Takes the checkpoint's turn.
     pub fn write_chunk(&mut self, values: &Values, out: &mut VecDeque<Request>) {
-        let Checkpoint::Copying { base, left } = self.checkpoint else { return };
+        let Checkpoint::Copying { base, next } = self.checkpoint else { return };
         let mut chunk = Batch::default();
-        let last = values[..left.min(values.len())].iter().rposition(|(key, value)| {
-            chunk.push((key, Some(value)));
-            chunk.is_full()
-        });
-        self.checkpoint = match last {
-            Some(left @ 1..) => {
+        self.checkpoint = Checkpoint::Copied { base };
+        for (next, key, value) in values.walk(next) {
+            if chunk.is_full() {
+                self.checkpoint = Checkpoint::Copying { base, next };
                 self.turns.push_back(Turn::Checkpoint);
-                Checkpoint::Copying { base, left }
+                break;
             }
-            _ => Checkpoint::Copied { base },
-        };
+            chunk.push((key, Some(value)));
+        }
         if !chunk.is_empty() {
             self.write(None, &mut chunk, out);
         }
@@ -148,7 +145,7 @@ impl Writer {
         let Checkpoint::Waiting { floor } = self.checkpoint else { return };
         let base = self.undecided.first().copied().unwrap_or(self.next);
         if base >= floor {
-            self.checkpoint = Checkpoint::Copying { base, left: usize::MAX };
+            self.checkpoint = Checkpoint::Copying { base, next: Cursor::START };
             self.want_turn(Turn::Checkpoint);
         }
     }
