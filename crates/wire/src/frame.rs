@@ -29,8 +29,8 @@ pub trait Framed: Sized {
     /// Appends the frame to `buffer`.
     fn write(&self, buffer: &mut BytesMut);
 
-    /// Takes the first frame off `buffer`, if all of it is there. Its byte fields share the
-    /// buffer's memory, so copy what is kept for long.
+    /// Takes the first frame off `buffer`, if all of it is there. Its byte fields are copies:
+    /// for the usual small frame that is cheaper than sharing, and they keep no buffer alive.
     fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError>;
 }
 
@@ -45,8 +45,10 @@ macro_rules! framed {
             }
 
             fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError> {
-                let Some(body) = take_body(buffer)? else { return Ok(None) };
-                <$frame>::decode(body.freeze())?.$field.map(Some).ok_or(FrameError::UnknownKind)
+                let Some(body) = first_body(buffer)? else { return Ok(None) };
+                let frame = <$frame>::decode(body)?;
+                buffer.advance(HEADER_BYTES + body.len());
+                frame.$field.map(Some).ok_or(FrameError::UnknownKind)
             }
         }
     };
@@ -56,17 +58,13 @@ framed!(local::Request, local::RequestFrame, request);
 framed!(local::Notice, local::NoticeFrame, notice);
 framed!(peer::Message, peer::MessageFrame, message);
 
-fn take_body(buffer: &mut BytesMut) -> Result<Option<BytesMut>, FrameError> {
+fn first_body(buffer: &[u8]) -> Result<Option<&[u8]>, FrameError> {
     let Some(header) = buffer.first_chunk() else { return Ok(None) };
     let len = u32::from_le_bytes(*header) as usize;
     if len > FRAME_BYTES_MAX {
         return Err(FrameError::Oversized(len));
     }
-    if buffer.len() < HEADER_BYTES + len {
-        return Ok(None);
-    }
-    buffer.advance(HEADER_BYTES);
-    Ok(Some(buffer.split_to(len)))
+    Ok(buffer.get(HEADER_BYTES..HEADER_BYTES + len))
 }
 
 #[cfg(test)]

@@ -37,7 +37,8 @@ impl Stream {
         context: &mut Context<'_>,
         incoming: &mut BytesMut,
     ) -> Poll<io::Result<usize>> {
-        if incoming.capacity() - incoming.len() < READ_BYTES_MIN {
+        // An empty buffer goes back to its start, so that small frames touch only its first page.
+        if incoming.is_empty() || incoming.capacity() - incoming.len() < READ_BYTES_MIN {
             incoming.reserve(BUFFER_BYTES);
         }
         let room = incoming.capacity() - incoming.len();

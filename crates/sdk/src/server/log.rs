@@ -104,7 +104,7 @@ impl Scan {
         scan
     }
 
-    /// The next record. Its bytes share a whole page's memory, so copy what is kept.
+    /// The next record.
     pub async fn next(&mut self) -> Result<Option<LogRecord>> {
         while let (0, Some(asked)) = (self.page.len(), &mut self.next_page) {
             let answer = asked.await;

@@ -216,15 +216,11 @@ impl Group {
         }
     }
 
-    fn handle_append(&mut self, from: Seat, mut append: Append, turn: &mut Turn) {
+    fn handle_append(&mut self, from: Seat, append: Append, turn: &mut Turn) {
         self.election.note_leader(turn.now, self.seat, from, self.node.term());
         let fits = append.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
         if !fits || turn.disk.is_overloaded() {
             return turn.out.count("appends_shed");
-        }
-        // The window outlives the message, and a slice would keep a whole receive buffer alive.
-        for entry in &mut append.entries {
-            entry.batch = Bytes::copy_from_slice(&entry.batch);
         }
         self.node.receive(from, append.into());
     }
