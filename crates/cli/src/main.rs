@@ -25,6 +25,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// The C library's took a sixth of a busy daemon's time. `journal/cpu.md` has the figures.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Where a local cluster is, unless a command is told otherwise.
 const DEFAULT_DIRECTORY: &str = ".amalgam";
 
