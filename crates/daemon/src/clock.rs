@@ -18,7 +18,6 @@ pub struct Clock {
     started_at: Time,
     alarm: TimerFd,
     rings_at: Time,
-    near: std::time::Duration,
 }
 
 impl Clock {
@@ -27,15 +26,7 @@ impl Clock {
         let alarm = TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?;
         poller.watch(alarm.as_fd(), Source::Wake)?;
         let started_at = Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(Self {
-            started: Instant::now(),
-            started_at,
-            alarm,
-            rings_at: Time(0),
-            near: std::time::Duration::from_micros(
-                std::env::var("NEAR").map_or(0, |it| it.parse().unwrap()),
-            ),
-        })
+        Ok(Self { started: Instant::now(), started_at, alarm, rings_at: Time(0) })
     }
 
     pub fn now(&self) -> Time {
@@ -49,10 +40,7 @@ impl Clock {
         if due <= now {
             return Ok(Wait::Over);
         }
-        if self.rings_at <= now
-            || due < self.rings_at
-            || (due > self.rings_at && self.rings_at.since(now) < self.near)
-        {
+        if self.rings_at <= now || due < self.rings_at {
             let delay = due.since(now);
             self.alarm.set(Expiration::OneShot(delay.into()), TimerSetTimeFlags::empty())?;
             self.rings_at = due;
