@@ -102,7 +102,7 @@ fn show_costs() -> anyhow::Result<bool> {
         );
     }
     println!("\nFor each transaction of a busy cluster, by the time of a round trip:");
-    for (round_trip_us, hot_permille) in [(1500, 0), (1500, 600), (2500, 600)] {
+    for (round_trip_us, hot_permille) in [(1500, 0), (1500, 600), (2300, 600)] {
         let (round_trip, keys) = (Duration::from_micros(round_trip_us), ["even", "hot"]);
         let Traffic { latencies, counters } = amalgam_sim::traffic(1, round_trip, hot_permille)?;
         let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
@@ -116,6 +116,6 @@ fn show_costs() -> anyhow::Result<bool> {
 }
 
 fn is_cost(counter: &str) -> bool {
-    let others = ["sim_packets", "fsyncs", "forces", "confirmations", "hedges", "heralds"];
+    let others = ["sim_packets", "fsyncs", "forces", "forces_rushed", "commits_heralded"];
     counter.starts_with("messages_") || others.contains(&counter)
 }

@@ -231,6 +231,7 @@ impl Host {
             Message::Hurry(hurry) => txns.hurry(hurry.txn),
             Message::Replaced(replaced) => txns.handle_replaced(cx, replaced),
             Message::Commit(commit) => txns.handle_commit(cx, from, commit),
+            Message::Stored(stored) => txns.handle_stored(cx, from, stored),
             Message::Abort(abort) => txns.handle_abort(cx, from, abort),
             Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),
             Message::Finish(finish) => txns.finish(cx, finish.txn),
@@ -277,6 +278,7 @@ impl Host {
             }
             Event::Confirmed(ticket) => txns.handle_confirmed(cx, ticket),
             Event::Advanced(group) => txns.answer_questions(cx, group),
+            Event::Stored(hosts, stored) => txns.send_stored(cx, hosts, stored),
             Event::Read(token, records) => streams.handle_read(cx, token, records),
         }
     }

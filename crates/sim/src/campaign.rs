@@ -25,6 +25,7 @@ pub const RARE_PATHS: &[&str] = &[
     "calls_out_of_order",
     "checkpoints",
     "cleanings",
+    "commits_heralded",
     "commits_learned_by_asking",
     "confirmations_refuted",
     "decisions_too_late",

@@ -179,6 +179,11 @@ impl SharedLog {
         }
     }
 
+    /// The next sync does not wait for the pace.
+    pub fn rush(&mut self) {
+        self.next_force_at = Time::default();
+    }
+
     /// Reads frames, synced or not, of segments that are not released. [`LogEvent::Read`] follows.
     pub fn read(&mut self, token: u64, frames: Vec<Location>) {
         let oldest_segment = frames.iter().map(|frame| frame.segment).fold(self.head(), u64::min);

@@ -16,8 +16,9 @@ use std::collections::VecDeque;
 
 use amalgam_wire::{
     HostId, Lsn,
+    peer::Stored,
     record::{Data, Record},
-    replica::GroupMessage,
+    replica::{GroupMessage, Herald},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -59,6 +60,8 @@ pub enum Event {
     Confirmed(Ticket),
     /// The ledger of this guarded group has moved on.
     Advanced(HostId),
+    /// This replica has a decision on its disk, and was asked to tell these hosts.
+    Stored(Vec<HostId>, Stored),
     /// The records that were asked for under this token, in order and without gaps.
     Read(u64, Vec<Data>),
 }
@@ -157,6 +160,12 @@ impl Replicas {
     /// Asks for all records so far to be on the disks of a majority.
     pub fn force(&mut self) -> Ticket {
         self.writer.force()
+    }
+
+    /// Spends fsyncs to finish the force that was just asked for sooner. If that is for a decision,
+    /// the replicas may also tell some hosts when they have it.
+    pub fn rush(&mut self, herald: Option<Herald>) {
+        self.writer.rush(herald);
     }
 
     /// Asks a majority, afresh, whether this copy of the host is the current one. Writes nothing.

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     record::{Record, RecordFrame},
-    replica::{Batch, BatchId},
+    replica::{Batch, BatchId, Herald},
 };
 use bytes::Bytes;
 use prost::Message;
@@ -49,6 +49,7 @@ pub struct Writer {
     /// Since the last flush.
     has_written: u64,
     has_forced: bool,
+    rush: Option<Vec<Herald>>,
 }
 
 impl Writer {
@@ -80,6 +81,10 @@ impl Writer {
         ticket
     }
 
+    pub fn rush(&mut self, herald: Option<Herald>) {
+        self.rush.get_or_insert_default().extend(herald);
+    }
+
     pub fn confirm(&mut self) -> Ticket {
         let ticket = self.next_ticket();
         *self.unpolled.insert(ticket)
@@ -103,6 +108,12 @@ impl Writer {
                 turn.out.count("confirmations");
                 self.confirmations.push_back((ticket, group.poll_all(turn)));
             }
+        }
+        if let Some(heralds) = self.rush.take()
+            && self.has_proposed_all()
+        {
+            turn.out.count("forces_rushed");
+            group.rush(heralds, turn);
         }
         self.observe(group, turn);
     }
@@ -139,6 +150,11 @@ impl Writer {
             return Some(Time::default());
         }
         self.gathered_until
+    }
+
+    /// Every record so far is in the log, of which the ward is the leader.
+    fn has_proposed_all(&self) -> bool {
+        self.open.is_some() && self.gathered.is_empty() && self.proposed == self.sealed.len()
     }
 
     fn next_ticket(&mut self) -> Ticket {

@@ -35,6 +35,10 @@ pub(super) struct Branch {
     /// The forces and confirmations that its vote must wait for.
     pub proofs_pending: u32,
     pub hearings: Vec<Hearing>,
+    /// The hosts of its subtree on which others wait for it, until it has voted.
+    pub pressed: Vec<HostId>,
+    /// The replicas that have said that they have its decision, and the incarnations that each knew.
+    pub heralds: Vec<(HostId, Vec<u64>)>,
     pub inquiry: Inquiry,
     pub haste: Haste,
     /// Where it got its token, if it is the root of a retry.
@@ -206,6 +210,8 @@ impl Branch {
             early_forces: 0,
             proofs_pending: 0,
             hearings: Vec::new(),
+            pressed: Vec::new(),
+            heralds: Vec::new(),
             inquiry: Inquiry::default(),
             haste: Haste::None,
             lane: None,

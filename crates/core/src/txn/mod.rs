@@ -2,9 +2,9 @@
 //!
 //! Each host keeps a [`Branch`] for every transaction that has touched it, and the files follow its
 //! life: [`owner`] begins it, [`call`] grows the tree, [`vote`] collects the votes, and [`end`]
-//! commits or aborts. [`early`] and [`witness`] each take a wait off that walk. When it is
-//! interrupted, [`watch`] notices, and [`inquiry`] asks the
-//! birth group what happened. [`forget`] trims the record of old commits. Under overload,
+//! commits or aborts. [`early`], [`witness`] and [`pressed`] each take a wait off that walk. When
+//! it is interrupted, [`watch`] notices, and [`inquiry`] asks the birth group what happened.
+//! [`forget`] trims the record of old commits. Under overload,
 //! [`window`] limits what begins, and the rest waits in the [`lobby`].
 
 mod branch;
@@ -16,6 +16,7 @@ mod hurry;
 mod inquiry;
 mod lobby;
 mod owner;
+mod pressed;
 mod retries;
 mod vote;
 mod watch;

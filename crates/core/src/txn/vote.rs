@@ -114,6 +114,7 @@ impl Manager {
         } else {
             branch.subordinates.swap_remove(at);
         }
+        branch.note_pressed(voted.pressed);
         self.advance(cx, voted.txn);
     }
 
@@ -163,6 +164,7 @@ impl Manager {
             branch.since = cx.now;
             cx.replicas.write(Decided { txn }.into());
             self.forces.push(cx.replicas.force(), Proved::Decision(txn));
+            branch.rush_decision(cx);
         } else if round.needs_proof {
             self.prove(cx, txn);
         } else {
@@ -183,6 +185,9 @@ impl Manager {
             branch.records = Records::Prepared;
             cx.replicas.write(Prepared { txn }.into());
             self.forces.push(cx.replicas.force(), proved);
+            if branch.is_pressed() {
+                cx.replicas.rush(None);
+            }
         } else {
             self.confirmations.push(cx.replicas.confirm(), proved);
         }
@@ -195,8 +200,9 @@ impl Manager {
             && branch.subordinates.is_empty()
             && branch.calls.is_empty());
         let Branch { strongest, delayed, .. } = *branch;
-        let (vote, again) = (strongest.into(), round.again);
-        cx.send(superior, Voted { txn, round: round.number, vote, stays, again, delayed });
+        let (vote, again, pressed) =
+            (strongest.into(), round.again, branch.take_pressed(cx.config.host));
+        cx.send(superior, Voted { txn, round: round.number, vote, stays, again, delayed, pressed });
         if stays {
             branch.phase = Phase::Voted(round.number);
             branch.promised = true;

@@ -5,6 +5,7 @@ mod commit;
 mod early;
 mod offers;
 mod overload;
+mod pressed;
 mod stage;
 mod stalls;
 mod survival;

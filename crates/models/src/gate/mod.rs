@@ -28,6 +28,8 @@ enum Rule {
     StartOverWhenOutranked,
     /// What an incarnation said counts for nothing with those who know of a newer one.
     Void,
+    /// The same goes for a host outside the group that counts acknowledgements.
+    VoidForListeners,
     /// The same goes for its answers at the gate.
     VoidAnswers,
     /// Those answers bring back what the asker once knew of the others' incarnations.
@@ -53,11 +55,18 @@ struct Gate {
     faults: Vec<Fault>,
     campaigns_max: u8,
     check_progress: bool,
+    /// A pressed host hears every acknowledgement too, however long ago its leader gave up.
+    has_listener: bool,
 }
 
 impl Gate {
     fn new(faults: &[Fault], campaigns_max: u8) -> Self {
-        Self { without: None, faults: faults.to_vec(), campaigns_max, check_progress: false }
+        let faults = faults.to_vec();
+        Self { without: None, faults, campaigns_max, check_progress: false, has_listener: false }
+    }
+
+    fn with_listener(self) -> Self {
+        Self { has_listener: true, ..self }
     }
 
     fn without(self, rule: Rule) -> Self {
@@ -200,6 +209,17 @@ fn it_is_safe_when_a_replica_forgets_while_another_is_at_the_gate() {
 fn it_is_safe_with_two_empty_disks_or_an_old_copy() {
     holds(&[Wipe, Wipe], 0);
     holds(&[Replace, RollBack], 0);
+}
+
+#[test]
+fn a_listener_may_count_acknowledgements_if_it_minds_their_incarnations() {
+    let once = [RollBack, Wipe, Replace].map(|fault| Gate::new(&[fault], 1));
+    let twice = [[RollBack; 2], [Restart, RollBack], [Wipe; 2], [Replace, RollBack]];
+    for gate in once.into_iter().chain(twice.map(|faults| Gate::new(&faults, 0))) {
+        assert_eq!(broken_property(gate.with_listener()), None);
+    }
+    let careless = Gate::new(&[RollBack], 0).with_listener().without(Rule::VoidForListeners);
+    assert_eq!(broken_property(careless), Some(DURABLE));
 }
 
 #[test]

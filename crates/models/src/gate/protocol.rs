@@ -144,8 +144,14 @@ impl Group {
             (_, Step::Suffer(fault)) => self.suffer(rules, me, fault),
             (_, Step::Stop) => self.replicas[me] = Replica::default(),
         }
+        if rules.has_listener {
+            self.listen(rules);
+        }
         let replicas = &self.replicas;
-        self.promises.retain(|promise| replicas.iter().any(|it| it.may_yet_count(promise.to)));
+        self.promises.retain(|promise| {
+            rules.has_listener && promise.to.1 == Role::Leader
+                || replicas.iter().any(|it| it.may_yet_count(promise.to))
+        });
         self.requests.retain(|request| {
             request.role == Role::Leader
                 || replicas.iter().any(|it| it.may_yet_count(request.round()))
@@ -220,11 +226,37 @@ impl Group {
         if *role == Role::Candidate {
             self.lead(me);
         } else {
-            let (short, long) = (disk.log.min(self.committed), disk.log.max(self.committed));
-            self.diverged |= short & long != short;
-            (self.committed, *role) = (long, Role::Follower);
+            *role = Role::Follower;
+            self.commit(self.replicas[me].disk.log);
         }
         Some(())
+    }
+
+    /// The listener commits at the first moment at which it could. A leader's request stands for its
+    /// own acknowledgement. The real one is stricter, and wants all three to know the same.
+    fn listen(&mut self, rules: &Gate) {
+        for request in self.requests.clone().into_iter().filter(|it| it.role == Role::Leader) {
+            let own = Promise { to: request.round(), from: request.from, known: request.known };
+            let others = self.promises.iter().copied().filter(|promise| promise.to == own.to);
+            let all: Vec<_> = others.chain([own]).collect();
+            let agree = |one: &Promise, other: &Promise| {
+                let outdates = |knower: &Promise, maker: &Promise| {
+                    knower.known[maker.from as usize] > maker.known[maker.from as usize]
+                };
+                let is_void = outdates(one, other) || outdates(other, one);
+                one.from != other.from && !(is_void && rules.keeps(Rule::VoidForListeners))
+            };
+            let has_third = |one, other| all.iter().any(|it| agree(it, one) && agree(it, other));
+            if all.iter().any(|one| all.iter().any(|it| agree(one, it) && has_third(one, it))) {
+                self.commit(request.log);
+            }
+        }
+    }
+
+    fn commit(&mut self, log: Log) {
+        let (short, long) = (log.min(self.committed), log.max(self.committed));
+        self.diverged |= short & long != short;
+        self.committed = long;
     }
 
     fn suffer(&mut self, rules: &Gate, me: usize, fault: Fault) {

@@ -71,7 +71,7 @@ impl Moment {
                 Message::Call(_) | Message::Return(_) => Self::Called,
                 Message::Prepare(_) => Self::VotesAsked,
                 Message::Voted(_) => Self::Voted,
-                Message::Commit(_) => Self::CommitSent,
+                Message::Commit(_) | Message::Stored(_) => Self::CommitSent,
                 Message::Abort(_) => Self::AbortSent,
                 Message::Inquire(_) | Message::Verdicts(_) => Self::OutcomeAsked,
                 Message::Deadlock(_) => Self::DeadlockSought,

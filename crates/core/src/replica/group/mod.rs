@@ -5,6 +5,7 @@
 //! - [`election`]: when it campaigns, and whom it hears out;
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
 //! - [`thrift`]: asking only a majority promptly;
+//! - [`rush`]: sparing nothing when others wait for a transaction's locks;
 //! - [`pull`] and [`holder`]: copying a better log from another replica.
 
 mod election;
@@ -13,6 +14,7 @@ mod holder;
 mod leader;
 mod post;
 mod pull;
+mod rush;
 mod thrift;
 
 use std::time::Duration;
@@ -203,6 +205,7 @@ impl Group {
             _ if self.gate.is_some() => {}
             Body::Append(append) => self.handle_append(from, append, turn),
             Body::Appended(appended) => self.handle_appended(from, appended, turn),
+            Body::Rush(rush) => self.handle_rush(rush, turn),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass, turn),
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),

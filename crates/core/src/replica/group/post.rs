@@ -1,14 +1,18 @@
 //! Sending: each message leaves once the disk holds what it promises.
 
+use std::collections::VecDeque;
+
 use amalgam_wire::{
     HostId,
+    peer::Stored,
     replica::{Appended, Ballot, Body, GroupMessage},
 };
 
 use super::Group;
 use crate::{
+    Outbox,
     log::Location,
-    replica::{Seat, Turn},
+    replica::{Event, Seat, Turn},
 };
 
 /// Beyond this a message is dropped, as the network might have.
@@ -20,14 +24,35 @@ pub struct Post {
     pub term_frame: Option<Location>,
     /// The frame that holds the present term and incarnations.
     pub promises_frame: Option<Location>,
-    held: Vec<(Option<Location>, HostId, GroupMessage)>,
+    held: Vec<(Option<Location>, Word)>,
+}
+
+pub enum Word {
+    ToReplica(HostId, GroupMessage),
+    ToHosts(Vec<HostId>, Stored),
 }
 
 impl Post {
+    pub fn hold(&mut self, frame: Option<Location>, word: Word, turn: &mut Turn) {
+        if turn.disk.is_durable(frame) {
+            word.give(turn.out, turn.events);
+        } else if self.held.len() < HELD_MAX {
+            self.held.push((frame, word));
+        }
+    }
+
     pub fn release(&mut self, turn: &mut Turn) {
-        let due = self.held.extract_if(.., |&mut (frame, ..)| turn.disk.is_durable(frame));
-        for (_, to, message) in due {
-            turn.out.send(to, message);
+        for (_, word) in self.held.extract_if(.., |&mut (frame, _)| turn.disk.is_durable(frame)) {
+            word.give(turn.out, turn.events);
+        }
+    }
+}
+
+impl Word {
+    fn give(self, out: &mut Outbox, events: &mut VecDeque<Event>) {
+        match self {
+            Self::ToReplica(to, message) => out.send(to, message),
+            Self::ToHosts(hosts, stored) => events.push_back(Event::Stored(hosts, stored)),
         }
     }
 }
@@ -44,11 +69,7 @@ impl Group {
             incarnations: self.store.promises.incarnations.clone(),
             body: Some(body),
         };
-        if turn.disk.is_durable(frame) {
-            turn.out.send(to, message);
-        } else if self.post.held.len() < HELD_MAX {
-            self.post.held.push((frame, to, message));
-        }
+        self.post.hold(frame, Word::ToReplica(to, message), turn);
     }
 
     fn frame_promised_by(&self, body: &Body) -> Option<Location> {

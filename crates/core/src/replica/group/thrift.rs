@@ -106,6 +106,10 @@ impl Group {
         }
     }
 
+    pub(super) fn is_resting(&mut self, seat: Seat) -> bool {
+        self.rest().is_some_and(|rest| rest.seat == seat)
+    }
+
     pub(super) fn tick_thrift(&mut self, turn: &mut Turn) {
         let (now, asked, reached) = (turn.now, self.asked(), self.reached_by_majority());
         let Some(thrift) = self.thrift() else { return };
