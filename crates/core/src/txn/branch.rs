@@ -35,6 +35,8 @@ pub(super) struct Branch {
     /// The forces and confirmations that its vote must wait for.
     pub proofs_pending: u32,
     pub hearings: Vec<Hearing>,
+    /// It has changed something at a server where it had to wait for a lock.
+    pub has_waited: bool,
     /// The hosts of its subtree on which others wait for it, until it has voted.
     pub pressed: Vec<HostId>,
     /// The replicas that have said that they have its decision, and the incarnations that each knew.
@@ -210,6 +212,7 @@ impl Branch {
             early_forces: 0,
             proofs_pending: 0,
             hearings: Vec::new(),
+            has_waited: false,
             pressed: Vec::new(),
             heralds: Vec::new(),
             inquiry: Inquiry::default(),

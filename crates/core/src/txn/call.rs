@@ -121,6 +121,7 @@ impl Manager {
     /// A local server answers an invocation.
     pub fn reply(&mut self, cx: &mut Context, session: SessionId, reply: Reply) {
         let (call, offer, locks_are_logged) = (reply.call, reply.offer(), reply.locks_are_logged());
+        let has_waited = reply.has_waited() && offer > Vote::ReadOnly;
         let Some(server) = cx.servers.of(session) else { return };
         cx.servers.note_reply(server);
         let is_it = |tracked: &Call| tracked.callee == Callee::Server(server);
@@ -141,6 +142,7 @@ impl Manager {
                 veto("a reply was too large")
             }
             Some(answer) => {
+                branch.has_waited |= has_waited;
                 branch.take_offer(server, offer, locks_are_logged);
                 return self.answer(cx, txn, caller, answer.into());
             }

@@ -48,8 +48,9 @@ impl Manager {
 }
 
 impl Branch {
+    /// A wait is reported only after 2 ms, and a busy lock may change hands sooner.
     pub(super) fn is_pressed(&self) -> bool {
-        self.haste != Haste::None
+        self.has_waited || self.haste != Haste::None
     }
 
     pub(super) fn note_pressed(&mut self, hosts: Vec<HostId>) {

@@ -6,21 +6,21 @@
 use amalgam_core::Input;
 use amalgam_wire::{
     HostId, Outcome, Style, TxnId, Vote,
-    peer::{Hurry, Message, Pong},
+    peer::{Message, Pong},
     replica::{Body, GroupMessage},
 };
 
 use crate::stage::{Process, Stage};
 
-/// The chain ends at a server on host 4, which has written and has been told that others wait.
+/// The chain ends at a server on host 4, where it has waited and written.
 fn pressed(stage: &mut Stage, relays: &[Process]) -> (Process, TxnId, Process) {
     (1..=3).for_each(|guardian| stage.input(guardian, Input::Message(4, Pong {}.into())));
     let (owner, writer) = (stage.owner(0), stage.server(4, "s"));
     let txn = stage.begin(owner);
     stage.offer(writer, txn, Vote::Recoverable);
+    stage.contended.push(writer);
     relays.iter().for_each(|&relay| stage.offer(relay, txn, Vote::ReadOnly));
     stage.call(txn, &[&[owner], relays, &[writer]].concat());
-    stage.input(4, Input::Message(0, Hurry { txn }.into()));
     (owner, txn, writer)
 }
 

@@ -48,6 +48,8 @@ pub struct Stage {
     offers: BTreeMap<SessionId, (TxnId, Vote)>,
     /// The servers that hold read locks besides what they write.
     pub readers: Vec<Process>,
+    /// The servers at which every transaction has had to wait.
+    pub contended: Vec<Process>,
     old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
@@ -77,6 +79,7 @@ impl Stage {
             next_lsns: BTreeMap::new(),
             offers: BTreeMap::new(),
             readers: Vec::new(),
+            contended: Vec::new(),
             old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
@@ -299,7 +302,8 @@ impl Stage {
         let result = Answer::Reply(Default::default()).into();
         let offer = offer.map(|(_, vote)| vote.into());
         let locks_are_logged = Some(!self.readers.contains(&server));
-        self.ask(server, local::Reply { call, result, offer, locks_are_logged });
+        let has_waited = Some(self.contended.contains(&server));
+        self.ask(server, local::Reply { call, result, offer, locks_are_logged, has_waited });
     }
 
     /// From now on the server offers this vote with its replies.

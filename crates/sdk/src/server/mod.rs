@@ -67,11 +67,14 @@ pub struct Offer {
     /// After a crash it would take every one of the transaction's locks again from its records, as
     /// none is for a key that was only read. That saves its host some messages.
     pub locks_are_logged: bool,
+    /// The transaction had to wait for a lock here, so others will likely wait for it. The hosts then
+    /// spend a little more to end it sooner.
+    pub has_waited: bool,
 }
 
 impl From<Vote> for Offer {
     fn from(vote: Vote) -> Self {
-        Self { vote, locks_are_logged: false }
+        Self { vote, locks_are_logged: false, has_waited: false }
     }
 }
 
@@ -79,7 +82,9 @@ impl Offer {
     /// The reply to a call, with or without an offer, for those who speak the protocol themselves.
     pub fn reply(call: u64, result: CallResult, offer: Option<Self>) -> Reply {
         let locks_are_logged = offer.map(|offer| offer.locks_are_logged);
-        Reply { call, result, offer: offer.map(|offer| offer.vote.into()), locks_are_logged }
+        let has_waited = offer.is_some_and(|offer| offer.has_waited).then_some(true);
+        let offer = offer.map(|offer| offer.vote.into());
+        Reply { call, result, offer, locks_are_logged, has_waited }
     }
 }
 

@@ -88,6 +88,7 @@ struct Part {
     voted: bool,
     /// It broke a rule, whether or not its handler passed that on.
     doomed: bool,
+    has_waited: bool,
 }
 
 impl Machine {
@@ -153,6 +154,7 @@ impl Machine {
             if let Acquired::Waiting(ticket) =
                 self.locks.acquire(now, txn, part.age, key.clone(), mode)
             {
+                part.has_waited = true;
                 return Step::Wait(Hurdle::Lock(txn, ticket));
             }
         }
@@ -178,7 +180,8 @@ impl Machine {
         let part = self.parts.get_mut(&txn).filter(|part| !part.doomed && part.redo.is_small())?;
         self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
         let locks_are_logged = self.locks.held(txn) == part.writes.len();
-        Some(Offer { vote: part.vote(self.durability), locks_are_logged })
+        let (vote, has_waited) = (part.vote(self.durability), part.has_waited);
+        Some(Offer { vote, locks_are_logged, has_waited })
     }
 
     /// An operation has stopped waiting for this hurdle.
