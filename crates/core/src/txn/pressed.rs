@@ -48,9 +48,10 @@ impl Manager {
 }
 
 impl Branch {
-    /// A wait is reported only after 2 ms, and a busy lock may change hands sooner.
-    pub(super) fn is_pressed(&self) -> bool {
-        self.has_waited || self.haste != Haste::None
+    /// A wait is reported only after 2 ms, and a busy lock may change hands sooner. On a strained
+    /// host the locks are slow for lack of processor time, and more work would make that worse.
+    pub(super) fn is_pressed(&self, cx: &Context) -> bool {
+        (self.has_waited || self.haste != Haste::None) && !cx.strain.is_high()
     }
 
     pub(super) fn note_pressed(&mut self, hosts: Vec<HostId>) {
@@ -59,9 +60,9 @@ impl Branch {
     }
 
     /// The hosts to name in its vote. Readers have let go by then.
-    pub(super) fn take_pressed(&mut self, this_host: HostId) -> Vec<HostId> {
-        if self.is_pressed() && !self.members.is_empty() {
-            self.note_pressed(vec![this_host]);
+    pub(super) fn take_pressed(&mut self, cx: &Context) -> Vec<HostId> {
+        if self.is_pressed(cx) && !self.members.is_empty() {
+            self.note_pressed(vec![cx.config.host]);
         }
         std::mem::take(&mut self.pressed)
     }
@@ -69,7 +70,7 @@ impl Branch {
     /// The root has just asked for the force of its decision.
     pub(super) fn rush_decision(&mut self, cx: &mut Context) {
         let (txn, hosts) = (self.txn, std::mem::take(&mut self.pressed));
-        if self.is_pressed() || !hosts.is_empty() {
+        if self.is_pressed(cx) || !hosts.is_empty() {
             // Delayed servers hear last, which takes a Commit that everybody answers.
             cx.replicas.rush((!hosts.is_empty() && !self.delayed).then_some(Herald { txn, hosts }));
         }

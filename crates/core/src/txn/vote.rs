@@ -185,7 +185,7 @@ impl Manager {
             branch.records = Records::Prepared;
             cx.replicas.write(Prepared { txn }.into());
             self.forces.push(cx.replicas.force(), proved);
-            if branch.is_pressed() {
+            if branch.is_pressed(cx) {
                 cx.replicas.rush(None);
             }
         } else {
@@ -200,8 +200,7 @@ impl Manager {
             && branch.subordinates.is_empty()
             && branch.calls.is_empty());
         let Branch { strongest, delayed, .. } = *branch;
-        let (vote, again, pressed) =
-            (strongest.into(), round.again, branch.take_pressed(cx.config.host));
+        let (vote, again, pressed) = (strongest.into(), round.again, branch.take_pressed(cx));
         cx.send(superior, Voted { txn, round: round.number, vote, stays, again, delayed, pressed });
         if stays {
             branch.phase = Phase::Voted(round.number);
