@@ -35,3 +35,4 @@
 | Logs that looked damaged on all hosts at once were all erased | reading; `daemon/bad_disks.rs` | they are kept until the rebuild is done |
 | A flood of local connections used up the open files, and the daemon stopped | reading; `daemon/bad_input.rs` | sessions get half of the limit |
 | After one run with a clock far ahead, commits were never forgotten; beyond the year 2248, the host never started again | reading; `stories::survival`, `replicas::gate` | such times are passed over, and capped |
+| A replica pulled a log that ended in a later term but lacked an entry that it knew to be committed, took that for damage, and stopped | seed 1385607, among long storms picked to test the cleaner | it keeps its own log (`replica/group/pull.rs`) |

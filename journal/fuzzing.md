@@ -11,7 +11,7 @@ incarnations, but makes no sense.
 
 So `crates/fuzz` runs four hosts in memory with the SDK's store, deadlocks, checkpoints, crashes and wiped disks, and a test
 checks that it reaches those paths. A round fails on a panic (overflow checks are on), on a hang, on 100,000 inputs within one
-instant, or above 64 MiB of memory. The test command tries 20,000 inputs a target; `FUZZ_INPUTS` and `FUZZ_SEED` ask for more.
+instant, or above 64 MiB of memory. The test command tries 20,000 inputs a target; `scripts/fuzz` tries ten million.
 
 | target | also checked | clean inputs | most memory in a round |
 | --- | --- | --- | --- |
@@ -22,10 +22,11 @@ instant, or above 64 MiB of memory. The test command tries 20,000 inputs a targe
 | senseless frames with good checksums | 1 in 100 goes on to run in the cluster | 10,000,000 | 1.1 MB |
 | ledger images | what is accepted can be applied and saved | 10,000,000 | 0.8 MB |
 | the store's redo and checkpoints | no lock is left | 10,000,000 | 0.6 MB |
+| a link's handshake, greeting and choice, on real sockets; an input is one act of a peer with a good certificate | a bystander loses nothing, and honest peers link afterwards; it caught 3 of 3 bugs planted there | 10,014,000 | 1.3 MB |
 | config and cluster files | every error names a line, or an unreadable file | 10,000,000 | 0.4 MB |
 
 Peers are authenticated and trusted, so a lying one may cause a wrong answer or stop a host with an error. It may not crash it.
-Not fuzzed: the TLS handshake and the greeting on a link, and what a daemon says to the SDK beyond its framing and the store's records.
+Not fuzzed: what a daemon says to the SDK beyond its framing and the store's records.
 
 The five bugs are in `bugs.md`. None could be reached by a local process or by damage that a checksum sees; all needed a lying
 peer or a senseless frame with a good checksum.

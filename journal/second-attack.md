@@ -14,6 +14,16 @@ and an idle host saves no new ledger. A real host would have kept twice the size
 | measure the ledger in every turn | a walk over every open transaction, on the path of each commit |
 | **measure it when it forgets** | eight times a day. Its other parts shrink too, but only by a few bytes for each record that was open |
 
+Only two of the failing seeds had been written down. Among the 16,710 of that million with a short retention, small segments
+and a long storm, 18 failed the bound before the fix. These are now in the test command; the other 11 were not found again.
+
+## A better log that is worse
+Those long storms found something else (seed 1385607). The leader of term 357 wrote one entry, to its own disk alone. The leader of
+358 committed an entry of term 353 in that place, and a follower learnt so before it had any entry of 358. The loser's log ended in
+a later term than the follower's, so the follower pulled it, found a committed entry contradicted, and stopped as "damaged". No answer
+was wrong. It is Raft's well-known case of an old entry that a later leader commits, and we had handled it only for a follower that does
+not know of the commit yet. Now such a copy is ignored; it is still damage if its holder claims to have committed as far.
+
 ## The idle ward that was deposed
 A guardian took over while the ward was cut off, and polled it, as any leader polls a follower that lags. Then that guardian
 restarted, and nobody had anything more to say. The ward found out with its next commit, and aborted it.

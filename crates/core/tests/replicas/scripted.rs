@@ -60,6 +60,31 @@ impl Guardian {
     }
 }
 
+fn pulled(id: u64, tail: Append) -> Pulled {
+    let copy = LogCopy { tail, snapshot: None }.encode_to_vec();
+    let (whole_len, whole_checksum) = (copy.len() as u64, crc32c::crc32c(&copy));
+    Pulled { id, part: Part { offset: 0, bytes: copy.into(), whole_len, whole_checksum } }
+}
+
+#[test]
+fn a_log_that_ends_in_a_later_term_but_lacks_a_committed_entry_is_left_alone() {
+    let entry = |term| Entry { term, ..Entry::default() };
+    for (term, index) in [(3, 1), (3, 2)] {
+        let mut guardian = Guardian::past_the_gate();
+
+        // Host 2 won term 4, and has committed two entries of term 2 with the help of others.
+        let entries = vec![entry(2), entry(2)];
+        guardian.hear(2, 4, Append { entries, commit: 3, ..Append::default() });
+
+        // Host 1 had won term 3 without both, and got no further.
+        let last = Position { term, index };
+        guardian.hear(1, 4, Holding { last });
+        let Some(Body::Pull(pull)) = guardian.said.pop().unwrap().body else { panic!("no pull") };
+        guardian.hear(1, 4, pulled(pull.id, Append { after: last, ..Append::default() }));
+        assert_eq!(guardian.replicas.ledger(0).unwrap().term(), 2);
+    }
+}
+
 #[test]
 fn a_copy_does_not_replace_what_the_leader_counts_as_matched() {
     let txn = TxnId { birth: 0, term: 2, sequence: 1 };
@@ -77,10 +102,7 @@ fn a_copy_does_not_replace_what_the_leader_counts_as_matched() {
     guardian.hear(2, 4, log(vec![opening(2), Entry { term: 2, batch: decision }]));
 
     // The copy arrives, and is the better log.
-    let copy = LogCopy { tail: log(vec![opening(2), opening(3)]), snapshot: None }.encode_to_vec();
-    let (whole_len, whole_checksum) = (copy.len() as u64, crc32c::crc32c(&copy));
-    let part = Part { offset: 0, bytes: copy.into(), whole_len, whole_checksum };
-    guardian.hear(1, 3, Pulled { id: pull.id, part });
+    guardian.hear(1, 3, pulled(pull.id, log(vec![opening(2), opening(3)])));
 
     // Host 2 has committed the decision, and believes that the guardian holds it.
     guardian.hear(2, 4, Poll { round: 1, commit: 2 });

@@ -263,6 +263,18 @@ impl Node {
         is_plausible(tail, self.term()) && self.last() < end_of(tail)
     }
 
+    /// Whether `tail` lacks an entry that was committed without its holder's knowledge. A log may
+    /// end in a later term than ours and still do so, if a leader of a yet later term committed it.
+    pub fn has_overruled(&self, tail: &Append) -> bool {
+        let Some(count) = self.committed().checked_sub(tail.after.index) else { return false };
+        let term = match count.checked_sub(1) {
+            None => Some(tail.after.term),
+            Some(last) => tail.entries.get(last as usize).map(|entry| entry.term),
+        };
+        let own = self.raft.store().position(self.committed());
+        tail.commit < self.committed() && term != own.map(|own| own.term)
+    }
+
     /// Whether adopting `tail` would replace entries of this log.
     pub fn conflicts_with(&self, tail: &Append) -> bool {
         (tail.after.index + 1..).zip(&tail.entries).any(|(index, entry)| {

@@ -9,6 +9,7 @@
 //! ends in a later term stems from that term's leader, which had all that can ever be committed of
 //! earlier terms, unless a still later leader commits them. That leader may count entries of ours as
 //! matching its own and tell us to apply them, so a puller that gives up any leaves its term.
+//! One that already knows them to be committed keeps its own log.
 
 use std::{ops::Range, time::Duration};
 
@@ -186,7 +187,7 @@ impl Group {
     fn finish(&mut self, tail: Append, base: Option<(Snapshot, Ledger)>, turn: &mut Turn) {
         self.pull = None;
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
-        if fits && self.node.is_worse_than(&tail) {
+        if fits && self.node.is_worse_than(&tail) && !self.node.has_overruled(&tail) {
             self.adopt(tail, base, turn);
         }
         if self.gate.is_none() {
