@@ -25,6 +25,8 @@ instant, or above 64 MiB of memory. The test command tries 20,000 inputs a targe
 | a link's handshake, greeting and choice, on real sockets; an input is one act of a peer with a good certificate | a bystander loses nothing, and honest peers link afterwards; it caught 3 of 3 bugs planted there | 10,014,000 | 1.3 MB |
 | config and cluster files | every error names a line, or an unreadable file | 10,000,000 | 0.4 MB |
 
+All nine passed ten million fresh inputs again at `4666171` (`FUZZ_SEED=5000000 scripts/fuzz`), in 22 minutes on 8 busy cores.
+
 Peers are authenticated and trusted, so a lying one may cause a wrong answer or stop a host with an error. It may not crash it.
 Not fuzzed: what a daemon says to the SDK beyond its framing and the store's records.
 

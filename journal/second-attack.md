@@ -15,7 +15,7 @@ and an idle host saves no new ledger. A real host would have kept twice the size
 | **measure it when it forgets** | eight times a day. Its other parts shrink too, but only by a few bytes for each record that was open |
 
 Only two of the failing seeds had been written down. Among the 16,710 of that million with a short retention, small segments
-and a long storm, 18 failed the bound before the fix. These are now in the test command; the other 11 were not found again.
+and a long storm, 18 failed the bound before the fix and none after. These are now in the test command; the other 11 were not found again.
 
 ## A better log that is worse
 Those long storms found something else (seed 1385607). The leader of term 357 wrote one entry, to its own disk alone. The leader of
