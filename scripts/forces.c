@@ -1,0 +1,135 @@
+// What a force costs an event loop, for each way of asking for one. See journal/force-path.md.
+//   cc -O2 -pthread forces.c -o forces
+//   forces DIRECTORY inline|thread|direct|aio|uring LOGS PACE_US SECONDS
+// CPU and switches are the whole machine's, so that the kernel's own threads count too.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { FILE_BYTES = 4 << 20, BATCH = 700, SECTOR = 512, SAMPLES = 1 << 22 };
+#define MUST(ok) do { if (!(ok)) { perror(#ok); exit(1); } } while (0)
+#define WAY(name) (!strcmp(way, name))
+
+struct log { int file, done; long at, len; char *bytes; sem_t asked; pthread_t loop; };
+static const char *way;
+static double pace, deadline;
+static float samples[SAMPLES];
+static long taken;
+
+static double now(void) {
+    struct timespec t;
+    clock_gettime(CLOCK_MONOTONIC, &t);
+    return t.tv_sec * 1e6 + t.tv_nsec / 1e3;
+}
+
+static void machine(double *busy_us, long *switches) {
+    long user, nice, sys, irq, softirq;
+    char line[1 << 16];
+    FILE *f = fopen("/proc/stat", "r");
+    MUST(fscanf(f, "cpu %ld %ld %ld %*d %*d %ld %ld", &user, &nice, &sys, &irq, &softirq) == 5);
+    while (fgets(line, sizeof line, f)) sscanf(line, "ctxt %ld", switches);
+    fclose(f);
+    *busy_us = 1e6 * (user + nice + sys + irq + softirq) / sysconf(_SC_CLK_TCK);
+}
+
+static void force(struct log *log) {
+    MUST(pwrite(log->file, log->bytes, log->len, log->at) == log->len && !fdatasync(log->file));
+}
+
+static void *force_thread(void *arg) {
+    for (struct log *log = arg;; eventfd_write(log->done, 1)) sem_wait(&log->asked), force(log);
+}
+
+static void *loop(void *arg) {
+    struct log *log = arg;
+    aio_context_t aio = 0;
+    struct io_uring_params p = {0};
+    char *rings = 0;
+    struct io_uring_sqe *sqe = 0;
+    int poller = epoll_create1(0), source = log->done = eventfd(0, 0);
+    if (WAY("aio")) MUST(!syscall(SYS_io_setup, 1, &aio));
+    if (WAY("thread") || WAY("direct")) pthread_create(&(pthread_t){0}, 0, force_thread, log);
+    if (WAY("uring")) {
+        MUST((source = syscall(SYS_io_uring_setup, 1, &p)) >= 0);
+        rings = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, source, IORING_OFF_SQ_RING);
+        sqe = mmap(0, sizeof *sqe, PROT_READ | PROT_WRITE, MAP_SHARED, source, IORING_OFF_SQES);
+    }
+    struct epoll_event event = {EPOLLIN | EPOLLET};
+    MUST(!epoll_ctl(poller, EPOLL_CTL_ADD, source, &event));
+    for (long end = 0; now() < deadline; end = (end + BATCH) % (FILE_BYTES - 4096)) {
+        double since = now();
+        long unit = WAY("inline") || WAY("thread") ? 1 : SECTOR;
+        log->at = end / unit * unit;
+        log->len = (end + BATCH + unit - 1) / unit * unit - log->at;
+        if (WAY("aio")) {
+            struct iocb write = {.aio_lio_opcode = IOCB_CMD_PWRITE, .aio_fildes = log->file, .aio_rw_flags = RWF_DSYNC,
+                .aio_buf = (long)log->bytes, .aio_nbytes = log->len, .aio_offset = log->at,
+                .aio_flags = IOCB_FLAG_RESFD, .aio_resfd = log->done};
+            MUST(syscall(SYS_io_submit, aio, 1, &(struct iocb *){&write}) == 1);
+        } else if (WAY("uring")) {
+            *sqe = (struct io_uring_sqe){.opcode = IORING_OP_WRITE, .fd = log->file, .rw_flags = RWF_DSYNC,
+                .addr = (long)log->bytes, .len = log->len, .off = log->at};
+            ++*(unsigned *)(rings + p.sq_off.tail);
+            MUST(syscall(SYS_io_uring_enter, source, 1, 0, 0, 0, 0) == 1);
+        } else if (WAY("inline")) force(log);
+        else sem_post(&log->asked);
+        if (!WAY("inline")) while (epoll_wait(poller, &event, 1, -1) < 1) {}
+        struct io_event result;
+        if (WAY("aio")) MUST(syscall(SYS_io_getevents, aio, 1, 1, &result, 0) == 1 && result.res == log->len);
+        if (WAY("uring")) {
+            unsigned slot = (*(unsigned *)(rings + p.cq_off.head))++ % p.cq_entries;
+            MUST(((struct io_uring_cqe *)(rings + p.cq_off.cqes))[slot].res == log->len);
+        }
+        double took = now() - since;
+        samples[__atomic_fetch_add(&taken, 1, __ATOMIC_RELAXED) % SAMPLES] = took;
+        if (took < pace) usleep(pace - took);
+    }
+    return 0;
+}
+
+static int by_size(const void *a, const void *b) { return (*(float *)a > *(float *)b) - (*(float *)a < *(float *)b); }
+
+int main(int argc, char **argv) {
+    MUST(argc == 6 && !chdir(argv[1]));
+    way = argv[2], pace = atof(argv[4]);
+    int count = atoi(argv[3]);
+    struct log *logs = calloc(count, sizeof *logs);
+    static char zeros[32 << 10];
+    for (struct log *log = logs; log < logs + count; log++) {
+        MUST((log->file = open(".", O_TMPFILE | O_RDWR, 0600)) >= 0);
+        for (int at = 0; at < FILE_BYTES; at += sizeof zeros) MUST(write(log->file, zeros, sizeof zeros) > 0);
+        MUST(!fsync(log->file));
+        if (!WAY("inline") && !WAY("thread")) {
+            posix_fadvise(log->file, 0, 0, POSIX_FADV_DONTNEED);
+            MUST(!fcntl(log->file, F_SETFL, O_DIRECT));
+        }
+        log->bytes = memset(aligned_alloc(4096, 4096), 7, 4096);
+        sem_init(&log->asked, 0, 0);
+    }
+    double busy[2];
+    long switches[2];
+    struct rusage own[2];
+    machine(busy, switches), getrusage(RUSAGE_SELF, own);
+    deadline = now() + atof(argv[5]) * 1e6;
+    for (int i = 0; i < count; i++) pthread_create(&logs[i].loop, 0, loop, logs + i);
+    for (int i = 0; i < count; i++) pthread_join(logs[i].loop, 0);
+    machine(busy + 1, switches + 1), getrusage(RUSAGE_SELF, own + 1);
+#define US(t) (t.ru_utime.tv_sec * 1e6 + t.ru_utime.tv_usec + t.ru_stime.tv_sec * 1e6 + t.ru_stime.tv_usec)
+    qsort(samples, taken, sizeof *samples, by_size);
+    printf("%-6s x%d: %.0f/s p50 %.0f p99 %.0f cpu %.0f (own %.0f) switches %.1f\n", way, count, taken / atof(argv[5]),
+        samples[taken / 2], samples[taken * 99 / 100], (busy[1] - busy[0]) / taken, (US(own[1]) - US(own[0])) / taken,
+        (double)(switches[1] - switches[0]) / taken);
+}
