@@ -36,6 +36,7 @@ pub const RARE_PATHS: &[&str] = &[
     "forgettings",
     "gate_copies",
     "hedges",
+    "fsyncs_overlapped",
     "log_disk_full",
     "log_segments_removed",
     "log_segments_reused",

@@ -117,7 +117,7 @@ fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
     }
     config.patience = dice.pick(&[ms(150), config.patience]);
     config.checkpoint_bytes = dice.spread(64, config.segment_bytes).into();
-    config.force_pace = dice.pick(&[Duration::ZERO, Duration::ZERO, us(500), ms(5)]);
+    config.force_pace = dice.pick(&[Duration::ZERO, config.force_pace, us(500), ms(5)]);
     if dice.chance(100) {
         config.transactions_max = dice.between(1, 3) as usize;
     }

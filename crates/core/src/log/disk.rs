@@ -50,7 +50,7 @@ pub(super) enum Work {
 
 #[derive(Debug)]
 pub(super) enum Done {
-    Forced,
+    Forced { offset: u32 },
     Read { token: u64, oldest_segment: u64, frames: Vec<Bytes> },
     Labelled { file: u64, label: Label },
     NoSpace,
@@ -82,7 +82,7 @@ impl Work {
         Ok(match self {
             Self::Force { file, offset, bytes } => {
                 write_durably(storage, file, offset, &bytes)?;
-                Done::Forced
+                Done::Forced { offset }
             }
             Self::Read { token, oldest_segment, frames } => {
                 Done::Read { token, oldest_segment, frames: read(storage, &frames)? }

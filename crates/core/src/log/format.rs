@@ -7,13 +7,16 @@ use super::Location;
 use crate::Fatal;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
-const VERSION: u32 = 1;
+/// Version 1 differs only in having no padding.
+const VERSION: u32 = 2;
 /// A label's size, which is also where a segment's first frame starts.
 pub const LABEL_BYTES: u32 = 36;
 /// The size of what precedes a frame's contents. A seal is a header alone.
 pub const HEADER_BYTES: u32 = 16;
 /// The length that marks a header as a seal.
 const SEAL: u32 = u32::MAX;
+/// The bit of a length that marks a frame as padding.
+const PADDING: u32 = 1 << 31;
 
 /// Says which segment a file holds. It is durable before anything else of that segment is written.
 #[derive(Clone, Copy, Debug)]
@@ -43,8 +46,8 @@ impl Label {
             return Ok(None);
         }
         let version = fields.get_u32_le();
-        if version != VERSION {
-            let why = format!("its log has format {version}, and this build reads only {VERSION}");
+        if !(1..=VERSION).contains(&version) {
+            let why = format!("its log has format {version}, and this build reads up to {VERSION}");
             return Err(Fatal::Unusable(why));
         }
         let segment_bytes = fields.get_u32_le();
@@ -77,7 +80,7 @@ impl Position {
     }
 }
 
-/// Frames that reach the disk in one write, which starts only when all before it are durable.
+/// Frames that reach the disk in one write.
 #[derive(Debug)]
 pub struct Batch {
     pub start: Position,
@@ -111,6 +114,30 @@ impl Batch {
         self.put(SEAL, &[]);
     }
 
+    /// Fills up its last page, if the segment has room, and returns how many bytes that took.
+    pub fn pad(&mut self, page_bytes: u32, segment_bytes: u32) -> usize {
+        let start = self.end().offset + HEADER_BYTES;
+        let zeros = vec![0; (start.next_multiple_of(page_bytes) - start) as usize];
+        if self.end().offset.is_multiple_of(page_bytes) || !self.has_room(&zeros, segment_bytes) {
+            return 0;
+        }
+        self.put(PADDING | zeros.len() as u32, &zeros);
+        HEADER_BYTES as usize + zeros.len()
+    }
+
+    /// Corrects its headers, which say that all before the batch is durable.
+    pub fn vouch_only_for(&mut self, durable_offset: u32) {
+        let (mut place, mut rest) = (self.start, &mut self.bytes[..]);
+        while let Some(header) = Header::decode(place, rest) {
+            rest[..4].copy_from_slice(&durable_offset.to_le_bytes());
+            let checksum = place.checksum(&rest[..12]);
+            rest[12..16].copy_from_slice(&checksum.to_le_bytes());
+            let frame_bytes = HEADER_BYTES + header.contents_bytes();
+            place.offset += frame_bytes;
+            rest = &mut rest[frame_bytes as usize..];
+        }
+    }
+
     fn put(&mut self, len: u32, contents: &[u8]) {
         let (place, fields) = (self.end(), self.bytes.len());
         self.bytes.put_u32_le(self.start.offset);
@@ -123,8 +150,8 @@ impl Batch {
 
 /// A header that was written for the place where it was found.
 pub struct Header {
-    /// Where its batch starts: all before that was durable when it was written.
-    pub batch_offset: u32,
+    /// All before this offset was durable when it was written.
+    pub durable_offset: u32,
     len: u32,
     contents_checksum: u32,
 }
@@ -134,22 +161,30 @@ impl Header {
     pub fn decode(place: Position, bytes: &[u8]) -> Option<Self> {
         let header = bytes.get(..HEADER_BYTES as usize)?;
         let mut fields = header;
-        let batch_offset = fields.get_u32_le();
-        if !(LABEL_BYTES..=place.offset).contains(&batch_offset) {
+        let durable_offset = fields.get_u32_le();
+        if !(LABEL_BYTES..=place.offset).contains(&durable_offset) {
             return None;
         }
         let (len, contents_checksum) = (fields.get_u32_le(), fields.get_u32_le());
         let intact = fields.get_u32_le() == place.checksum(&header[..header.len() - 4]);
-        intact.then_some(Self { batch_offset, len, contents_checksum })
+        intact.then_some(Self { durable_offset, len, contents_checksum })
     }
 
     pub fn is_seal(&self) -> bool {
         self.len == SEAL
     }
 
+    pub fn is_padding(&self) -> bool {
+        self.len & PADDING != 0
+    }
+
+    fn contents_bytes(&self) -> u32 {
+        if self.is_seal() { 0 } else { self.len & !PADDING }
+    }
+
     /// The frame's contents if they are intact, from the bytes that start with this header.
     pub fn contents<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let contents = bytes[HEADER_BYTES as usize..].get(..self.len as usize)?;
+        let contents = bytes[HEADER_BYTES as usize..].get(..self.contents_bytes() as usize)?;
         (crc32c(contents) == self.contents_checksum).then_some(contents)
     }
 }

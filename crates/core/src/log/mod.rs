@@ -1,19 +1,20 @@
 //! The shared log on one disk: checksummed frames in segments that are reused, and one fsync for
 //! all who wait. It does not know what the frames hold.
 //!
-//! Appended frames gather in a *batch*. One batch at a time is written and synced, and whatever is
-//! appended meanwhile shares the next. That a batch never overtakes another is also how recovery
-//! tells a torn tail from damage.
+//! Appended frames gather in a *batch*, which is written and synced when the `pace` allows. Whatever
+//! is appended meanwhile shares the next. Each batch says how far the log was durable when it was
+//! written, which is how recovery tells a torn tail from damage.
 
 mod disk;
 mod format;
 mod memory;
+mod pace;
 mod recovery;
 mod segments;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, mem, ops::RangeInclusive, time::Duration};
+use std::{collections::VecDeque, mem, ops::RangeInclusive};
 
 use bytes::Bytes;
 
@@ -25,6 +26,7 @@ pub use self::{
 use self::{
     disk::{Done, Source, Work},
     format::{Batch, HEADER_BYTES, LABEL_BYTES, Position},
+    pace::Pace,
     recovery::Found,
     segments::Segments,
 };
@@ -32,6 +34,9 @@ use crate::{Config, Fatal, Outbox, Output, Time};
 
 /// A backlog of this size is written unasked, so that the next force does not have to carry it.
 const UNASKED_BYTES: usize = 256 << 10;
+
+/// The unit in which a file system writes.
+const PAGE_BYTES: u32 = 4096;
 
 /// Where a frame is. Later frames compare greater, and the default is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,14 +77,14 @@ pub struct SharedLog {
     open: Batch,
     /// Batches that have reached the end of their segment, oldest first.
     closed: VecDeque<Batch>,
-    forcing: Option<Forcing>,
+    /// Oldest first, and all in one segment.
+    forcing: VecDeque<Forcing>,
     durable: Position,
     last_durable_frame: Location,
     /// How far a sync has been asked for.
     wanted: Position,
     backlog_bytes: usize,
-    force_pace: Duration,
-    next_force_at: Time,
+    pace: Pace,
     /// The oldest segment in use.
     floor: u64,
     /// The same, as far as the frames that allowed each release are durable.
@@ -94,12 +99,14 @@ pub struct SharedLog {
     stopped: bool,
 }
 
-/// The batch that the disk is working on.
+/// A batch that the disk was given. It counts as durable only after all before it.
 struct Forcing {
     start: Position,
     bytes: Bytes,
     last_frame: Option<Location>,
     next: Position,
+    started_at: Time,
+    is_done: bool,
 }
 
 impl SharedLog {
@@ -137,13 +144,12 @@ impl SharedLog {
             segments: found.segments,
             open: Batch::new(found.end),
             closed: VecDeque::new(),
-            forcing: None,
+            forcing: VecDeque::new(),
             durable: found.end,
             last_durable_frame: found.last_frame,
             wanted: found.end,
             backlog_bytes: 0,
-            force_pace: config.force_pace,
-            next_force_at: Time::default(),
+            pace: Pace::new(config.force_pace),
             floor: found.floor,
             durable_floor: found.floor,
             releases: VecDeque::new(),
@@ -237,7 +243,7 @@ impl SharedLog {
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
         match reply.0 {
             _ if self.stopped => {}
-            Ok(Done::Forced) => self.handle_forced(),
+            Ok(Done::Forced { offset }) => self.handle_forced(now, offset),
             Ok(Done::Read { token, oldest_segment, frames }) => {
                 let read = self.reading.iter().position(|&segment| segment == oldest_segment);
                 self.reading.swap_remove(read.expect("the read was asked for"));
@@ -258,15 +264,20 @@ impl SharedLog {
         }
     }
 
-    fn handle_forced(&mut self) {
-        let forced = self.forcing.take().expect("a force was under way");
-        self.durable = forced.next;
-        self.backlog_bytes -= forced.bytes.len();
-        self.advance_durable_floor();
-        if let Some(frame) = forced.last_frame {
-            self.last_durable_frame = frame;
-            self.events.push_back(LogEvent::Synced(frame));
+    fn handle_forced(&mut self, now: Time, offset: u32) {
+        let force = self.forcing.iter_mut().find(|force| force.start.offset == offset);
+        let force = force.expect("the force was under way");
+        force.is_done = true;
+        self.pace.note_end(now.since(force.started_at));
+        while let Some(forced) = self.forcing.pop_front_if(|force| force.is_done) {
+            self.durable = forced.next;
+            self.backlog_bytes -= forced.bytes.len();
+            if let Some(frame) = forced.last_frame {
+                self.last_durable_frame = frame;
+                self.events.push_back(LogEvent::Synced(frame));
+            }
         }
+        self.advance_durable_floor();
     }
 
     fn advance_durable_floor(&mut self) {
@@ -281,7 +292,7 @@ impl SharedLog {
         if self.stopped {
             return;
         }
-        if self.force_at().is_some_and(|at| at <= now) {
+        while self.force_at().is_some_and(|at| at <= now) {
             self.start_force(now, out);
         }
         for read in self.unsent_reads.drain(..) {
@@ -299,10 +310,21 @@ impl SharedLog {
     }
 
     fn force_at(&self) -> Option<Time> {
-        let due = self.wanted > self.durable || self.backlog_bytes >= UNASKED_BYTES;
+        let sent = self.forcing.back().map_or(self.durable, |force| force.next);
+        let sent_bytes: usize = self.forcing.iter().map(|force| force.bytes.len()).sum();
+        let due = self.wanted > sent || self.backlog_bytes - sent_bytes >= UNASKED_BYTES;
         let has_work =
             self.can_seal() || !self.closed.front().unwrap_or(&self.open).bytes.is_empty();
-        (due && has_work && self.forcing.is_none()).then_some(self.next_force_at)
+        // Writes to one page would take turns anyway, and a seal is durable before what follows it.
+        let is_apart = self.forcing.is_empty()
+            || sent.segment == self.durable.segment
+                && sent.offset.is_multiple_of(self.page_bytes());
+        self.pace.next_at(self.forcing.len()).filter(|_| due && has_work && is_apart)
+    }
+
+    /// In proportion for tiny segments, so that tests with those overlap too.
+    fn page_bytes(&self) -> u32 {
+        PAGE_BYTES.min(self.segments.segment_bytes() / 16)
     }
 
     fn can_seal(&self) -> bool {
@@ -312,7 +334,10 @@ impl SharedLog {
     }
 
     fn start_force(&mut self, now: Time, out: &mut Outbox) {
-        let (batch, next) = if self.can_seal() {
+        if self.pace.overlaps() && self.closed.is_empty() && !self.is_short_of_space() {
+            self.backlog_bytes += self.open.pad(self.page_bytes(), self.segments.segment_bytes());
+        }
+        let (mut batch, next) = if self.can_seal() {
             let mut batch = self.closed.pop_front().expect("there is one to seal");
             batch.seal();
             let next = Position::start_of(batch.start.segment + 1);
@@ -323,6 +348,10 @@ impl SharedLog {
             let next = oldest.end();
             (mem::replace(oldest, Batch::new(next)), next)
         };
+        if !self.forcing.is_empty() {
+            batch.vouch_only_for(self.durable.offset);
+            out.count("fsyncs_overlapped");
+        }
         let Batch { start, bytes, last_frame } = batch;
         let bytes = Bytes::from(bytes);
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
@@ -330,8 +359,9 @@ impl SharedLog {
         out.add("log_bytes", bytes.len() as u64);
         let force = Work::Force { file, offset: start.offset, bytes: bytes.clone() };
         out.push(Output::Disk(DiskRequest(force)));
-        self.forcing = Some(Forcing { start, bytes, last_frame, next });
-        self.next_force_at = now + self.force_pace;
+        let (started_at, is_done) = (now, false);
+        self.forcing.push_back(Forcing { start, bytes, last_frame, next, started_at, is_done });
+        self.pace.note_start(now);
     }
 
     fn chore_at(&self) -> Option<Time> {

@@ -1,15 +1,15 @@
 //! Finding the log on a disk, and starting a new one.
 //!
 //! The log runs from the highest floor in any label to the first place where no intact frame is.
-//! A batch is written only when all before it are durable, so:
+//! Each header *vouches* for all that was durable when it was written, earlier segments included:
 //!
 //! | found | verdict |
 //! | --- | --- |
 //! | no files | empty |
 //! | the marker of an unfinished erase, or no label at all | damaged |
 //! | no file, or a short one, for the floor or for the segment after a seal | damaged |
-//! | beyond the end, a header of a later batch or segment | damaged: the end had been durable |
-//! | beyond the end, at most pieces of the same batch | sound, with a torn tail |
+//! | beyond the end, a header that vouches for the end | damaged: the end had been durable |
+//! | beyond the end, only pieces of batches that were under way | sound, with a torn tail |
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -83,7 +83,9 @@ fn replay(segment: u64, bytes: &[u8], visit: &mut impl FnMut(Location, &[u8])) -
         let contents = header.contents(rest).filter(leaves_room_for_seal);
         let Some(contents) = contents else { return Some(place) };
         let location = Location { segment, offset: place.offset, len: contents.len() as u32 };
-        visit(location, contents);
+        if !header.is_padding() {
+            visit(location, contents);
+        }
         place.offset = location.end_offset();
     }
 }
@@ -149,11 +151,11 @@ impl Survey {
         for &segment in self.files.keys().filter(|&&segment| segment >= end.segment) {
             self.read(storage, segment, &mut buffer)?;
             let start = end.max(Position::start_of(segment));
-            let is_later_batch = |offset: u32| {
+            let vouches_for_end = |offset: u32| {
                 Header::decode(Position { segment, offset }, &buffer[offset as usize..])
-                    .is_some_and(|header| Position { segment, offset: header.batch_offset } > end)
+                    .is_some_and(|header| Position { segment, offset: header.durable_offset } > end)
             };
-            if (start.offset..self.segment_bytes).any(is_later_batch) {
+            if (start.offset..self.segment_bytes).any(vouches_for_end) {
                 return damaged(format!("bad frame in segment {} at {}", end.segment, end.offset));
             }
         }

@@ -25,7 +25,8 @@ struct Guardian {
 
 impl Guardian {
     fn past_the_gate() -> Self {
-        let config = Config { segment_bytes: 8 << 10, ..Config::new(3, Placement::ring(4, 4)) };
+        let mut config = Config::new(3, Placement::ring(4, 4));
+        (config.segment_bytes, config.force_pace) = (8 << 10, std::time::Duration::ZERO);
         let mut storage = MemoryStorage::new();
         Replicas::init(&config, &mut storage).unwrap();
         let replicas = Replicas::recover(&config, &mut storage, NOW, 0).unwrap();

@@ -102,7 +102,8 @@ impl World {
     }
 
     pub fn config(&self, host: HostId) -> Config {
-        Config { segment_bytes: SEGMENT_BYTES, ..Config::new(host, self.placement.clone()) }
+        let default = Config::new(host, self.placement.clone());
+        Config { segment_bytes: SEGMENT_BYTES, force_pace: Duration::ZERO, ..default }
     }
 
     pub fn process(&self, host: HostId) -> &Process {

@@ -6,9 +6,6 @@ use amalgam_core::{Config, Placement};
 use amalgam_wire::HostId;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-/// A fast disk batches little by itself, and each fsync costs as much CPU as a packet.
-const FORCE_PACE_US: u64 = 750;
-
 /// Departures from the defaults of [`Config`], where each is explained.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -16,7 +13,7 @@ pub struct Settings {
     /// See [`Config::segment_bytes`]. A segment must hold the largest record.
     #[serde(deserialize_with = "within::<_, _, { 2 << 20 }, { 1 << 30 }>")]
     pub segment_bytes: Option<u32>,
-    /// See [`Config::force_pace`]. The daemon's default is 750.
+    /// See [`Config::force_pace`].
     #[serde(deserialize_with = "within::<_, _, 0, 100_000>")]
     pub force_pace_us: Option<u64>,
     /// See [`Config::checkpoint_bytes`].
@@ -38,7 +35,7 @@ impl Settings {
         let default = Config::new(host, placement);
         Config {
             segment_bytes: self.segment_bytes.unwrap_or(default.segment_bytes),
-            force_pace: Duration::from_micros(self.force_pace_us.unwrap_or(FORCE_PACE_US)),
+            force_pace: self.force_pace_us.map_or(default.force_pace, Duration::from_micros),
             checkpoint_bytes: self.checkpoint_bytes.unwrap_or(default.checkpoint_bytes),
             patience: self.patience_ms.map_or(default.patience, Duration::from_millis),
             transactions_max: self.transactions_max.unwrap_or(default.transactions_max),

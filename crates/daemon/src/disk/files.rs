@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, FileExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread::{self, ThreadId},
 };
 
 use amalgam_core::log::{ERASE_MARKER, Storage};
@@ -17,11 +18,15 @@ use super::wreck;
 /// A file gets its real name only once it is written in full.
 const UNFINISHED: &str = "unfinished";
 
+/// Linux reports a failed write once to each handle. If threads shared one, an fsync could succeed
+/// because another had taken its error.
+type Handles = FxHashMap<(u64, ThreadId), Arc<File>>;
+
 /// The files `N.segment` of one directory. Clones share them, and may work at the same time.
 #[derive(Clone, Debug)]
 pub struct Files {
     directory: PathBuf,
-    open: Arc<Mutex<FxHashMap<u64, Arc<File>>>>,
+    open: Arc<Mutex<Handles>>,
 }
 
 impl Files {
@@ -38,18 +43,22 @@ impl Files {
         self.directory.join(format!("{file:08}.segment"))
     }
 
-    fn handles(&self) -> MutexGuard<'_, FxHashMap<u64, Arc<File>>> {
+    fn handles(&self) -> MutexGuard<'_, Handles> {
         self.open.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn handle(&self, file: u64) -> io::Result<Arc<File>> {
-        Ok(match self.handles().entry(file) {
+        Ok(match self.handles().entry((file, thread::current().id())) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => {
                 let opened = File::options().read(true).write(true).open(self.path(file))?;
                 entry.insert(Arc::new(opened)).clone()
             }
         })
+    }
+
+    fn close(&self, file: u64) {
+        self.handles().retain(|&(other, _), _| other != file);
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -88,12 +97,12 @@ impl Storage for Files {
                 false => Err(ErrorKind::StorageFull.into()),
             };
         }
-        self.handles().remove(&file);
+        self.close(file);
         self.sync_directory()
     }
 
     fn remove(&mut self, file: u64) -> io::Result<()> {
-        self.handles().remove(&file);
+        self.close(file);
         if file != ERASE_MARKER && self.path(ERASE_MARKER).exists() {
             wreck::keep(&self.path(file))?;
         } else {
@@ -116,8 +125,9 @@ impl Storage for Files {
 }
 
 /// Writes real zeros. Space that is only reserved costs a journal commit at each first write to it.
+/// A page at a time, because the kernel caches a longer write as one unit, and writes it as one.
 fn fill(path: &Path, len: u64) -> io::Result<()> {
-    let zeros = [0; 32 << 10];
+    let zeros = [0; 4096];
     let mut file = File::create(path)?;
     for offset in (0..len).step_by(zeros.len()) {
         file.write_all(&zeros[..zeros.len().min((len - offset) as usize)])?;

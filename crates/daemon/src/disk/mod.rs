@@ -1,4 +1,4 @@
-//! The threads that wait for the disk: one for forces, and one for all other work, so that no
+//! The threads that wait for the disk: some for forces, and one for all other work, so that no
 //! commit waits while a segment is made or a guardian's records are read.
 
 mod files;
@@ -34,39 +34,72 @@ pub(crate) fn lock(directory: &Path) -> Result<File> {
     }
 }
 
+type Hire = Box<dyn Fn(&str) -> io::Result<Worker>>;
+
 /// The channels hold only what the core has in flight. The core bounds that, since it must never
 /// wait for them.
 pub(crate) struct Disk {
-    forces: Sender<DiskRequest>,
-    background: Sender<DiskRequest>,
+    /// One for each force that is under way. Only a slow disk needs a second.
+    forcers: Vec<Worker>,
+    background: Worker,
+    hire: Hire,
+}
+
+struct Worker {
+    requests: Sender<DiskRequest>,
     replies: Receiver<DiskReply>,
+    unanswered: usize,
 }
 
 impl Disk {
     pub fn start(storage: impl Storage + Clone + Send + 'static, waker: Waker) -> io::Result<Self> {
-        let (done, replies) = mpsc::channel();
         let waker = Arc::new(waker);
-        let spawn = |name: &str| {
-            let (sender, requests) = mpsc::channel::<DiskRequest>();
-            let (mut storage, done, waker) = (storage.clone(), done.clone(), waker.clone());
-            let work = move || {
-                for request in requests {
-                    if done.send(request.execute(&mut storage)).is_ok() {
-                        waker.wake().expect("an eventfd can be written");
-                    }
+        let hire: Hire = Box::new(move |name| Worker::start(name, storage.clone(), waker.clone()));
+        Ok(Self { forcers: vec![hire("force")?], background: hire("disk")?, hire })
+    }
+
+    pub fn submit(&mut self, request: DiskRequest) {
+        if request.is_background() {
+            return self.background.submit(request);
+        }
+        if self.forcers.iter().all(|worker| worker.unanswered > 0) {
+            // If no thread is to be had, the force waits for one of the others.
+            self.forcers.extend((self.hire)("force"));
+        }
+        let idlest = self.forcers.iter_mut().min_by_key(|worker| worker.unanswered);
+        idlest.expect("there is always one").submit(request);
+    }
+
+    pub fn collect(&mut self, inputs: &mut Vec<Input>) {
+        for worker in self.forcers.iter_mut().chain([&mut self.background]) {
+            for reply in worker.replies.try_iter() {
+                worker.unanswered -= 1;
+                inputs.push(Input::Disk(reply));
+            }
+        }
+    }
+}
+
+impl Worker {
+    fn start(
+        name: &str,
+        mut storage: impl Storage + Send + 'static,
+        waker: Arc<Waker>,
+    ) -> io::Result<Self> {
+        let (requests, work) = mpsc::channel::<DiskRequest>();
+        let (done, replies) = mpsc::channel();
+        thread::Builder::new().name(name.to_owned()).spawn(move || {
+            for request in work {
+                if done.send(request.execute(&mut storage)).is_ok() {
+                    waker.wake().expect("an eventfd can be written");
                 }
-            };
-            thread::Builder::new().name(name.to_owned()).spawn(work).map(|_| sender)
-        };
-        Ok(Self { forces: spawn("force")?, background: spawn("disk")?, replies })
+            }
+        })?;
+        Ok(Self { requests, replies, unanswered: 0 })
     }
 
-    pub fn submit(&self, request: DiskRequest) {
-        let thread = if request.is_background() { &self.background } else { &self.forces };
-        thread.send(request).expect("a disk thread lasts as long as its channel");
-    }
-
-    pub fn collect(&self, inputs: &mut Vec<Input>) {
-        inputs.extend(self.replies.try_iter().map(Input::Disk));
+    fn submit(&mut self, request: DiskRequest) {
+        self.requests.send(request).expect("a disk thread lasts as long as its channel");
+        self.unanswered += 1;
     }
 }

@@ -3,6 +3,9 @@
 //! Killing a process loses nothing, since its writes stay in the kernel's cache. So before each
 //! write, the bytes that it replaces are saved in a journal beside the log, until the file is
 //! synced. The journal outlives a kill just as the cache does, and a power loss plays it backwards.
+//!
+//! Syncs may overlap. Each covers only what was written before it began, and each is delayed by
+//! itself, as on a disk that is far away rather than busy.
 
 use std::{
     fs::{self, File},
@@ -40,11 +43,17 @@ pub struct FaultyDisk {
     files: Files,
     journals: PathBuf,
     state: DiskState,
+    /// How many syncs are under way. Whoever changes a journal holds this.
+    syncs: Arc<Mutex<usize>>,
 }
 
 impl FaultyDisk {
     pub fn new(files: Files, log: &Path, state: DiskState) -> Self {
-        Self { files, journals: journals(log), state }
+        Self { files, journals: journals(log), state, syncs: Arc::default() }
+    }
+
+    fn syncs(&self) -> MutexGuard<'_, usize> {
+        self.syncs.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn journal(&self, file: u64) -> io::Result<Journal> {
@@ -91,14 +100,27 @@ impl Storage for FaultyDisk {
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut replaced = vec![0; bytes.len()];
         self.files.read(file, offset, &mut replaced)?;
+        let _changing = self.syncs();
         self.journal(file)?.push(offset, &replaced)?;
-        self.files.write(file, offset, bytes)
+        self.files.clone().write(file, offset, bytes)
     }
 
     fn sync(&mut self, file: u64) -> io::Result<()> {
-        self.wait_for_sync()?;
-        self.files.sync(file)?;
-        self.journal(file)?.clear()
+        let journal = self.journal(file)?;
+        let covered = {
+            let mut syncs = self.syncs();
+            *syncs += 1;
+            journal.word(SIZE)?
+        };
+        let synced = self.wait_for_sync().and_then(|()| self.files.sync(file));
+        let mut syncs = self.syncs();
+        *syncs -= 1;
+        synced?;
+        if *syncs == 0 && covered == journal.word(SIZE)? {
+            journal.clear()
+        } else {
+            journal.set(SYNCED, covered.max(journal.word(SYNCED)?))
+        }
     }
 }
 
@@ -121,11 +143,14 @@ fn journals(log: &Path) -> PathBuf {
     log.with_extension("unsynced")
 }
 
-/// A stack in a file. The first word is the size of what follows, and is written last, so that a
-/// kill leaves no half entry. Each entry is bytes, their offset, and their length.
+/// A stack in a file. It starts with its size, which is written last, so that a kill leaves no half
+/// entry, and with how much of it is synced. Each entry is bytes, their offset, and their length.
 struct Journal(File);
 
 const WORD: u64 = 8;
+const SIZE: u64 = 0;
+const SYNCED: u64 = WORD;
+const ENTRIES: u64 = 2 * WORD;
 
 impl Journal {
     fn open(path: &Path) -> io::Result<Self> {
@@ -134,30 +159,31 @@ impl Journal {
 
     fn push(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let entry = [bytes, &offset.to_le_bytes(), &(bytes.len() as u64).to_le_bytes()].concat();
-        let size = self.word(0)?;
-        self.0.write_all_at(&entry, WORD + size)?;
-        self.set_size(size + entry.len() as u64)
+        let size = self.word(SIZE)?;
+        self.0.write_all_at(&entry, ENTRIES + size)?;
+        self.set(SIZE, size + entry.len() as u64)
     }
 
     fn pop(&self) -> io::Result<Option<(u64, Vec<u8>)>> {
-        let size = self.word(0)?;
-        if size == 0 {
+        let size = self.word(SIZE)?;
+        if size <= self.word(SYNCED)? {
             return Ok(None);
         }
-        let (offset, len) = (self.word(size - WORD)?, self.word(size)?);
+        let (offset, len) =
+            (self.word(ENTRIES + size - 2 * WORD)?, self.word(ENTRIES + size - WORD)?);
         let rest = size - 2 * WORD - len;
         let mut bytes = vec![0; len as usize];
-        self.0.read_exact_at(&mut bytes, WORD + rest)?;
-        self.set_size(rest)?;
+        self.0.read_exact_at(&mut bytes, ENTRIES + rest)?;
+        self.set(SIZE, rest)?;
         Ok(Some((offset, bytes)))
     }
 
     fn clear(&self) -> io::Result<()> {
-        self.set_size(0)
+        self.0.write_all_at(&[0; ENTRIES as usize], 0)
     }
 
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.write_all_at(&size.to_le_bytes(), 0)
+    fn set(&self, at: u64, word: u64) -> io::Result<()> {
+        self.0.write_all_at(&word.to_le_bytes(), at)
     }
 
     /// Zero in a new file.
@@ -192,5 +218,27 @@ mod tests {
 
         lose_unsynced(&log).unwrap();
         assert_eq!(&contents(), b"kept\0\0");
+    }
+
+    #[test]
+    fn a_sync_does_not_cover_what_is_written_while_it_lasts() {
+        let directory = tempfile::tempdir().unwrap();
+        let (log, state) = (directory.path().join("log"), DiskState::default());
+        let mut disk = FaultyDisk::new(Files::open(&log).unwrap(), &log, state.clone());
+        disk.create(1, 8).unwrap();
+        disk.write(1, 0, b"kept").unwrap();
+        let (stall, mut clone) = (state.ailments(), disk.clone());
+        let sync = thread::spawn(move || clone.sync(1));
+        while *disk.syncs() == 0 {
+            thread::yield_now();
+        }
+        disk.write(1, 4, b"lost").unwrap();
+        drop(stall);
+        sync.join().unwrap().unwrap();
+
+        lose_unsynced(&log).unwrap();
+        let mut bytes = [0; 8];
+        disk.read(1, 0, &mut bytes).unwrap();
+        assert_eq!(&bytes, b"kept\0\0\0\0");
     }
 }

@@ -46,7 +46,8 @@ pub fn cost(hosts: u32, replicas: u32) -> Result<Cost, Violation> {
 }
 
 fn measure(hosts: u32, replicas: u32, speeds: Speeds) -> Result<[u64; 3], Violation> {
-    let config = Config::new(0, Placement::ring(hosts * replicas, replicas));
+    let mut config = Config::new(0, Placement::ring(hosts * replicas, replicas));
+    config.force_pace = Duration::ZERO;
     let workload = Workload { services: vec![Service::Stock], ..Workload::default() };
     let mix = Mix { config, speeds, workload, weather: Weather::default() };
     let mut world = World::new(mix, Dice::new(0), None);

@@ -1,5 +1,7 @@
 mod rig;
 
+use std::time::Duration;
+
 use rand::Rng;
 
 use self::rig::{Rig, SEGMENT_BYTES, config, is_damaged, recover};
@@ -7,9 +9,18 @@ use super::*;
 
 #[test]
 fn a_failure_or_power_loss_at_any_operation_leaves_a_prefix_with_all_that_was_synced() {
+    fail_everywhere(Rig::new);
+}
+
+#[test]
+fn so_it_does_while_forces_overlap() {
+    fail_everywhere(|seed| Rig::new(seed).on_slow_disk());
+}
+
+fn fail_everywhere(start: fn(u64) -> Rig) {
     for seed in 0..40 {
         for failing in 0..120 {
-            let mut rig = Rig::new(seed);
+            let mut rig = start(seed);
             rig.disk.fail_after(Some(failing));
             for life in 0..4 {
                 while rig.stopped.is_none() {
@@ -18,11 +29,12 @@ fn a_failure_or_power_loss_at_any_operation_leaves_a_prefix_with_all_that_was_sy
                 assert!(matches!(rig.stopped, Some(Fatal::Disk(_))));
                 rig.force(1);
                 // Recovery fails too, and only some of the crashes take the page cache with them.
-                loop {
+                // A log of many files takes more than 80 operations to recover.
+                for tries in 0.. {
                     if rig.rng.random_bool(0.6) {
                         rig.disk.power_loss(seed + failing + life);
                     }
-                    rig.disk.fail_after(Some(rig.rng.random_range(0..80)));
+                    rig.disk.fail_after(Some(rig.rng.random_range(0..80 + tries / 100)));
                     if rig.restart().is_ok() {
                         break;
                     }
@@ -34,8 +46,8 @@ fn a_failure_or_power_loss_at_any_operation_leaves_a_prefix_with_all_that_was_sy
 
 #[test]
 fn every_sync_and_read_is_answered_and_the_files_stay_few() {
-    for seed in 0..50 {
-        let mut rig = Rig::new(seed);
+    for seed in 0..100 {
+        let mut rig = if seed < 50 { Rig::new(seed) } else { Rig::new(seed).on_slow_disk() };
         (0..2000).for_each(|_| rig.random_step());
         rig.log.sync();
         rig.settle();
@@ -76,6 +88,42 @@ fn forces_keep_their_pace() {
     rig.now = rig.now + force_pace;
     rig.settle();
     assert_eq!((rig.synced, rig.log.wake_at()), (second, None));
+}
+
+/// A durable frame, and two more whose forces are under way together.
+fn overlapping() -> (Rig, [Location; 3]) {
+    let mut rig = Rig::new(0).on_slow_disk();
+    let durable = rig.force(100);
+    let [earlier, later] = [(); 2].map(|()| {
+        let frame = rig.append(100);
+        rig.log.sync();
+        rig.turn();
+        frame
+    });
+    assert_eq!(rig.counter("fsyncs_overlapped"), 1);
+    (rig, [durable, earlier, later])
+}
+
+#[test]
+fn a_force_that_overtakes_another_counts_only_after_it_and_is_a_torn_tail_until_then() {
+    let (mut rig, [durable, ..]) = overlapping();
+    rig.execute_latest();
+    assert_eq!(rig.synced, durable);
+    rig.restart().unwrap();
+    assert_eq!(rig.last_appended(), durable);
+
+    let (mut rig, [.., later]) = overlapping();
+    rig.execute_latest();
+    rig.execute_latest();
+    assert_eq!(rig.synced, later);
+}
+
+#[test]
+fn a_force_that_overtakes_another_still_shows_damage_before_both() {
+    let (mut rig, [durable, ..]) = overlapping();
+    rig.execute_latest();
+    rig.disk.flip_bit(1, u64::from(durable.offset) + 50, 0);
+    assert!(is_damaged(&rig.disk));
 }
 
 #[test]
@@ -187,11 +235,11 @@ fn an_unknown_format_is_refused() {
     let mut rig = Rig::new(0);
     let mut label = [0; LABEL_BYTES as usize];
     rig.disk.read(1, 0, &mut label).unwrap();
-    label[8] = 2;
+    label[8] = 3;
     let checksum = crc32c::crc32c(&label[..32]);
     label[32..].copy_from_slice(&checksum.to_le_bytes());
     rig.disk.write(1, 0, &label).unwrap();
-    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 2")));
+    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 3")));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Drives a log, and remembers what it has promised.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -10,7 +10,11 @@ use crate::{Config, Fatal, Outbox, Output, Placement, Time, log::*};
 pub const SEGMENT_BYTES: u32 = 4096;
 
 pub fn config() -> Config {
-    Config { segment_bytes: SEGMENT_BYTES, ..Config::new(0, Placement::ring(1, 1)) }
+    Config {
+        segment_bytes: SEGMENT_BYTES,
+        force_pace: Duration::ZERO,
+        ..Config::new(0, Placement::ring(1, 1))
+    }
 }
 
 pub type Frames = BTreeMap<Location, Bytes>;
@@ -40,6 +44,7 @@ pub struct Rig {
     /// Each release, with the last frame before it.
     releases: Vec<(u64, Location)>,
     pub stopped: Option<Fatal>,
+    is_slow: bool,
 }
 
 impl Rig {
@@ -62,7 +67,13 @@ impl Rig {
             reads: BTreeMap::new(),
             releases: vec![(1, Location::default())],
             stopped: None,
+            is_slow: false,
         }
+    }
+
+    /// From now on time passes, and the log is kept in the belief that its disk is far away.
+    pub fn on_slow_disk(self) -> Self {
+        Self { is_slow: true, ..self }
     }
 
     pub fn append(&mut self, len: usize) -> Location {
@@ -90,6 +101,13 @@ impl Rig {
     }
 
     pub fn turn(&mut self) {
+        if self.is_slow {
+            self.now = self.now + Duration::from_millis(2);
+            self.log.pace = Pace::new(Duration::ZERO);
+            while !self.log.pace.overlaps() {
+                self.log.pace.note_end(Duration::from_millis(5));
+            }
+        }
         self.log.flush(self.now, &mut self.out);
         while let Some(event) = self.log.poll_event() {
             match event {
@@ -107,8 +125,16 @@ impl Rig {
                 other => panic!("unexpected {other:?}"),
             }
         }
-        assert!(self.requests.iter().filter(|request| !request.is_background()).count() <= 1);
+        let forces = self.requests.iter().filter(|request| !request.is_background()).count();
+        assert!(forces <= if self.is_slow { pace::FORCES_MAX } else { 1 });
         assert!(self.log.wake_at().is_none_or(|at| at > self.now), "it would spin");
+    }
+
+    /// Does the latest request, ahead of all others.
+    pub fn execute_latest(&mut self) {
+        let request = self.requests.pop().unwrap();
+        self.log.handle_disk(self.now, request.execute(&mut self.disk), &mut self.out);
+        self.turn();
     }
 
     fn execute_one(&mut self) {

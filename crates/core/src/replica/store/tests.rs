@@ -25,7 +25,8 @@ fn restart(config: &Config, mut disk: Disk, storage: &mut MemoryStorage) -> (Dis
 
 #[test]
 fn a_save_that_a_crash_cut_short_hides_no_record_from_a_later_recovery() {
-    let config = Config { segment_bytes: 4096, ..Config::new(0, Placement::ring(1, 1)) };
+    let mut config = Config::new(0, Placement::ring(1, 1));
+    (config.segment_bytes, config.force_pace) = (4096, std::time::Duration::ZERO);
     let storage = &mut MemoryStorage::new();
     init(&config, storage).unwrap();
     let (mut disk, mut stores) = recover(&config, storage).unwrap();
