@@ -26,7 +26,7 @@ const FILES_EXPECTED: u64 = 4096;
 
 /// Is a host's daemon until it cannot go on. There is no orderly way to stop: a kill is one.
 pub fn run(config: HostConfig) -> Result<Infallible> {
-    run_with(config, |files| files, Box::new(()))
+    serve(config, |files| (files.clone(), Some(files)), Box::new(()))
 }
 
 /// Like [`run`], with something between the daemon and its disk, and something beside its links.
@@ -35,13 +35,23 @@ pub fn run_with<S: Storage + Clone + Send + 'static>(
     wrap: impl FnOnce(Files) -> S,
     tap: Box<dyn Tap>,
 ) -> Result<Infallible> {
+    serve(config, |files| (wrap(files), None), tap)
+}
+
+fn serve<S: Storage + Clone + Send + 'static>(
+    config: HostConfig,
+    open: impl FnOnce(Files) -> (S, Option<Files>),
+    tap: Box<dyn Tap>,
+) -> Result<Infallible> {
     let log = config.log.display();
-    let files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
+    let mut files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
     let lock = disk::lock(&config.log)?;
+    files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
 
     let mut may_hold_wreck = Some(config.log.clone());
-    let mut daemon = Daemon::start(config, wrap(files), tap, files_max)?;
+    let (storage, bare) = open(files);
+    let mut daemon = Daemon::start(config, storage, bare, tap, files_max)?;
     let mut events = Events::with_capacity(1024);
     loop {
         daemon.turn(&events)?;
@@ -75,6 +85,7 @@ impl Daemon {
     fn start(
         config: HostConfig,
         mut storage: impl Storage + Clone + Send + 'static,
+        bare: Option<Files>,
         tap: Box<dyn Tap>,
         files_max: u64,
     ) -> Result<Self> {
@@ -87,7 +98,7 @@ impl Daemon {
         let links = Links::listen(&config, patience, tap, &turn.poller)?;
         let sessions = Sessions::listen(&config.socket, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
-        let disk = Disk::start(storage, turn.poller.waker()?)?;
+        let disk = Disk::start(storage, bare, &turn.poller)?;
         tracing::info!(host = config.host, address = %config.listen, "started");
         Ok(Self { host, turn, clock, sessions, links, disk })
     }
@@ -129,7 +140,7 @@ impl Daemon {
                 Output::Notice(session, notice) => self.sessions.send(session, &notice),
                 Output::Close(session) => self.sessions.close(session),
                 Output::Message(to, message) => self.links.send(to, message, &mut self.turn),
-                Output::Disk(request) => self.disk.submit(request),
+                Output::Disk(request) => self.disk.submit(request)?,
                 Output::Stop(fatal) => return Err(fatal),
             }
         }

@@ -39,9 +39,27 @@ pub struct DiskRequest(pub(super) Work);
 #[derive(Debug)]
 pub struct DiskReply(pub(super) Result<Done, Fatal>);
 
+/// Bytes to be made durable. Nothing of the log follows them in their file.
+#[derive(Debug)]
+pub struct Force {
+    /// The file's number.
+    pub file: u64,
+    /// Where in it.
+    pub offset: u32,
+    /// What to write there.
+    pub bytes: Bytes,
+}
+
+impl Force {
+    /// For a driver that has done the work in its own way.
+    pub fn reply(self, result: io::Result<()>) -> DiskReply {
+        DiskReply(result.map(|()| Done::Forced { offset: self.offset }).map_err(Fatal::from))
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Work {
-    Force { file: u64, offset: u32, bytes: Bytes },
+    Force(Force),
     Read { token: u64, oldest_segment: u64, frames: Vec<Source> },
     Create { file: u64, label: Label },
     Relabel { file: u64, label: Label },
@@ -68,7 +86,15 @@ impl DiskRequest {
     /// Whether this is anything but a force. Such work may take long, and belongs on a thread that
     /// commits do not wait for.
     pub fn is_background(&self) -> bool {
-        !matches!(self.0, Work::Force { .. })
+        !matches!(self.0, Work::Force(_))
+    }
+
+    /// The force, if this is one.
+    pub fn into_force(self) -> Result<Force, Self> {
+        match self.0 {
+            Work::Force(force) => Ok(force),
+            other => Err(Self(other)),
+        }
     }
 
     /// Does the work.
@@ -80,7 +106,7 @@ impl DiskRequest {
 impl Work {
     fn execute(self, storage: &mut impl Storage) -> Result<Done, Fatal> {
         Ok(match self {
-            Self::Force { file, offset, bytes } => {
+            Self::Force(Force { file, offset, bytes }) => {
                 write_durably(storage, file, offset, &bytes)?;
                 Done::Forced { offset }
             }

@@ -19,7 +19,7 @@ use std::{collections::VecDeque, mem, ops::RangeInclusive};
 use bytes::Bytes;
 
 pub use self::{
-    disk::{DiskReply, DiskRequest, Storage},
+    disk::{DiskReply, DiskRequest, Force, Storage},
     memory::MemoryStorage,
     recovery::ERASE_MARKER,
 };
@@ -35,8 +35,8 @@ use crate::{Config, Fatal, Outbox, Output, Time};
 /// A backlog of this size is written unasked, so that the next force does not have to carry it.
 const UNASKED_BYTES: usize = 256 << 10;
 
-/// The unit in which a file system writes.
-const PAGE_BYTES: u32 = 4096;
+/// The unit in which a file system writes. Forces that are under way together never share one.
+pub const PAGE_BYTES: u32 = 4096;
 
 /// Where a frame is. Later frames compare greater, and the default is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -357,7 +357,7 @@ impl SharedLog {
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
         out.count("fsyncs");
         out.add("log_bytes", bytes.len() as u64);
-        let force = Work::Force { file, offset: start.offset, bytes: bytes.clone() };
+        let force = Work::Force(Force { file, offset: start.offset, bytes: bytes.clone() });
         out.push(Output::Disk(DiskRequest(force)));
         let (started_at, is_done) = (now, false);
         self.forcing.push_back(Forcing { start, bytes, last_frame, next, started_at, is_done });

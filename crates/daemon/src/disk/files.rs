@@ -4,13 +4,14 @@ use std::{
     collections::hash_map::Entry,
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, FileExt},
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread::{self, ThreadId},
 };
 
 use amalgam_core::log::{ERASE_MARKER, Storage};
+use nix::libc::{O_DIRECT, O_DSYNC};
 use rustc_hash::FxHashMap;
 
 use super::wreck;
@@ -59,6 +60,20 @@ impl Files {
 
     fn close(&self, file: u64) {
         self.handles().retain(|&(other, _), _| other != file);
+    }
+
+    /// A handle whose writes pass the cache by, and are durable when they end. It holds a lock, which
+    /// the kernel keeps for as long as such a write lasts, even if this process is killed.
+    pub(super) fn open_direct(&self, file: u64) -> io::Result<File> {
+        let mut options = File::options();
+        options.read(true).write(true).custom_flags(O_DIRECT | O_DSYNC);
+        let handle = options.open(self.path(file))?;
+        handle.lock_shared().map(|()| handle)
+    }
+
+    /// Waits for the direct writes of an earlier run, which must not land behind recovery's back.
+    pub(crate) fn outwait_last_run(&mut self) -> io::Result<()> {
+        self.list()?.into_iter().try_for_each(|(file, _)| File::open(self.path(file))?.lock())
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -1,7 +1,9 @@
-//! The threads that wait for the disk: some for forces, and one for all other work, so that no
-//! commit waits while a segment is made or a guardian's records are read.
+//! Who waits for the disk. Forces go to the kernel's `ring`, or to threads where that cannot be. All
+//! other work has a thread of its own, so that no commit waits while a segment is made or a
+//! guardian's records are read.
 
 mod files;
+mod ring;
 pub(crate) mod wreck;
 
 use std::{
@@ -23,6 +25,9 @@ use anyhow::{Context, Result, bail};
 pub use files::Files;
 use mio::Waker;
 
+use self::ring::Ring;
+use crate::poller::Poller;
+
 /// Keeps other daemons out of a log directory, until the result is dropped or the process dies.
 pub(crate) fn lock(directory: &Path) -> Result<File> {
     let name = directory.display();
@@ -39,7 +44,8 @@ type Hire = Box<dyn Fn(&str) -> io::Result<Worker>>;
 /// The channels hold only what the core has in flight. The core bounds that, since it must never
 /// wait for them.
 pub(crate) struct Disk {
-    /// One for each force that is under way. Only a slow disk needs a second.
+    ring: Option<Ring>,
+    /// Without a ring, one for each force that is under way. Only a slow disk needs a second.
     forcers: Vec<Worker>,
     background: Worker,
     hire: Hire,
@@ -52,25 +58,48 @@ struct Worker {
 }
 
 impl Disk {
-    pub fn start(storage: impl Storage + Clone + Send + 'static, waker: Waker) -> io::Result<Self> {
-        let waker = Arc::new(waker);
+    /// `bare` is the same as `storage`, if forces need not pass through that.
+    pub fn start(
+        storage: impl Storage + Clone + Send + 'static,
+        bare: Option<Files>,
+        poller: &Poller,
+    ) -> io::Result<Self> {
+        let ring = bare.and_then(|files| {
+            let note =
+                |error: &_| tracing::info!(%error, "no direct writes by io_uring; using threads");
+            Ring::new(files, poller).inspect_err(note).ok()
+        });
+        let waker = Arc::new(poller.waker()?);
         let hire: Hire = Box::new(move |name| Worker::start(name, storage.clone(), waker.clone()));
-        Ok(Self { forcers: vec![hire("force")?], background: hire("disk")?, hire })
+        let forcers = if ring.is_some() { Vec::new() } else { vec![hire("force")?] };
+        Ok(Self { ring, forcers, background: hire("disk")?, hire })
     }
 
-    pub fn submit(&mut self, request: DiskRequest) {
-        if request.is_background() {
-            return self.background.submit(request);
+    pub fn submit(&mut self, request: DiskRequest) -> io::Result<()> {
+        match &mut self.ring {
+            Some(ring) => match request.into_force() {
+                Ok(force) => ring.submit(force)?,
+                Err(other) => self.background.submit(other),
+            },
+            None if request.is_background() => self.background.submit(request),
+            None => self.idle_forcer().submit(request),
         }
+        Ok(())
+    }
+
+    fn idle_forcer(&mut self) -> &mut Worker {
         if self.forcers.iter().all(|worker| worker.unanswered > 0) {
             // If no thread is to be had, the force waits for one of the others.
             self.forcers.extend((self.hire)("force"));
         }
         let idlest = self.forcers.iter_mut().min_by_key(|worker| worker.unanswered);
-        idlest.expect("there is always one").submit(request);
+        idlest.expect("there is always one")
     }
 
     pub fn collect(&mut self, inputs: &mut Vec<Input>) {
+        while let Some(reply) = self.ring.as_mut().and_then(Ring::poll_reply) {
+            inputs.push(Input::Disk(reply));
+        }
         for worker in self.forcers.iter_mut().chain([&mut self.background]) {
             for reply in worker.replies.try_iter() {
                 worker.unanswered -= 1;

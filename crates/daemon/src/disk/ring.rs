@@ -1,0 +1,150 @@
+//! Forces without a thread: the event loop hands io_uring one direct, synchronous write of whole
+//! pages, and hears of its end through the poller.
+//!
+//! The first page of a force usually holds durable frames. They are written again as they were, just
+//! as the page cache would do, so whichever sectors a power loss lets through, they stay.
+
+use std::{
+    fs::File,
+    io::{self, ErrorKind},
+    mem::ManuallyDrop,
+    os::{
+        fd::{AsRawFd, BorrowedFd},
+        unix::fs::FileExt,
+    },
+};
+
+use amalgam_core::log::{DiskReply, Force, PAGE_BYTES, Storage};
+use io_uring::{IoUring, Probe, opcode::Write, types::Fd};
+use rustc_hash::FxHashMap;
+
+use super::Files;
+use crate::poller::{Poller, Source};
+
+const PAGE: usize = PAGE_BYTES as usize;
+
+pub struct Ring {
+    ring: IoUring,
+    files: Files,
+    tail: Option<Tail>,
+    /// By offset. Never dropped, since the kernel would then write freed memory over good frames.
+    under_way: ManuallyDrop<FxHashMap<u64, (Force, Pages)>>,
+}
+
+/// Where the last force ended.
+struct Tail {
+    file: u64,
+    handle: File,
+    end: u64,
+    /// The bytes between the start of that page and `end`.
+    page: Vec<u8>,
+}
+
+/// Whole pages, at an address that direct I/O accepts.
+struct Pages(Vec<u8>);
+
+impl Pages {
+    fn zeroed(len: usize) -> Self {
+        Self(vec![0; len.next_multiple_of(PAGE) + PAGE])
+    }
+
+    fn bytes(&mut self) -> &mut [u8] {
+        let (skip, len) = (self.0.as_ptr().align_offset(PAGE), self.0.len() - PAGE);
+        &mut self.0[skip..][..len]
+    }
+}
+
+impl Ring {
+    /// Fails where the kernel, its sandbox or the file system does not allow this.
+    pub fn new(mut files: Files, poller: &Poller) -> io::Result<Self> {
+        let (ring, mut operations) = (IoUring::new(8)?, Probe::new());
+        ring.submitter().register_probe(&mut operations)?;
+        let &(file, len) = files.list()?.first().ok_or(ErrorKind::NotFound)?;
+        if !operations.is_supported(Write::CODE) || !len.is_multiple_of(PAGE as u64) {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        files.open_direct(file)?.read_exact_at(Pages::zeroed(PAGE).bytes(), 0)?;
+        // SAFETY: the ring is open for the whole call.
+        #[allow(unsafe_code)]
+        poller.watch(unsafe { BorrowedFd::borrow_raw(ring.as_raw_fd()) }, Source::Wake)?;
+        Ok(Self { ring, files, tail: None, under_way: ManuallyDrop::default() })
+    }
+
+    pub fn submit(&mut self, force: Force) -> io::Result<()> {
+        let (file, offset) = (force.file, u64::from(force.offset));
+        let tail = match self.tail.take().filter(|tail| (tail.file, tail.end) == (file, offset)) {
+            Some(tail) => tail,
+            None => self.open(file, offset)?,
+        };
+        let Tail { handle, end, page, .. } = self.tail.insert(tail);
+        let (start, len) = (offset - page.len() as u64, page.len() + force.bytes.len());
+        let mut pages = Pages::zeroed(len);
+        let bytes = pages.bytes();
+        bytes[..page.len()].copy_from_slice(page);
+        bytes[page.len()..len].copy_from_slice(&force.bytes);
+        bytes[len - len % PAGE..len].clone_into(page);
+        *end = start + len as u64;
+
+        let write = Write::new(Fd(handle.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
+        let write = write.offset(start).build().user_data(offset);
+        self.under_way.insert(offset, (force, pages));
+        // SAFETY: `under_way` keeps the pages until the kernel has answered, and the kernel takes
+        // its own hold of the file below.
+        #[allow(unsafe_code)]
+        unsafe { self.ring.submission().push(&write) }.map_err(io::Error::other)?;
+        self.ring.submit().map(drop)
+    }
+
+    /// Once for each segment. Its first page is in the cache, from when it was labelled.
+    fn open(&mut self, file: u64, end: u64) -> io::Result<Tail> {
+        let mut page = vec![0; end as usize % PAGE];
+        self.files.read(file, end - page.len() as u64, &mut page)?;
+        Ok(Tail { file, handle: self.files.open_direct(file)?, end, page })
+    }
+
+    pub fn poll_reply(&mut self) -> Option<DiskReply> {
+        let answer = self.ring.completion().next()?;
+        let (force, mut pages) = self.under_way.remove(&answer.user_data()).expect("it was asked");
+        Some(force.reply(match answer.result() {
+            errno @ ..0 => Err(io::Error::from_raw_os_error(-errno)),
+            written if written as usize == pages.bytes().len() => Ok(()),
+            _ => Err(ErrorKind::WriteZero.into()),
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn forces_of_any_size_leave_all_earlier_bytes_as_they_were_also_for_the_page_cache() {
+        const LEN: usize = 64 * PAGE;
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = Files::open(directory.path()).unwrap();
+        (1..=2).for_each(|file| files.create(file, LEN as u64).unwrap());
+        let Ok(mut ring) = Ring::new(files.clone(), &Poller::new().unwrap()) else {
+            return eprintln!("skipped: no io_uring, or no direct I/O");
+        };
+        let mut rng = SmallRng::seed_from_u64(0);
+        for file in [1, 2, 1] {
+            let mut expected = vec![rng.random(); 36];
+            files.write(file, 0, &expected).unwrap();
+            files.sync(file).unwrap();
+            while expected.len() < LEN {
+                let (offset, to_page_end) = (expected.len(), PAGE - expected.len() % PAGE);
+                let len = [1, 700, to_page_end, 3 * PAGE][rng.random_range(0..4)].min(LEN - offset);
+                expected.extend((0..len).map(|_| rng.random::<u8>()));
+                let bytes = expected[offset..].to_vec().into();
+                ring.submit(Force { file, offset: offset as u32, bytes }).unwrap();
+                let reply = std::iter::repeat_with(|| ring.poll_reply()).flatten().next();
+                let mut found = vec![0; expected.len()];
+                files.read(file, 0, &mut found).unwrap();
+                assert!(found == expected, "after {reply:?}");
+            }
+        }
+        assert_eq!(files.list().unwrap(), [(1, LEN as u64), (2, LEN as u64)]);
+    }
+}
