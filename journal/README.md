@@ -6,7 +6,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 [Late calls](late-calls.md) · [Old copies](old-copies.md) · [Early prepare](early-prepare.md) ·
 [Redo that rides the vote](redo-rides-the-vote.md)
 
-**The log.** [The shared log](shared-log.md) · [Its pace](pace.md) · [Raft](replicated-log.md) · [Elections](elections.md) ·
+**The log.** [The shared log](shared-log.md) · [Its pace](pace.md) · [The force path](force-path.md) · [Raft](replicated-log.md) · [Elections](elections.md) ·
 [The gate](gate.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
 
 **Waits.** [Finding cycles](deadlock-search.md) · [Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) ·

@@ -26,7 +26,7 @@ Cutting the log at the first bad checksum turns one flipped bit into the silent 
 | a checksum in each sector | sees damage in the last batch too, but frames are then cut up, and one garbled sector after a power loss condemns the log on all replicas at once |
 | **one batch at a time, and each frame says where its batch starts** | 4 bytes a frame. Damage within the last batch passes as a torn tail |
 
-Group commit wants one batch at a time anyway. The blind spot is an old disk by another name, and the gate exists for those.
+Group commit wants one batch at a time anyway, [except on a slow disk](force-path.md). The blind spot is an old disk by another name, and the gate exists for those.
 
 ## A missing file
 The newest file could vanish without a trace, and so could the oldest. A manifest would say which must exist, but is one

@@ -31,7 +31,7 @@ Each was a few lines on top of 25254d6, run in turn on an otherwise idle machine
 | one core, and the batch policy | 388 to 394 | 3.4 to 3.6 | 6 to 8 |
 
 `O_DIRECT` and `O_DSYNC` were tried apart, on a busy machine: 43 to 90 µs of CPU for a force, against 50 to 61 for a write
-and `fdatasync`. io_uring was not tried. It hands an fsync to a kernel thread, so we expect the same wake-ups.
+and `fdatasync`. io_uring was not tried. It hands an fsync to a kernel thread, so we expected the same wake-ups. [That was wrong](force-path.md).
 
 Pinning looked like the winner, until we ran the size that matters: 40 hosts of 30 services, 6,000 a second,
 `--hottest-rate 5`. There, some hosts share a core, and cannot move.

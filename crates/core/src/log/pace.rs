@@ -55,7 +55,8 @@ impl Pace {
     /// When the next force may start, if so many are under way.
     pub fn next_at(&self, under_way: usize) -> Option<Time> {
         let gap = match under_way {
-            0 => self.least + 2 * self.queueing().min(self.least),
+            // The jitter of a disk with no queue stays below a third of the least pace.
+            0 => (3 * self.queueing()).clamp(self.least, 3 * self.least),
             1..FORCES_MAX if self.overlaps => self.least.max(self.usual / FORCES_MAX as u32),
             _ => return None,
         };
@@ -141,7 +142,7 @@ mod tests {
             assert_eq!(pace.next_at(1), None);
             pace.next_at(0).unwrap().since(Time(0))
         };
-        assert!(pace_after([MS, MS]) < LEAST + MS / 100);
+        assert_eq!(pace_after([MS, MS * 6 / 5]), LEAST);
         assert_eq!(pace_after([MS / 5, 20 * MS]), 3 * LEAST);
     }
 }

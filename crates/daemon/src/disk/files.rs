@@ -4,6 +4,7 @@ use std::{
     collections::hash_map::Entry,
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
+    os::fd::AsRawFd,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -11,13 +12,16 @@ use std::{
 };
 
 use amalgam_core::log::{ERASE_MARKER, Storage};
-use nix::libc::{O_DIRECT, O_DSYNC};
+use nix::{errno::Errno, libc};
 use rustc_hash::FxHashMap;
 
 use super::wreck;
 
 /// A file gets its real name only once it is written in full.
 const UNFINISHED: &str = "unfinished";
+
+/// A new file goes to the disk in steps, so that forces get in between.
+const FILL_STEP_BYTES: u64 = 256 << 10;
 
 /// Linux reports a failed write once to each handle. If threads shared one, an fsync could succeed
 /// because another had taken its error.
@@ -66,7 +70,7 @@ impl Files {
     /// the kernel keeps for as long as such a write lasts, even if this process is killed.
     pub(super) fn open_direct(&self, file: u64) -> io::Result<File> {
         let mut options = File::options();
-        options.read(true).write(true).custom_flags(O_DIRECT | O_DSYNC);
+        options.read(true).write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC);
         let handle = options.open(self.path(file))?;
         handle.lock_shared().map(|()| handle)
     }
@@ -145,7 +149,22 @@ fn fill(path: &Path, len: u64) -> io::Result<()> {
     let zeros = [0; 4096];
     let mut file = File::create(path)?;
     for offset in (0..len).step_by(zeros.len()) {
+        if offset.is_multiple_of(FILL_STEP_BYTES) {
+            write_out(&file)?;
+        }
         file.write_all(&zeros[..zeros.len().min((len - offset) as usize)])?;
     }
     file.sync_all()
+}
+
+/// Hands the disk what the cache holds, and waits. Unlike an fsync, it costs no journal commit.
+fn write_out(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes numbers alone.
+    #[allow(unsafe_code)]
+    let result = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) };
+    match Errno::result(result) {
+        Ok(_) | Err(Errno::ENOSYS | Errno::EPERM) => Ok(()),
+        Err(errno) => Err(errno.into()),
+    }
 }
