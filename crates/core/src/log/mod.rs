@@ -187,7 +187,7 @@ impl SharedLog {
 
     /// The next sync does not wait for the pace.
     pub fn rush(&mut self) {
-        self.next_force_at = Time::default();
+        self.pace.rush();
     }
 
     /// Reads frames, synced or not, of segments that are not released. [`LogEvent::Read`] follows.

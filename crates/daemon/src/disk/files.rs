@@ -149,7 +149,7 @@ fn fill(path: &Path, len: u64) -> io::Result<()> {
     let zeros = [0; 4096];
     let mut file = File::create(path)?;
     for offset in (0..len).step_by(zeros.len()) {
-        if offset.is_multiple_of(FILL_STEP_BYTES) {
+        if offset > 0 && offset.is_multiple_of(FILL_STEP_BYTES) {
             write_out(&file)?;
         }
         file.write_all(&zeros[..zeros.len().min((len - offset) as usize)])?;

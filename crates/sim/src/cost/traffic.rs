@@ -32,7 +32,7 @@ pub struct Traffic {
 
 /// With `hot_permille` of 600, the hottest key of each host gets about 35 updates a second.
 pub fn traffic(seed: u64, round_trip: Duration, hot_permille: u32) -> Result<Traffic, Violation> {
-    let config = Config { force_pace: us(750), ..Config::new(0, Placement::ring(HOSTS, 4)) };
+    let config = Config::new(0, Placement::ring(HOSTS, 4));
     let (latency, jitter) = (round_trip * 2 / 5, round_trip / 10);
     let speeds = Speeds { latency, jitter, socket: us(40), fsync: us(300), turn: us(40) };
     let workload = Workload { services: STORES.into(), ..Workload::default() };
