@@ -292,10 +292,6 @@ impl Host {
                 let detail = format!("it was in a cycle of {} waits", cycle.len());
                 let abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
                 self.txns.fail(&mut self.cx, victim, abort);
-            } else if let Some(txn) = self.detector.poll_obstruction() {
-                self.cx.out.count("obstructions_aborted");
-                let abort = Abort::new(Reason::Overload, "it kept a busy lock while it waited");
-                self.txns.fail(&mut self.cx, txn, abort);
             } else if let Some(event) = self.cx.replicas.poll_event() {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {

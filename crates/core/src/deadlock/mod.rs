@@ -52,7 +52,6 @@ pub struct Detector {
     queues: Queues,
     searches: Searches,
     confirmations: Confirmations,
-    obstructions: Vec<TxnId>,
     post: Post,
 }
 
@@ -66,7 +65,6 @@ impl Detector {
             queues: Queues::new(config.host),
             searches: Searches::new(random.random()),
             confirmations: Confirmations::new(random.random()),
-            obstructions: Vec::new(),
             post: Post::new(config.host, config.placement.hosts()),
         }
     }
@@ -87,9 +85,6 @@ impl Detector {
             }
             Some(to_detector::Kind::Checked(checked)) => {
                 self.confirmations.handle_checked(session, checked, &mut self.post);
-            }
-            Some(to_detector::Kind::Obstructs(obstructs)) => {
-                self.searches.handle_obstructs(now, obstructs.txn, &mut self.post, out);
             }
             Some(to_detector::Kind::Inspect(inspect)) => {
                 self.post.send(inspect.host, self.reporter(session), inspect);
@@ -131,12 +126,6 @@ impl Detector {
     /// Takes a confirmed cycle. Its first waiter was born here, and must be aborted at once.
     pub fn poll_victim(&mut self) -> Option<Vec<Wait>> {
         self.confirmations.poll_victim()
-    }
-
-    /// Takes a transaction born here that keeps a busy lock stopped while it waits for another. It
-    /// is no victim of a deadlock, but should make way.
-    pub fn poll_obstruction(&mut self) -> Option<TxnId> {
-        self.obstructions.pop()
     }
 
     /// When [`Self::flush`] must be called at the latest.
@@ -207,10 +196,6 @@ impl Detector {
             Kind::Testimony(testimony) => {
                 confirmations.handle_testimony(now, topic, testimony, txns, out);
             }
-            Kind::Obstructs(obstructs) if txns.is_active(obstructs.txn) => {
-                self.obstructions.push(obstructs.txn);
-            }
-            Kind::Obstructs(_) => {}
             Kind::Inspect(inspect) => {
                 let inspection = self.inspect(now, inspect);
                 self.post.send(from, topic, inspection);

@@ -125,17 +125,8 @@ impl Queues {
         if sweep {
             sighting.queues = waits.map(|wait| wait.queue).collect();
         } else {
-            sighting.abridged = waits.clone().any(|&wait| self.is_abridged(wait)).then_some(true);
             sighting.excerpts = waits.filter_map(|&wait| self.excerpt(wait)).collect();
         }
-    }
-
-    /// Whether there is more ahead of a claim than its excerpt has room for.
-    fn is_abridged(&self, ClaimId { queue, place }: ClaimId) -> bool {
-        self.copies.get(&queue).is_some_and(|copy| {
-            copy.claims.range(..FRONT).nth(EXCERPT_HOLDERS_MAX).is_some()
-                || copy.claims.range(FRONT..place).nth(EXCERPT_AHEAD_MAX).is_some()
-        })
     }
 
     pub fn claim(&self, ClaimId { queue, place }: ClaimId) -> Option<&Claim> {

@@ -68,10 +68,6 @@ pub(super) struct Search {
     active: FxHashMap<TxnId, Vec<QueueId>>,
     /// It has learned something since it last looked for cycles.
     news: bool,
-    /// Its origin obstructs a busy lock. Such a search keeps the graph sparse, so it goes first.
-    is_urgent: bool,
-    /// There is somebody in the way whom it did not follow to the end.
-    is_partial: bool,
 }
 
 impl Search {
@@ -83,24 +79,6 @@ impl Search {
             None => search.follow(origin, 0, post),
         }
         search
-    }
-
-    /// Finds out what a transaction that obstructs a busy lock is waiting for.
-    pub fn urgent(id: u64, origin: TxnId, post: &mut Post) -> Self {
-        let mut search = Self { is_urgent: true, ..Self::new(id, Kind::Quick { origin }) };
-        search.follow(origin, 0, post);
-        search
-    }
-
-    /// The origin of an urgent search, if that has shown it to wait, but for nobody who leads back
-    /// to it. One that is in a cycle must be left to end as a deadlock.
-    pub fn obstruction(&self) -> Option<TxnId> {
-        let origin = self.origin().filter(|_| self.is_urgent && !self.is_partial)?;
-        let claims = || self.queues.values().flat_map(|queue| &queue.claims);
-        let waits = claims().any(|it| it.txn == origin && it.standing() != Standing::Holding);
-        let queues: Vec<_> = self.queues.values().collect();
-        let mut knots = graph::knots(&queues, |txn| self.active.contains_key(&txn));
-        (waits && !knots.any(|knot| knot.contains(origin))).then_some(origin)
     }
 
     /// Looks for every cycle that these queues lead to.
@@ -120,8 +98,6 @@ impl Search {
             queues: FxHashMap::default(),
             active: FxHashMap::default(),
             news: false,
-            is_urgent: false,
-            is_partial: false,
         }
     }
 
@@ -146,14 +122,13 @@ impl Search {
     }
 
     pub fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) {
-        let Sighting { txn, active, callees, queues, excerpts, abridged } = seen;
+        let Sighting { txn, active, callees, queues, excerpts } = seen;
         let Some(depth) = self.answered(Question::Seek(from, txn)) else { return };
         if active {
             self.active.entry(txn).or_default();
         }
         let Some(waits) = self.active.get_mut(&txn) else { return };
         waits.extend(&queues);
-        self.is_partial |= abridged == Some(true);
         let seeks = callees.into_iter().map(|host| Question::Seek(host, txn));
         for question in seeks.chain(queues.into_iter().map(Question::Read)) {
             self.ask(question, depth, post);
@@ -214,7 +189,6 @@ impl Search {
                 Some(patience) if patience.due() > now => {}
                 Some(patience) => {
                     if !patience.persist(now) {
-                        self.is_partial = true;
                         return false;
                     }
                     overdue.push(question);
@@ -254,8 +228,7 @@ impl Search {
             let follow = if claim.txn == waiter {
                 holds && excerpt.pool
             } else {
-                let wanted = holds || links || ahead || self.is_urgent;
-                self.is_partial |= wanted && depth >= QUICK_DEPTH_MAX;
+                let wanted = holds || links || ahead;
                 Some(claim.txn) == self.origin() || (wanted && depth < QUICK_DEPTH_MAX)
             };
             if follow {
@@ -283,8 +256,6 @@ impl Search {
         }
         if within_limit && self.asked.insert(question) && self.send(question, post) {
             self.unanswered.insert(question, Pending { depth, patience: None });
-        } else {
-            self.is_partial = true;
         }
     }
 
@@ -297,9 +268,7 @@ impl Search {
                 let insists = self.queues.len() >= starts * INSISTS_FROM_GROWTH;
                 post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
-            (_, Question::Seek(host, txn))
-                if post.budget.spend(Purpose::Continue) || self.is_urgent =>
-            {
+            (_, Question::Seek(host, txn)) if post.budget.spend(Purpose::Continue) => {
                 post.send(host, self.id, Seek { txn, sweep: false });
             }
             (Kind::Quick { .. }, _) => return false,

@@ -16,10 +16,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::{
-    TxnId,
-    deadlock::{Leads, Obstructs, QueueId},
-};
+use amalgam_wire::deadlock::{Leads, QueueId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -87,11 +84,6 @@ impl Searches {
         }
     }
 
-    pub fn handle_obstructs(&mut self, now: Time, txn: TxnId, post: &mut Post, out: &mut Outbox) {
-        out.count("searches_urgent");
-        self.begin(now, None, |id, post| Search::urgent(id, txn, post), post, out);
-    }
-
     pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
@@ -128,9 +120,6 @@ impl Searches {
         let Some(running) = self.running.get_mut(&id) else { return };
         step(&mut running.search, post);
         if running.search.is_complete() {
-            if let Some(txn) = running.search.obstruction() {
-                post.send(txn.birth, id, Obstructs { txn });
-            }
             self.conclude(now, id, post, out);
             self.stop(id);
         } else if running.timer.is_none() {

@@ -112,9 +112,8 @@ impl Manager {
         };
         branch.enlist(server, cx.servers[server].style);
         let Branch { age, late, .. } = *branch;
-        let slack = if branch.is_root() { Duration::ZERO } else { DEADLINE_SLACK };
-        let timeout_ms = branch.deadline.since(cx.now + slack).as_millis().try_into().ok();
-        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, timeout_ms };
+        let wary = (cx.now < self.wary_until).then_some(true);
+        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, wary };
         cx.servers.invoke(server, invoke, &mut cx.out);
     }
 

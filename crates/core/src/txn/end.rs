@@ -18,6 +18,8 @@ use crate::{SessionId, context::Context, servers::ServerId};
 
 /// Delayed servers only clean up, so they do not wait for ever on a host that is down.
 const LINGERING_TIME: Duration = Duration::from_secs(2);
+/// Short enough that the few whom wary servers turn away on a good day do not keep it up.
+const WARY_TIME: Duration = Duration::from_millis(250);
 
 impl Manager {
     /// Something on this host keeps the transaction from committing.
@@ -52,6 +54,9 @@ impl Manager {
     /// Undoes a branch that has not promised, or whose transaction is known to be aborted.
     pub(super) fn abort_branch(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
         let Some(mut branch) = self.remove(cx, txn) else { return };
+        if matches!(abort.reason(), Reason::Failure | Reason::Overload) {
+            self.wary_until = cx.now + WARY_TIME;
+        }
         branch.log_end(cx, false);
         branch.tell_members(cx, Some(abort.reason()), |_| true);
         // A callee hears of the abort after the call itself, on the same link.

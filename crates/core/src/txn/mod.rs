@@ -63,6 +63,8 @@ pub(crate) struct Manager {
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,
     retries: Retries,
+    /// Until then it tells servers to keep their busy locks' queues short.
+    wary_until: Time,
     lobby: Lobby,
     window: Window,
     hearings: Hearings,

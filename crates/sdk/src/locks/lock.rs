@@ -8,7 +8,11 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Mode, Ticket, jam::Departures, overrun::Overrun, reports::Reports};
+use super::{
+    Mode, Ticket,
+    demand::{Growth, Sight},
+    reports::Reports,
+};
 
 /// A waiter's place in the queue: upgrades first, then by turn, and then by id.
 pub(super) type Place = (Standing, u64, u64);
@@ -25,8 +29,8 @@ pub(super) struct Lock {
     /// An upgrade adds a claim, so that no claim ever changes its mode. An exclusive one is last.
     holders: Vec<Claim>,
     queue: BTreeMap<Place, Waiter>,
-    pub departures: Departures,
-    overrun: Overrun,
+    granted_at: Duration,
+    growth: Growth,
     /// The detector has a copy for as long as a reported wait lasts.
     copy: Option<DetectorCopy>,
 }
@@ -42,17 +46,14 @@ impl Lock {
         self.holders.is_empty() && self.queue.is_empty()
     }
 
-    pub fn waiters(&self) -> usize {
-        self.queue.len()
-    }
-
-    pub fn is_overrun(&mut self, now: Duration, time_left: Duration) -> bool {
-        self.overrun.turns_away(now, self.departures.granted, self.queue.len(), time_left)
-    }
-
-    /// Oldest first.
-    pub fn holders(&self) -> &[Claim] {
-        &self.holders
+    /// What a transaction finds that has no claim here.
+    pub fn sight(&self, now: Duration, mode: Mode) -> Sight {
+        let is_written = self.holders.last().is_some_and(|holder| holder.exclusive);
+        if mode == Mode::Shared && !is_written && self.queue.is_empty() {
+            return Sight::default();
+        }
+        let still = now.saturating_sub(self.granted_at);
+        Sight { still, waiters: self.queue.len(), is_growing: self.growth.is_lasting() }
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
@@ -73,7 +74,8 @@ impl Lock {
         }
     }
 
-    pub fn hold(&mut self, mut claim: Claim, reports: &mut Reports) {
+    pub fn hold(&mut self, mut claim: Claim, now: Duration, reports: &mut Reports) {
+        self.granted_at = now;
         claim.set_standing(Standing::Holding);
         claim.turn = None;
         self.holders.push(claim);
@@ -94,7 +96,7 @@ impl Lock {
     /// does not keep its own queue waiting for the whole of that one.
     pub fn enqueue(&mut self, mut claim: Claim, ticket: Ticket) -> Place {
         if self.queue.is_empty() {
-            (self.departures, self.overrun) = Default::default();
+            self.growth = Growth::default();
         }
         let head_turn = self.queue.first_key_value().map_or(0, |(place, _)| place.1);
         let place = (claim.standing(), *claim.turn.insert(claim.age.max(head_turn)), claim.id);
@@ -112,14 +114,14 @@ impl Lock {
     }
 
     /// Gives the lock to the head of the queue, if it can have it.
-    pub fn grant_next(&mut self, reports: &mut Reports) -> Option<Waiter> {
+    pub fn grant_next(&mut self, now: Duration, reports: &mut Reports) -> Option<Waiter> {
         self.queue.values().next().filter(|head| self.fits(&head.claim))?;
         let (_, head) = self.queue.pop_first()?;
-        self.departures.granted += 1;
+        self.growth.note_grant(now, self.queue.len());
         if head.reported {
             self.end_reported_wait(reports);
         }
-        self.hold(head.claim, reports);
+        self.hold(head.claim, now, reports);
         Some(head)
     }
 

@@ -5,13 +5,11 @@
 //! or a pool. Neither does I/O or reads a clock: `now` is the time since any fixed moment. Their
 //! driver passes on what [`Reporter`] gives it, in both directions.
 
-mod jam;
+mod demand;
 mod lock;
-mod overrun;
 mod own;
 mod reports;
 mod table;
-mod tempo;
 #[cfg(test)]
 mod tests;
 

@@ -2,12 +2,8 @@
 
 use std::collections::VecDeque;
 
-use amalgam_wire::{
-    TxnId,
-    deadlock::{
-        Change, Check, Checked, Edge, FromDetector, Obstructs, Open, Report, ToDetector, change,
-        from_detector,
-    },
+use amalgam_wire::deadlock::{
+    Change, Check, Checked, Edge, FromDetector, Open, Report, ToDetector, change, from_detector,
 };
 use bytes::Bytes;
 
@@ -20,12 +16,11 @@ pub(super) struct Reports {
     table: u32,
     changes: VecDeque<Change>,
     answers: VecDeque<Checked>,
-    obstructions: Vec<TxnId>,
 }
 
 impl Reports {
     pub fn new(table: u32) -> Self {
-        Self { table, changes: VecDeque::new(), answers: VecDeque::new(), obstructions: Vec::new() }
+        Self { table, changes: VecDeque::new(), answers: VecDeque::new() }
     }
 
     pub fn open(&mut self, queue: u64, key: &Bytes, pool: bool) {
@@ -52,16 +47,10 @@ impl Reports {
         self.answers.extend(answer);
     }
 
-    pub fn obstructs(&mut self, txn: TxnId) {
-        self.obstructions.push(txn);
-    }
-
     pub fn poll(&mut self) -> Option<ToDetector> {
         let kind = if !self.changes.is_empty() {
             let changes = self.changes.drain(..self.changes.len().min(CHANGES_MAX)).collect();
             Report { table: self.table, changes }.into()
-        } else if let Some(txn) = self.obstructions.pop() {
-            Obstructs { txn }.into()
         } else {
             self.answers.pop_front()?.into()
         };

@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Reason, TxnId,
+    TxnId,
     deadlock::{Claim, Edge, FromDetector, Standing, ToDetector},
 };
 use bytes::Bytes;
@@ -14,17 +14,12 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Acquired, Blocked, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
-    jam::{Departures, Jams},
+    demand::Demand,
     lock::{Lock, Place},
     reports::Reports,
-    tempo::{Motion, Tempos},
 };
 
 const TABLE: u32 = 0;
-
-/// When a busy lock stops: how many may wait for it, and how many of its holders are reported.
-const WAITERS_AT_A_STOP_MAX: usize = 2;
-const OBSTRUCTIONS_MAX: usize = 4;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
@@ -38,8 +33,11 @@ pub struct LockTable {
     /// Waits that are too young to report, by id, which is also the order in which they are due.
     young: BTreeMap<u64, YoungWait>,
     grants: VecDeque<Grant>,
-    jams: Jams,
-    tempos: Tempos,
+    demand: Demand,
+    /// When those had their last grant that were released since `now`.
+    released: Vec<Duration>,
+    /// The latest time that it has been told. A release has none, so hand-overs are dated a little early.
+    now: Duration,
     reports: Reports,
     last_id: u64,
 }
@@ -49,6 +47,7 @@ pub struct LockTable {
 struct Party {
     held: Vec<Bytes>,
     waits: Vec<Wait>,
+    last_granted_at: Duration,
 }
 
 /// A transaction has one place in a queue, however often it asks.
@@ -91,8 +90,9 @@ impl LockTable {
             parties: FxHashMap::default(),
             young: BTreeMap::new(),
             grants: VecDeque::new(),
-            jams: Jams::default(),
-            tempos: Tempos::default(),
+            demand: Demand::default(),
+            released: Vec::new(),
+            now: Duration::ZERO,
             reports: Reports::new(TABLE),
             last_id: 0,
         }
@@ -107,51 +107,32 @@ impl LockTable {
         key: Bytes,
         mode: Mode,
     ) -> Acquired {
+        self.set_time(now);
         let ticket = Ticket(self.next_id());
         self.submit(Request { ticket, txn, age, key, mode, since: now })
     }
 
     /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
-    /// because that is jammed, has stopped, or is too long for the time that it has left. A server
-    /// that asks before [`Self::acquire`] recovers from any backlog.
+    /// because the lock is in demand and has fallen behind. `is_wary` came with the call. A server
+    /// that asks once before each [`Self::acquire`] recovers from any backlog.
     pub fn turns_away(
         &mut self,
         now: Duration,
         txn: TxnId,
         key: &Bytes,
-        time_left: Duration,
+        mode: Mode,
+        is_wary: bool,
     ) -> bool {
-        let Some(lock) = self.locks.get_mut(key) else {
-            self.tempos.observe(now, key, None);
-            return self.jams.turns_away(now, key, 0, Departures::default());
-        };
-        let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
-        let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
-        if !is_new {
-            return false;
-        }
-        let holder = lock.holders().first().map(|holder| holder.id);
-        let motion = self.tempos.observe(now, key, holder);
-        if motion == (Motion::Stopped { is_news: true }) && lock.waiters() > 0 {
-            let holders = lock.holders().iter().take(OBSTRUCTIONS_MAX);
-            holders.for_each(|holder| self.reports.obstructs(holder.txn));
-        }
-        (motion != Motion::Usual && lock.waiters() >= WAITERS_AT_A_STOP_MAX)
-            || self.jams.turns_away(now, key, lock.waiters(), lock.departures)
-            || lock.is_overrun(now, time_left)
-    }
-
-    /// Tells [`Self::turns_away`] why a transaction is about to be released. One whose owner gave up
-    /// or ran out of time says nothing of the queues that it was in: any convoy has some of those.
-    pub fn note_abort(&mut self, txn: TxnId, reason: Reason) {
-        if matches!(reason, Reason::Requested | Reason::Timeout) {
-            return;
-        }
-        for wait in self.parties.get(&txn).into_iter().flat_map(|party| &party.waits) {
-            if let Some(lock) = self.locks.get_mut(&wait.request.key) {
-                lock.departures.lost += 1;
+        self.set_time(now);
+        let lock = self.locks.get(key);
+        if let Some(lock) = lock {
+            let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
+            if lock.held_by(txn).is_some() || waits.any(|wait| wait.request.key == key) {
+                return false;
             }
         }
+        let sight = lock.map(|lock| lock.sight(now, mode)).unwrap_or_default();
+        self.demand.turns_away(now, key, sight, is_wary)
     }
 
     /// Takes a lock only if that needs no wait.
@@ -184,6 +165,7 @@ impl LockTable {
     /// Gives up everything that the transaction holds or awaits. None of its tickets is granted.
     pub fn release(&mut self, txn: TxnId) {
         let Some(party) = self.parties.remove(&txn) else { return };
+        self.released.extend((!party.held.is_empty()).then_some(party.last_granted_at));
         self.grants.retain(|grant| grant.txn != txn);
         for wait in &party.waits {
             self.leave_queue(wait);
@@ -228,6 +210,11 @@ impl LockTable {
         })
     }
 
+    fn set_time(&mut self, now: Duration) {
+        self.now = now;
+        self.released.drain(..).for_each(|since| self.demand.note_hold(now.saturating_sub(since)));
+    }
+
     fn next_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
@@ -247,9 +234,9 @@ impl LockTable {
         if !lock.admits(&claim) {
             return Err(claim);
         }
-        lock.hold(claim, &mut self.reports);
+        lock.hold(claim, self.now, &mut self.reports);
         if standing == Standing::Queued {
-            self.parties.entry(txn).or_default().held.push(key);
+            self.parties.entry(txn).or_default().take(self.now, key);
         }
         Ok(())
     }
@@ -291,14 +278,14 @@ impl LockTable {
 
     fn grant_waiters(&mut self, key: &Bytes) {
         while let Some(waiter) =
-            self.locks.get_mut(key).and_then(|lock| lock.grant_next(&mut self.reports))
+            self.locks.get_mut(key).and_then(|lock| lock.grant_next(self.now, &mut self.reports))
         {
             let Claim { id, txn, .. } = waiter.claim;
             self.young.remove(&id);
             self.grants.push_back(Grant { txn, ticket: waiter.ticket });
             let party = self.parties.entry(txn).or_default();
             if waiter.claim.standing() == Standing::Queued {
-                party.held.push(key.clone());
+                party.take(self.now, key.clone());
             }
             if let Some(wait) = party.take_wait(waiter.ticket) {
                 self.resubmit(wait.followers);
@@ -321,6 +308,11 @@ impl LockTable {
 }
 
 impl Party {
+    fn take(&mut self, now: Duration, key: Bytes) {
+        self.held.push(key);
+        self.last_granted_at = now;
+    }
+
     fn take_wait(&mut self, ticket: Ticket) -> Option<Wait> {
         let index = self.waits.iter().position(|wait| wait.request.ticket == ticket)?;
         Some(self.waits.remove(index))
@@ -334,6 +326,7 @@ impl Reporter for LockTable {
     }
 
     fn poll_detector(&mut self, now: Duration) -> Option<ToDetector> {
+        self.set_time(now);
         while let Some(oldest) = self.young.first_entry().filter(|wait| wait.get().due <= now) {
             let YoungWait { key, place, .. } = oldest.remove();
             if let Some(lock) = self.locks.get_mut(&key) {

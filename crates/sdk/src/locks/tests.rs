@@ -3,7 +3,6 @@ use amalgam_wire::deadlock::{Change, Check, Edge, Standing, change, to_detector}
 use super::{Mode::*, *};
 
 const START: Duration = Duration::ZERO;
-const PATIENT: Duration = Duration::from_secs(60);
 const KEY: Bytes = Bytes::from_static(b"key");
 
 fn txn(sequence: u64) -> TxnId {
@@ -21,9 +20,7 @@ fn wait(table: &mut LockTable, who: u64, mode: Mode) -> Ticket {
     }
 }
 
-/// One that still waits leaves as a victim.
 fn release(table: &mut LockTable, who: u64) -> Vec<Ticket> {
-    table.note_abort(txn(who), amalgam_wire::Reason::Deadlock);
     table.release(txn(who));
     std::iter::from_fn(|| table.poll_grant()).map(|grant| grant.ticket).collect()
 }
@@ -153,84 +150,101 @@ fn a_new_holder_voids_a_wait_for_any_but_not_a_wait_for_all() {
     }
 }
 
-/// Transaction 0 holds the lock, and 1 to 99 wait for it.
-fn convoy() -> LockTable {
+const CALM: bool = false;
+const WARY: bool = true;
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+/// Asks as a server does, and says whether the transaction was let in.
+fn ask(table: &mut LockTable, at_ms: u64, who: u64, mode: Mode, is_wary: bool) -> bool {
+    let is_let_in = !table.turns_away(ms(at_ms), txn(who), &KEY, mode, is_wary);
+    if is_let_in {
+        _ = table.acquire(ms(at_ms), txn(who), who, KEY, mode);
+    }
+    is_let_in
+}
+
+/// A lock that many have just held for so long each, and that transaction 0 takes at 100 s.
+fn busy(hold_ms: u64, mode: Mode) -> LockTable {
     let mut table = LockTable::new();
-    hold(&mut table, 0, Exclusive);
-    (1..100).for_each(|who| _ = wait(&mut table, who, Exclusive));
+    for who in (1..200).rev() {
+        assert!(ask(&mut table, 100_000 - who * hold_ms, who, Exclusive, WARY));
+        release(&mut table, who);
+    }
+    assert!(ask(&mut table, 100_000, 0, mode, WARY));
     table
 }
 
 #[test]
-fn an_honest_convoy_turns_nobody_away() {
-    let (mut stands_still, mut loses_few) = (convoy(), convoy());
-    (50..60).for_each(|who| _ = release(&mut stands_still, who));
-    (0..70).chain([80]).for_each(|who| _ = release(&mut loses_few, who));
-    assert!(!stands_still.turns_away(START, txn(100), &KEY, PATIENT));
-    assert!(!loses_few.turns_away(START, txn(100), &KEY, PATIENT));
-}
-
-#[test]
-fn a_jammed_queue_stays_short_until_newcomers_stop_coming() {
-    let (mut table, ms) = (convoy(), Duration::from_millis);
-    [0, 1, 50].into_iter().for_each(|who| _ = release(&mut table, who));
-    assert!(table.turns_away(ms(0), txn(100), &KEY, PATIENT));
-    assert!(!table.turns_away(ms(0), txn(2), &KEY, PATIENT), "it holds the lock");
-    assert!(!table.turns_away(ms(0), txn(3), &KEY, PATIENT), "it waits already");
-
-    (2..100).for_each(|who| _ = release(&mut table, who));
-    hold(&mut table, 101, Exclusive);
-    assert!(!table.turns_away(ms(100), txn(102), &KEY, PATIENT), "one may wait");
-    wait(&mut table, 102, Exclusive);
-    assert!(table.turns_away(ms(900), txn(103), &KEY, PATIENT));
-    assert!(table.turns_away(ms(1800), txn(103), &KEY, PATIENT));
-    assert!(!table.turns_away(ms(2900), txn(103), &KEY, PATIENT));
-}
-
-#[test]
-fn a_jam_ends_once_most_newcomers_find_room() {
-    let mut table = convoy();
-    [0, 1, 50].into_iter().for_each(|who| _ = release(&mut table, who));
-    assert!(table.turns_away(START, txn(100), &KEY, PATIENT));
-    (2..100).for_each(|who| _ = release(&mut table, who));
-    assert!((100..200).all(|who| !table.turns_away(START, txn(who), &KEY, PATIENT)));
-    hold(&mut table, 200, Exclusive);
-    wait(&mut table, 201, Exclusive);
-    assert!(!table.turns_away(START, txn(202), &KEY, PATIENT));
-}
-
-/// Three come for each that is served, every 10 ms, after one holder that took 5 s. Returns how many
-/// were turned away.
-fn rush(table: &mut LockTable, turns: u64, time_left: Duration) -> u64 {
-    hold(table, 0, Exclusive);
-    let mut admitted = 0;
-    for turn in 0..turns {
-        let now = Duration::from_millis(10 * turn + if turn > 0 { 5000 } else { 0 });
-        for _ in 0..3 {
-            if !table.turns_away(now, txn(admitted + 1), &KEY, time_left) {
-                admitted += 1;
-                wait(table, admitted, Exclusive);
-            }
-        }
-        assert_eq!(release(table, turn).len(), 1, "the lock is never idle");
+fn a_convoy_turns_nobody_away_as_it_gathers_or_drains() {
+    let mut table = LockTable::new();
+    assert!((0..1000).all(|who| ask(&mut table, who * 10, who, Exclusive, WARY)));
+    for step in 0..900 {
+        release(&mut table, 2 * step);
+        release(&mut table, 2 * step + 1);
+        assert!(ask(&mut table, 10_000 + step * 10, 1000 + step, Exclusive, WARY));
     }
-    3 * turns - admitted
 }
 
 #[test]
-fn a_rush_that_can_be_served_in_time_loses_nobody() {
-    assert_eq!(rush(&mut LockTable::new(), 450, Duration::from_secs(10)), 0);
+fn a_convoy_that_is_served_a_little_too_slowly_turns_nobody_away() {
+    let mut table = LockTable::new();
+    for who in 0..600 {
+        assert!(ask(&mut table, who * 16, who, Exclusive, WARY));
+        if who > 200 && who % 6 != 0 {
+            release(&mut table, who - 201 - (who / 6 - 33));
+        }
+    }
 }
 
 #[test]
-fn a_lasting_rush_leaves_a_short_queue_but_not_for_the_more_patient() {
-    let (mut table, turns) = (LockTable::new(), 2000);
-    let waiters = 2 * turns - rush(&mut table, turns, Duration::from_secs(10));
-    assert!((45..=55).contains(&waiters), "{waiters}");
-    (0..100).for_each(|who| _ = wait(&mut table, 10_000 + who, Exclusive));
-    let now = Duration::from_secs(25);
-    assert!(table.turns_away(now, txn(20_000), &KEY, Duration::from_secs(10)));
-    assert!(!table.turns_away(now, txn(20_000), &KEY, PATIENT));
+fn a_wary_server_lets_nobody_new_wait_for_a_busy_lock_that_is_behind() {
+    let mut table = busy(5, Shared);
+    assert!(ask(&mut table, 100_040, 1, Shared, WARY), "it need not wait");
+    assert!(ask(&mut table, 100_060, 2, Exclusive, WARY), "the lock is not behind yet");
+    assert!(!ask(&mut table, 100_080, 3, Shared, WARY));
+    assert!(ask(&mut table, 100_080, 2, Exclusive, WARY), "it waits already");
+    assert!(ask(&mut table, 100_080, 1, Exclusive, WARY), "it holds the lock");
+}
+
+#[test]
+fn a_calm_server_wants_both_a_long_stop_and_a_long_queue() {
+    let let_in = |at_ms, is_wary| {
+        let mut table = busy(5, Exclusive);
+        (1..100).filter(|&who| ask(&mut table, at_ms, who, Exclusive, is_wary)).count()
+    };
+    assert_eq!([let_in(100_000, WARY), let_in(100_090, CALM), let_in(101_000, CALM)], [3, 99, 12]);
+}
+
+#[test]
+fn behind_is_measured_in_usual_holds() {
+    let mut table = busy(100, Exclusive);
+    assert!(ask(&mut table, 100_250, 1, Exclusive, WARY));
+    assert!(!ask(&mut table, 100_350, 2, Exclusive, WARY));
+}
+
+#[test]
+fn a_convoy_may_gather_at_a_key_that_was_busy_long_ago() {
+    let mut table = busy(5, Exclusive);
+    assert!((1..100).all(|who| ask(&mut table, 105_000, who, Exclusive, CALM)));
+    assert!(!ask(&mut table, 105_000, 100, Exclusive, WARY), "the server may have been paused");
+}
+
+#[test]
+fn a_lasting_rush_on_a_new_key_keeps_the_lock_at_work_and_its_queue_short() {
+    let (mut table, mut admitted) = (LockTable::new(), 0);
+    let mut is_wary = CALM;
+    for turn in 0..2000 {
+        for _ in 0..3 {
+            let is_let_in = ask(&mut table, 5 * turn, admitted, Exclusive, is_wary);
+            admitted += u64::from(is_let_in);
+            is_wary |= !is_let_in;
+        }
+        assert_eq!(release(&mut table, turn).len(), 1, "the lock is never idle");
+        assert!(turn < 600 || admitted - turn < 10, "{admitted} at {turn}");
+    }
 }
 
 #[test]

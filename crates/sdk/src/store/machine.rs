@@ -79,7 +79,7 @@ enum Phase {
 struct Part {
     age: u64,
     /// As of its last call.
-    time_left: Duration,
+    is_wary: bool,
     writes: Writes,
     redo: Redo,
     /// Votes have been asked for, so readers elsewhere may have let go.
@@ -115,12 +115,7 @@ impl Machine {
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
             Notice::Prepare(prepare) => self.vote(prepare.txn),
-            Notice::End(end) => {
-                if end.reason.is_some() {
-                    self.locks.note_abort(end.txn, end.reason());
-                }
-                self.end(end.txn, end.committed);
-            }
+            Notice::End(end) => self.end(end.txn, end.committed),
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),
             Notice::CheckpointWanted(_) => match &mut self.phase {
                 Phase::Recovering(recovery) => recovery.checkpoint_wanted = true,
@@ -147,9 +142,12 @@ impl Machine {
             if part.late {
                 return part.doom("it needed a new lock while votes were collected");
             }
-            if self.locks.turns_away(now, txn, key, part.time_left) {
+            if self.locks.turns_away(now, txn, key, mode, part.is_wary) {
                 part.doomed = true;
-                return Step::Aborted(Abort::new(Reason::Overload, "a lock's queue is jammed"));
+                return Step::Aborted(Abort::new(
+                    Reason::Overload,
+                    "a busy lock has fallen behind",
+                ));
             }
             if let Acquired::Waiting(ticket) =
                 self.locks.acquire(now, txn, part.age, key.clone(), mode)
@@ -289,7 +287,7 @@ impl Machine {
     fn join(&mut self, invoke: &Invoke) {
         let part = self.parts.entry(invoke.txn).or_default();
         part.age = invoke.age;
-        part.time_left = Duration::from_millis(invoke.timeout_ms.unwrap_or(u32::MAX).into());
+        part.is_wary = invoke.wary();
         part.late |= invoke.late;
         part.voted = false;
     }

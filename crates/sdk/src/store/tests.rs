@@ -348,15 +348,16 @@ proptest! {
 }
 
 #[test]
-fn a_waiter_that_gives_up_is_no_sign_of_a_jam() {
-    let reasons = [(Reason::Timeout, false), (Reason::Requested, false), (Reason::Deadlock, true)];
-    for (reason, jams) in reasons {
-        let mut rig = Rig::new(Durability::Volatile);
-        (0..10).for_each(|txn| _ = rig.run(txn, &put("hot", 1, 1)));
-        rig.end(0, false);
-        rig.end(1, false);
-        rig.tell(local::End { txn: id(9), committed: false, reason: Some(reason.into()) });
-        let newcomer = rig.run(10, &put("hot", 1, 1));
-        assert_eq!(matches!(newcomer, Step::Aborted(_)), jams, "{reason:?}");
+fn a_wary_call_is_turned_away_from_a_busy_lock_that_is_behind() {
+    for is_wary in [false, true] {
+        let (mut rig, write) = (Rig::new(Durability::Volatile), put("hot", 1, 1));
+        for txn in 0..10 {
+            _ = rig.run(txn, &write);
+            rig.end(txn, false);
+        }
+        _ = rig.run(10, &write);
+        rig.tell(Invoke { txn: id(11), wary: Some(is_wary), ..Invoke::default() });
+        let step = rig.machine.execute(Duration::from_millis(50), id(11), &write);
+        assert_eq!(matches!(step, Step::Aborted(it) if it.reason() == Reason::Overload), is_wary);
     }
 }

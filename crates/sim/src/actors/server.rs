@@ -6,7 +6,6 @@ use amalgam::{server::Offer, store::Hurdle};
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, Style, TxnId, Vote,
-    deadlock::{ToDetector, to_detector::Kind},
     local::{Attach, Ballot, End, Invoke, Notice, Prepare, Ready, Request, Returned},
 };
 
@@ -198,9 +197,6 @@ impl Server {
     fn send(&mut self, request: Request, cx: &mut Context) {
         match &request {
             Request::Ready(_) => self.is_ready = true,
-            Request::Deadlock(ToDetector { kind: Some(Kind::Obstructs(it)) }) => {
-                cx.truth.object(it.txn, Reason::Overload);
-            }
             &Request::Ballot(ballot @ Ballot { txn, .. }) => match ballot.vote() {
                 Vote::Abort => cx.truth.object(txn, Reason::Vetoed),
                 Vote::ReadOnly => drop(self.parts.remove(&txn)),
