@@ -52,8 +52,34 @@ is others' p99 in the second of the return, and the p99 of all that were due in 
 A rate for each host is too much in a large fleet and too little in a small one. The host's own answers scale with
 what it is used to, so we took 1.5, 1 and **an eighth**. It is a real trade: a backlog that goes faster hurts others more.
 
+At full size, 400 hosts and 60,000 a second, the four hosts with the hottest keys were lost for 3 s, and all commit. The
+same run of the old code had not ended when we stopped it, after twice as long.
+
+| p99, ms | before | lost | | | back | | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| without power: bystanders, as `amalgam bench` counts them | 37 | 23 | 23 | 25 | 22 | 23 | 24 |
+| others | 37 | 166 | 112 | 64 | 60 | 36 | 34 |
+| cut off: bystanders | 37 | 22 | 23 | 25 | 22 | 23 | 23 |
+| others | 37 | 192 | 107 | 78 | 82 | 37 | 35 |
+
+Bystanders look better than in health because a fifth of all transactions, those on hot keys, then count as held up. So
+the row of the others is the one to watch.
+
 **The slowest definite answer** after a silent cut was 1.24 s, which is a second's wait for a token and then a try that
-found the host silent. A retry now waits half a second at most.
+found the host silent. A retry now waits half a second at most. In six alternating runs of
+`amalgam takeover --hosts 8 --only cut` on a busy machine, it fell from 1.16 to 1.44 s to 0.57 to 0.75 s. In the model an
+owner *on* the host that is cut off can still wait longer: 2 s among 400 hosts, presumably as its pings are rationed, or
+until the cut ends if it wants a lock that is in doubt.
+
+## What could go
+We took each older rule out in turn, with 100 hosts and a loss of power.
+
+| without | others' p99 in the first second, ms | |
+| --- | --- | --- |
+| nothing | about 110 | |
+| haste | 844 | stays |
+| tokens | the run did not end in time | stay |
+| the common lane's slowing down | 112 | stays: it is now every lane's rule, and was meant for 1,000 quiet hosts, which we did not run |
 
 ## The backlog after a rush
 The same happens without a fault. 8 hosts were offered 8,800 a second for 4 s, about 1.5 times what their hot keys allow.
