@@ -36,7 +36,8 @@ AIO context apart, which would delay a takeover.
 So io_uring it is, with threads where it or direct I/O is refused. The gain is 7 to 12%, not the 35% of an fsync on the loop;
 presumably most of that came from the larger batches of a loop that stands still. What it costs:
 - **Two paths.** The lab's faulty disk must see each write and sync, so a run with disk or network faults uses threads. The
-  ring is tested by kills and by a comparison of bytes, but not by a power loss.
+  ring is tested by kills and by a comparison of bytes, but not by a power loss. The kernel's tracepoints showed 281 syncs
+  of a segment for 281 direct writes to it.
 - **A write can outlive its process,** and land after the next run's recovery. So the direct handle holds a lock on its
   file, which the kernel keeps until the write has ended, and a start waits for those locks.
 - **The log is no longer in the page cache.** Cleaning, a guardian's pull and a restart read the disk.
@@ -45,7 +46,7 @@ presumably most of that came from the larger batches of a loop that stands still
 A frame that waits for the pace can still be joined by others; one that waits in the disk's queue cannot. So the pace grows
 with the *queueing*: what forces usually take beyond the best of the last few dozen. The "longer pace" above added twice
 that to 750 µs. It helped 40 hosts, but cost 8 half a millisecond, since their mere jitter counted too. Now the pace is three
-times the queueing, between 750 and 2,250 µs, so jitter changes nothing.
+times the queueing, between 750 and 2,250 µs, so that jitter should change nothing.
 
 Two other savings were reasoned and not built. Lazy records and resting guardians cause at most 60 of a host's 1,600 or so
 writes a second, and nearly all of those share an fsync already. And without the ward's own fsync a majority needs all
@@ -72,3 +73,17 @@ disk works in parallel, and 7.55 if it takes turns (`pace.rs`).
 
 Threads that fsync one file need a handle each. Linux reports a failed write once to each handle, so with a shared one a
 force could succeed because its neighbour had taken the error.
+
+## The slowest 1%
+`bench --hosts 8 --rate 4000 --seconds 36 --hottest-rate 5` fills a segment on each host every 3.3 s, so it should see many cleanings.
+The p99 of each ten seconds stayed between 6.6 and 7.5 ms. But the worst moments came at 3.3, 6.6, 13.3, 16.5 and 19.9 s:
+when new segments were made, and 4 MiB of zeros stood in the disk's queue ahead of everybody's forces. Single runs:
+
+| a new segment is written | p99, ms | p99.9, ms | the slowest, ms |
+| --- | --- | --- | --- |
+| at once; forces on a thread | 6.9 | 9.5 | 15 |
+| at once; io_uring | 6.9 | 10.7 | 21 |
+| with an `fdatasync` after each 256 KiB; io_uring | 6.0 | 8.1 | 11 |
+
+We kept the steps, but end each with `sync_file_range`: sixteen commits of the file system's journal for each segment would
+hurt a disk that is capped in operations.
