@@ -13,7 +13,7 @@ use std::{
 use amalgam_sim::deadlock::{
     Closing, Races,
     cases::{self, Measured},
-    jam, race,
+    flow, jam, race,
 };
 use clap::ValueEnum;
 
@@ -40,6 +40,10 @@ pub struct Args {
 enum Case {
     /// Cycles of 2 to 8 hosts: amid 20,000 waits, and with lost messages and a silent host
     Cycles,
+    /// The same while chains and queues form, and among hosts that are slow to answer
+    Stress,
+    /// Hot keys in a steady flow on 100 hosts, which should cost next to no messages
+    Flow,
     /// Overlapping cycles that one abort would break
     Flowers,
     /// Up to 20,000 waits and no cycle, for a minute
@@ -74,6 +78,19 @@ fn passes(case: Case, args: &Args) -> bool {
             show("1,000 cycles amid 20,000 waits", &amid, quick && amid.victims == 1000)
                 & show("1,000 cycles in bad weather", &stormy, stormy.victims == 1000)
         }
+        Case::Stress => {
+            let amid = cases::cycles_amid_arrivals(seed, 100);
+            show("100 cycles amid arrivals", &amid, amid.broken_within(0.99) <= CYCLE_P99_MAX)
+                & all([10, 25, 50].map(Duration::from_millis), |one_way| {
+                    let slow = cases::cycles_among_slow_hosts(seed, 300, WAITS, one_way);
+                    show(&format!("300 cycles, messages take up to {one_way:?}"), &slow, true)
+                })
+        }
+        Case::Flow => all([250, 1000, 1500], |one_way_us| {
+            let flow = flow(seed, 100, one_way_us);
+            let name = format!("flow, {one_way_us} µs or more each way");
+            verdict(&name, flow.worst <= BROKEN_WITHIN, format!("{flow:.2?}"))
+        }),
         Case::Flowers => {
             all([Closing::OneRequest, Closing::ParallelRequests, Closing::Petals], |by| {
                 let flowers = cases::flowers(seed, 1000, by);

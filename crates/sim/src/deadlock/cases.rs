@@ -93,6 +93,33 @@ pub fn cycles_in_bad_weather(seed: u64, cycles: u32) -> Measured {
     Measured::after_the_last_cycle(stage)
 }
 
+/// The same cycles while long chains and queues are forming on only 8 hosts, whose budgets that drains.
+pub fn cycles_amid_arrivals(seed: u64, cycles: u32) -> Measured {
+    let mut stage = Stagehand::new(8, Weather::calm(NEAR_US), seed);
+    stage.convoys(1_000, 100, 1);
+    stage.convoys(2_000, 1, 200);
+    for number in 0..cycles {
+        let start = Time(0) + Duration::from_secs(1) * number / cycles;
+        stage.cycle(start, 2 + number as usize % 7, 0, Duration::ZERO);
+    }
+    Measured::after_the_last_cycle(stage)
+}
+
+/// The same cycles amid `waits` on 100 hosts that are short of CPU: a message takes up to `one_way`.
+pub fn cycles_among_slow_hosts(
+    seed: u64,
+    cycles: u32,
+    waits: usize,
+    one_way: Duration,
+) -> Measured {
+    let one_way_us = one_way.as_micros() as u64;
+    let weather = Weather { one_way_us: one_way_us / 2..one_way_us, ..Weather::calm(NEAR_US) };
+    let mut stage = Stagehand::new(100, weather, seed);
+    stage.convoys(waits, 100, 10);
+    add_cycles(&mut stage, cycles);
+    Measured::after_the_last_cycle(stage)
+}
+
 fn add_cycles(stage: &mut Stagehand, cycles: u32) {
     for number in 0..cycles {
         let start = Time(1_200_000) + BETWEEN_CYCLES * number;

@@ -1,5 +1,5 @@
-//! A burst of transactions on hot keys, as after an outage. Each victim tries again at once, so how
-//! soon the jam clears depends on how soon each deadlock at the head of a queue is broken.
+//! Transactions on hot keys: a steady flow, and a burst as after an outage. Each victim tries again
+//! at once, so how soon a jam clears depends on how soon each deadlock at the head of a queue is broken.
 
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub struct Jam {
     pub cost: Cost,
 }
 
-/// Each transaction takes 3 to 8 locks in up to three stages, and keeps them through a commit.
+/// So many begin at once.
 pub fn jam(seed: u64, transactions: usize) -> Jam {
     let weather = Weather { release_us: 2_000..3_000, ..Weather::calm(100) };
     let mut world = World::new(HOSTS, weather, seed);
@@ -39,15 +39,7 @@ pub fn jam(seed: u64, transactions: usize) -> Jam {
     world.txns.victims_retry = true;
     for _ in 0..transactions {
         let begin = world.after(0..TICK.as_micros() as u64);
-        let mut stages = vec![(begin, Vec::new()); world.random.random_range(1..=3)];
-        for number in 0..world.random.random_range(3..=8) {
-            let key = (RANKS.0 * (RANKS.1 / RANKS.0).powf(world.random.random())) as u64;
-            let mode = if world.random.random_bool(0.7) { Mode::Exclusive } else { Mode::Shared };
-            let stage = number % stages.len();
-            stages[stage].1.push(Request::lock(key as u32 % HOSTS, key, mode));
-        }
-        let birth = world.any_host();
-        world.run(Script { birth, age: begin.0, stages, abort_at: None, group: Some(0) });
+        begin_one(&mut world, begin, RANKS);
     }
     let is_clear = |world: &World| world.txns.unfinished_groups().next().is_none();
     while world.now == Time(0) || (!is_clear(&world) && world.now < LIMIT) {
@@ -58,4 +50,54 @@ pub fn jam(seed: u64, transactions: usize) -> Jam {
         victims: world.txns.victims.len(),
         cost: world.cost(),
     }
+}
+
+/// What a steady flow of transactions got, and what it cost.
+#[derive(Debug)]
+pub struct Flow {
+    /// From the first begin to the request to commit.
+    pub p99: Duration,
+    /// The same.
+    pub worst: Duration,
+    /// Tries that were aborted for a deadlock.
+    pub victims: usize,
+    /// Of the detectors, for each transaction.
+    pub messages_each: f64,
+}
+
+/// 150 a second for each host, for 5 s. The hottest key gets about 50 updates a second.
+pub fn flow(seed: u64, hosts: u32, one_way_us: u64) -> Flow {
+    let one_way = one_way_us..one_way_us * 3 / 2;
+    let release_us = 3 * one_way.start + 1_000..3 * one_way.end + 1_000;
+    let weather = Weather { one_way_us: one_way, release_us, ..Weather::calm(one_way_us) };
+    let mut world = World::new(hosts, weather, seed);
+    (world.txns.settled, world.txns.victims_retry) = (true, true);
+    let transactions = 5 * 150 * hosts as usize;
+    for _ in 0..transactions {
+        let begin = world.after(0..5_000_000);
+        begin_one(&mut world, begin, (0.85 * f64::from(hosts), 1e8));
+    }
+    world.run_until(LIMIT);
+    let mut took = std::mem::take(&mut world.txns.took);
+    took.resize(transactions, Duration::MAX);
+    took.sort_unstable();
+    Flow {
+        p99: took[transactions * 99 / 100],
+        worst: took[transactions - 1],
+        victims: world.txns.victims.len(),
+        messages_each: world.cost().messages as f64 / transactions as f64,
+    }
+}
+
+/// It takes 3 to 8 locks in up to three stages, and keeps them through a commit.
+fn begin_one(world: &mut World, begin: Time, ranks: (f64, f64)) {
+    let mut stages = vec![(begin, Vec::new()); world.random.random_range(1..=3)];
+    for number in 0..world.random.random_range(3..=8) {
+        let key = (ranks.0 * (ranks.1 / ranks.0).powf(world.random.random())) as u64;
+        let mode = if world.random.random_bool(0.7) { Mode::Exclusive } else { Mode::Shared };
+        let stage = number % stages.len();
+        stages[stage].1.push(Request::lock(key as u32 % world.hosts.len() as u32, key, mode));
+    }
+    let birth = world.any_host();
+    world.run(Script { birth, age: begin.0, stages, abort_at: None, group: Some(0) });
 }

@@ -17,7 +17,7 @@ mod transactions;
 mod truth;
 mod world;
 
-pub use jam::{Jam, jam};
+pub use jam::{Flow, Jam, flow, jam};
 pub use race::{Races, race};
 pub use shapes::Closing;
 pub use world::Cost;

@@ -46,13 +46,14 @@ impl Stagehand {
         let mut hosts: Vec<_> = (self.world.weather.silent.end..self.hosts()).collect();
         hosts.shuffle(&mut self.world.random);
         let locks: Vec<_> = (0..length).map(|at| self.lock_on(hosts[at % hosts.len()])).collect();
+        let settle = SETTLE.max(Duration::from_micros(2 * self.world.weather.one_way_us.end));
         for _ in 0..bystanders {
-            self.run(None, vec![(start + SETTLE, vec![locks[0]])]);
+            self.run(None, vec![(start + settle, vec![locks[0]])]);
         }
         let group = Some(self.closed_at.len());
         let mut closed_at = start;
         for (at, &own) in locks.iter().enumerate() {
-            let then = start + SETTLE * 2 + spread.mul_f64(self.world.random.random());
+            let then = start + settle * 2 + spread.mul_f64(self.world.random.random());
             let mut wants = vec![locks[(at + 1) % length]];
             wants.extend(self.lock_held_in_silence(start));
             self.run(group, vec![(start, vec![own]), (then, wants)]);

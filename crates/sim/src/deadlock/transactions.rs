@@ -1,6 +1,6 @@
 //! A model of the transaction manager: just enough to run scripts and to race the detector.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_core::{SessionId, Time, deadlock};
 use amalgam_wire::{HostId, TxnId, Wait};
@@ -54,6 +54,8 @@ pub(super) struct Transactions {
     pub settled: bool,
     pub victims_retry: bool,
     pub victims: Vec<Victim>,
+    /// Of each that has asked to commit, since its first begin.
+    pub took: Vec<Duration>,
 }
 
 struct Txn {
@@ -188,6 +190,7 @@ impl World {
     fn proceed(&mut self, id: TxnId) {
         while let Some(txn) = self.txns.active.get_mut(&id).filter(|txn| txn.calls.is_empty()) {
             let Some((at, requests)) = txn.script.stages.get(txn.next_stage).cloned() else {
+                self.txns.took.push(self.now.since(Time(txn.script.age)));
                 return self.end(id);
             };
             if at > self.now {
