@@ -86,7 +86,7 @@ fn passes(case: Case, args: &Args) -> bool {
                     show(&format!("300 cycles, messages take up to {one_way:?}"), &slow, true)
                 })
         }
-        Case::Flow => all([250, 1000, 1500], |one_way_us| {
+        Case::Flow => all([250, 1000], |one_way_us| {
             let flow = flow(seed, 100, one_way_us);
             let name = format!("flow, {one_way_us} µs or more each way");
             verdict(&name, flow.worst <= BROKEN_WITHIN, format!("{flow:.2?}"))

@@ -317,6 +317,14 @@ impl Transactions for View<'_> {
         self.txns.is_active(txn)
     }
 
+    fn is_ending(&self, txn: TxnId) -> bool {
+        self.txns.is_ending(txn)
+    }
+
+    fn age(&self, txn: TxnId) -> Option<u64> {
+        self.txns.age(txn)
+    }
+
     fn callees(&self, txn: TxnId) -> Vec<HostId> {
         self.txns.callees(txn)
     }

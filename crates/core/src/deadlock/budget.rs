@@ -16,14 +16,14 @@ const MESSAGES_OWED_MAX: i64 = 40;
 /// Why a question would be asked, in order of importance. Each needs another quarter of the savings.
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
-    /// To go on with a search that has begun.
+    /// To go on with a search from a wait that is against the order of age.
+    Pursue,
+    /// To begin such a search, or to go on with another.
     Continue,
-    /// To search from a lock's holder, on whom a whole queue depends.
-    FromHolder,
-    /// To search from a waiter, whom perhaps nobody waits for.
-    FromWaiter,
-    /// To look at those who are ahead in a queue, but do not hold its lock yet.
-    Ahead,
+    /// To search from a lock that has stopped.
+    Begin,
+    /// To look further: down a long chain, or at those who are ahead in a queue but do not hold its lock.
+    Roam,
 }
 
 pub(super) struct Budget {
@@ -46,7 +46,9 @@ impl Budget {
     }
 
     pub fn allows(&self, purpose: Purpose) -> bool {
-        self.questions > purpose as i64 * QUESTIONS_SAVED_MAX / 4
+        let quarters = purpose as i64;
+        self.questions > quarters * QUESTIONS_SAVED_MAX / 4
+            && (quarters == 0 || self.messages > quarters * MESSAGES_SAVED_MAX / 4)
     }
 
     /// Pays for one question, if it can.

@@ -89,7 +89,8 @@ impl Confirmations {
         out.count("confirmations_begun");
         let id = self.random.random();
         let unanswered = (0..2 * accusation.steps.len() as u32).collect();
-        let confirmation = Confirmation { accusation, unanswered, patience: Patience::new(now) };
+        let patience = Patience::due_at(now + post.round_trip.first_silence());
+        let confirmation = Confirmation { accusation, unanswered, patience };
         confirmation.ask(id, post);
         self.timers.insert((confirmation.patience.due(), id));
         self.by_victim.entry(victim).or_default().push(id);
@@ -160,7 +161,7 @@ impl Confirmations {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
             let Some(confirmation) = self.running.get_mut(&id) else { continue };
-            if confirmation.patience.persist(now) {
+            if confirmation.patience.persist(now, post.round_trip) {
                 confirmation.ask(id, post);
                 self.timers.insert((confirmation.patience.due(), id));
             } else {

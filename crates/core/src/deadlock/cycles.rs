@@ -10,13 +10,13 @@ use petgraph::{
 use super::graph::{Graph, Node};
 
 /// Looks both ways and ends as soon as either way does, which in a large knot is much sooner.
-pub(super) struct CycleFinder<'g> {
-    ahead: Walk<'g>,
-    behind: Walk<'g>,
+pub(super) struct CycleFinder {
+    ahead: Walk,
+    behind: Walk,
 }
 
-impl<'g> CycleFinder<'g> {
-    pub fn new(graph: &'g Graph<'g>) -> Self {
+impl CycleFinder {
+    pub fn new(graph: &Graph) -> Self {
         Self { ahead: Walk::new(graph, Outgoing), behind: Walk::new(graph, Incoming) }
     }
 
@@ -39,17 +39,20 @@ impl<'g> CycleFinder<'g> {
         Some(cycle)
     }
 
-    /// How many nodes it has visited in all.
-    pub fn visits(&self) -> usize {
-        self.ahead.visits + self.behind.visits
+    /// How many nodes it has visited since this was last asked.
+    pub fn take_visits(&mut self) -> usize {
+        std::mem::take(&mut self.ahead.visits) + std::mem::take(&mut self.behind.visits)
     }
 }
 
 /// Breadth first, counting only transactions as steps, so that it reaches a lock's holder without
 /// passing through the bystanders in its queue.
-struct Walk<'g> {
-    graph: &'g Graph<'g>,
-    direction: Direction,
+struct Walk {
+    /// The graph once more, packed so that a large one stays in the cache. The edges from a node are
+    /// those from its offset to the next.
+    edges: Vec<NodeIndex>,
+    offsets: Vec<u32>,
+    is_txn: Vec<bool>,
     came_from: Vec<Option<NodeIndex>>,
     reached: Vec<NodeIndex>,
     frontier: VecDeque<NodeIndex>,
@@ -59,10 +62,16 @@ struct Walk<'g> {
 /// An edge from one walk into the other.
 type Meeting = (NodeIndex, NodeIndex);
 
-impl<'g> Walk<'g> {
-    fn new(graph: &'g Graph<'g>, direction: Direction) -> Self {
+impl Walk {
+    fn new(graph: &Graph, direction: Direction) -> Self {
         let (came_from, (reached, frontier)) = (vec![None; graph.node_count()], Default::default());
-        Self { graph, direction, came_from, reached, frontier, visits: 0 }
+        let (mut edges, mut offsets) = (Vec::new(), vec![0]);
+        for node in graph.node_indices() {
+            edges.extend(graph.neighbors_directed(node, direction));
+            offsets.push(edges.len() as u32);
+        }
+        let is_txn = graph.node_weights().map(|node| matches!(node, Node::Txn { .. })).collect();
+        Self { edges, offsets, is_txn, came_from, reached, frontier, visits: 0 }
     }
 
     fn restart(&mut self, start: NodeIndex) {
@@ -75,18 +84,18 @@ impl<'g> Walk<'g> {
         self.came_from[node.index()] = Some(from);
         self.reached.push(node);
         self.visits += 1;
-        match self.graph[node] {
-            Node::Txn { .. } => self.frontier.push_back(node),
-            _ => self.frontier.push_front(node),
+        match self.is_txn[node.index()] {
+            true => self.frontier.push_back(node),
+            false => self.frontier.push_front(node),
         }
     }
 
     /// Goes on from one more transaction, if there is any, as far as the next ones.
     fn advance(&mut self, within: &[bool], other: &Self) -> Option<Option<Meeting>> {
-        let graph = self.graph;
         let mut next_node = Some(self.frontier.pop_front()?);
         while let Some(node) = next_node {
-            for next in graph.neighbors_directed(node, self.direction) {
+            for edge in self.offsets[node.index()]..self.offsets[node.index() + 1] {
+                let next = self.edges[edge as usize];
                 if other.came_from[next.index()].is_some() {
                     return Some(Some((node, next)));
                 }
@@ -94,8 +103,7 @@ impl<'g> Walk<'g> {
                     self.reach(next, node);
                 }
             }
-            next_node =
-                self.frontier.pop_front_if(|node| !matches!(graph[*node], Node::Txn { .. }));
+            next_node = self.frontier.pop_front_if(|node| !self.is_txn[node.index()]);
         }
         Some(None)
     }

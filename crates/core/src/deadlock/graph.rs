@@ -4,6 +4,8 @@
 //! only neighbours would make bystanders look essential. So each claim is a node that leads both to
 //! its transaction and to the claim before it, and a wait needs just one edge, to the nearest.
 
+use std::sync::Arc;
+
 use amalgam_wire::{
     TxnId,
     deadlock::{Claim, Queue, Standing},
@@ -14,29 +16,29 @@ use rustc_hash::FxHashMap;
 use super::knot::Knot;
 
 /// A node is stuck if any of its successors is, except for a wait at a pool, which needs all.
-pub(super) type Graph<'a> = petgraph::Graph<Node<'a>, ()>;
+pub(super) type Graph = petgraph::Graph<Node, ()>;
 
-#[derive(Clone, Copy)]
-pub(super) enum Node<'a> {
+#[derive(Clone)]
+pub(super) enum Node {
     /// Leads to its waits.
     Txn { id: TxnId, age: u64 },
     /// Leads to obstacles.
-    Wait(&'a Queue, &'a Claim),
+    Wait(Arc<Queue>, Claim),
     /// Leads to the claim's transaction, and perhaps to another obstacle.
-    Obstacle(&'a Claim),
+    Obstacle(Claim),
 }
 
-impl Node<'_> {
+impl Node {
     pub fn is_pool(&self) -> bool {
         matches!(self, Node::Wait(queue, _) if queue.pool)
     }
 }
 
 /// The strongly connected parts of the waits among active transactions.
-pub(super) fn knots<'a>(
-    queues: &[&'a Queue],
+pub(super) fn knots(
+    queues: &[&Arc<Queue>],
     is_active: impl Fn(TxnId) -> bool,
-) -> impl Iterator<Item = Knot<'a>> {
+) -> impl Iterator<Item = Knot> {
     let mut builder = Builder::default();
     for claim in queues.iter().flat_map(|queue| &queue.claims) {
         if claim.standing() != Standing::Holding && is_active(claim.txn) {
@@ -51,14 +53,14 @@ pub(super) fn knots<'a>(
 }
 
 #[derive(Default)]
-struct Builder<'a> {
-    graph: Graph<'a>,
+struct Builder {
+    graph: Graph,
     /// Nobody else can be in a cycle.
     waiters: FxHashMap<TxnId, NodeIndex>,
 }
 
-impl<'a> Builder<'a> {
-    fn add_queue(&mut self, queue: &'a Queue) {
+impl Builder {
+    fn add_queue(&mut self, queue: &Arc<Queue>) {
         // Excerpts overlap, and may show a claim both before and after its grant.
         let mut claims: Vec<_> = queue.claims.iter().collect();
         claims.sort_unstable_by_key(|claim| (claim.id, claim.standing));
@@ -73,14 +75,14 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn add_pool(&mut self, queue: &'a Queue, holders: &[&'a Claim], waits: &[&'a Claim]) {
+    fn add_pool(&mut self, queue: &Arc<Queue>, holders: &[&Claim], waits: &[&Claim]) {
         let obstacles: Option<Vec<_>> = holders.iter().map(|held| self.chain(held, None)).collect();
         if let Some(obstacles) = obstacles {
             waits.iter().for_each(|wait| self.add_wait(queue, wait, obstacles.iter().copied()));
         }
     }
 
-    fn add_lock(&mut self, queue: &'a Queue, holders: &[&'a Claim], waits: &[&'a Claim]) {
+    fn add_lock(&mut self, queue: &Arc<Queue>, holders: &[&Claim], waits: &[&Claim]) {
         // For an upgrade: the holders before and after its own hold.
         let mut others = FxHashMap::<TxnId, [Option<NodeIndex>; 2]>::default();
         let (mut all, mut writers, mut later) = (None, None, None);
@@ -107,7 +109,7 @@ impl<'a> Builder<'a> {
     /// Adds a claim to the chain that writers wait for, and perhaps to the one that readers do.
     fn extend(
         &mut self,
-        claim: &'a Claim,
+        claim: &Claim,
         all: &mut Option<NodeIndex>,
         writers: &mut Option<NodeIndex>,
     ) {
@@ -118,18 +120,18 @@ impl<'a> Builder<'a> {
     }
 
     /// The node that stands for `claim` and for all that `rest` stands for.
-    fn chain(&mut self, claim: &'a Claim, rest: Option<NodeIndex>) -> Option<NodeIndex> {
+    fn chain(&mut self, claim: &Claim, rest: Option<NodeIndex>) -> Option<NodeIndex> {
         let Some(&txn) = self.waiters.get(&claim.txn) else { return rest };
-        Some(self.add_node(Node::Obstacle(claim), rest.into_iter().chain([txn])))
+        Some(self.add_node(Node::Obstacle(*claim), rest.into_iter().chain([txn])))
     }
 
-    fn add_wait(&mut self, queue: &'a Queue, wait: &'a Claim, to: impl Iterator<Item = NodeIndex>) {
+    fn add_wait(&mut self, queue: &Arc<Queue>, wait: &Claim, to: impl Iterator<Item = NodeIndex>) {
         let Some(&txn) = self.waiters.get(&wait.txn) else { return };
-        let node = self.add_node(Node::Wait(queue, wait), to);
+        let node = self.add_node(Node::Wait(queue.clone(), *wait), to);
         self.graph.add_edge(txn, node, ());
     }
 
-    fn add_node(&mut self, node: Node<'a>, to: impl Iterator<Item = NodeIndex>) -> NodeIndex {
+    fn add_node(&mut self, node: Node, to: impl Iterator<Item = NodeIndex>) -> NodeIndex {
         let node = self.graph.add_node(node);
         to.for_each(|successor| _ = self.graph.add_edge(node, successor, ()));
         node
@@ -138,10 +140,10 @@ impl<'a> Builder<'a> {
 
 /// Whatever lies beyond these nodes will finish, or have its own deadlock broken. So a pool with a
 /// holder out there is not stuck.
-fn extract<'a>(graph: &Graph<'a>, nodes: &[NodeIndex]) -> Graph<'a> {
+fn extract(graph: &Graph, nodes: &[NodeIndex]) -> Graph {
     let mut part = Graph::default();
     let inside: FxHashMap<_, _> =
-        nodes.iter().map(|&node| (node, part.add_node(graph[node]))).collect();
+        nodes.iter().map(|&node| (node, part.add_node(graph[node].clone()))).collect();
     for node in nodes {
         let successors = || graph.neighbors(*node).map(|successor| inside.get(&successor));
         if !graph[*node].is_pool() || successors().all(|successor| successor.is_some()) {

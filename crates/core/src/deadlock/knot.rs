@@ -22,8 +22,8 @@ use crate::Time;
 /// How many members are tried as the only victim. Each try walks the whole knot.
 const SOLE_VICTIM_TRIES_MAX: usize = 16;
 
-/// Keeps a huge knot from holding up the host's event loop. What is left waits for the next search.
-const VISITS_MAX: usize = 16 << 20;
+/// How many nodes are visited in one turn of the event loop, which takes a few milliseconds.
+const VISITS_PER_TURN: usize = 1 << 17;
 
 /// From this age on, the oldest member is spared even if that takes more victims, so nobody starves.
 const SENIORITY: Duration = Duration::from_secs(1);
@@ -31,8 +31,8 @@ const SENIORITY: Duration = Duration::from_secs(1);
 /// A flag for each node.
 type Nodes = Vec<bool>;
 
-pub(super) struct Knot<'a> {
-    graph: Graph<'a>,
+pub(super) struct Knot {
+    graph: Graph,
     /// Oldest first.
     members: Vec<Member>,
 }
@@ -44,8 +44,46 @@ struct Member {
     node: NodeIndex,
 }
 
-impl<'a> Knot<'a> {
-    pub fn new(graph: Graph<'a>) -> Self {
+/// Goes through the members of a knot that needs several victims, oldest first.
+pub(super) struct Culling {
+    knot: Knot,
+    finder: CycleFinder,
+    has_pool: bool,
+    kept: Nodes,
+    judged: usize,
+}
+
+impl Culling {
+    pub fn is_done(&self) -> bool {
+        self.judged == self.knot.members.len()
+    }
+
+    /// The next victims: as many as one turn has time for.
+    pub fn advance(&mut self) -> Vec<Accusation> {
+        let Self { knot, finder, kept, .. } = self;
+        let (mut accusations, mut visits) = (Vec::new(), 0);
+        while visits < VISITS_PER_TURN
+            && let Some(&member) = knot.members.get(self.judged)
+        {
+            self.judged += 1;
+            kept[member.node.index()] = true;
+            // Without a pool, any cycle is stuck.
+            let accusation = if self.has_pool && finder.find(member.node, kept).is_some() {
+                visits += kept.len();
+                knot.accuse(member, &knot.stuck(kept), true, finder)
+            } else {
+                knot.accuse(member, kept, true, finder)
+            };
+            kept[member.node.index()] = accusation.is_none();
+            accusations.extend(accusation);
+            visits += finder.take_visits();
+        }
+        accusations
+    }
+}
+
+impl Knot {
+    pub fn new(graph: Graph) -> Self {
         let member = |node| match graph[node] {
             Node::Txn { id, age } => Some(Member { age, id, node }),
             _ => None,
@@ -59,24 +97,24 @@ impl<'a> Knot<'a> {
         self.members.iter().any(|member| member.id == txn)
     }
 
-    pub fn accusations(&self, now: Time) -> Vec<Accusation> {
+    /// The victims, and for a large knot a way to find the rest of them.
+    pub fn choose(self, now: Time) -> (Vec<Accusation>, Option<Culling>) {
         let mut finder = CycleFinder::new(&self.graph);
         let stuck = self.stuck(&vec![true; self.graph.node_count()]);
         let mut accuse = |member, youngest| self.accuse(member, &stuck, youngest, &mut finder);
         let Some(example) = self.members.iter().find_map(|&member| accuse(member, true)) else {
-            return Vec::new();
+            return (Vec::new(), None);
         };
         let suspects: FxHashSet<_> = example.steps.iter().map(|step| step.waiter).collect();
-        let suspects = || self.members.iter().rev().filter(|member| suspects.contains(&member.id));
-        if let Some(victim) = self.sole_victim(now, suspects()) {
-            return Vec::from_iter(accuse(victim, self.members.last() == Some(&victim)));
+        let suspects = self.members.iter().rev().filter(|member| suspects.contains(&member.id));
+        if let Some(victim) = self.sole_victim(now, suspects) {
+            return (Vec::from_iter(accuse(victim, self.members.last() == Some(&victim))), None);
         }
-        let accusations = self.youngest_victims();
-        if accusations.is_empty() {
-            // It ran out of time before the first.
-            return Vec::from_iter(suspects().find_map(|&member| accuse(member, true)));
-        }
-        accusations
+        let has_pool = self.graph.node_weights().any(Node::is_pool);
+        let kept =
+            self.graph.node_weights().map(|node| !matches!(node, Node::Txn { .. })).collect();
+        let mut culling = Culling { knot: self, finder, has_pool, kept, judged: 0 };
+        (culling.advance(), Some(culling).filter(|culling| !culling.is_done()))
     }
 
     /// The first of `suspects` whose abort frees everybody.
@@ -92,30 +130,6 @@ impl<'a> Knot<'a> {
             !self.stuck(&others).contains(&true)
         };
         candidates.find(frees_all).copied()
-    }
-
-    fn youngest_victims(&self) -> Vec<Accusation> {
-        let has_pool = self.graph.node_weights().any(Node::is_pool);
-        let mut kept: Nodes =
-            self.graph.node_weights().map(|node| !matches!(node, Node::Txn { .. })).collect();
-        let (mut finder, mut accusations) = (CycleFinder::new(&self.graph), Vec::new());
-        let mut other_visits = 0;
-        for &member in &self.members {
-            if finder.visits() + other_visits > VISITS_MAX {
-                break;
-            }
-            kept[member.node.index()] = true;
-            // Without a pool, any cycle is stuck.
-            let accusation = if has_pool && finder.find(member.node, &kept).is_some() {
-                other_visits += kept.len();
-                self.accuse(member, &self.stuck(&kept), true, &mut finder)
-            } else {
-                self.accuse(member, &kept, true, &mut finder)
-            };
-            kept[member.node.index()] = accusation.is_none();
-            accusations.extend(accusation);
-        }
-        accusations
     }
 
     /// What remains of `present` when everything that can go on has gone.
@@ -175,7 +189,7 @@ impl<'a> Knot<'a> {
         wait: NodeIndex,
         onward: impl Fn(NodeIndex) -> Option<NodeIndex>,
     ) -> Option<(Step, Vec<NodeIndex>)> {
-        let Node::Wait(queue, claim) = self.graph[wait] else { return None };
+        let Node::Wait(queue, claim) = &self.graph[wait] else { return None };
         let firsts =
             if queue.pool { self.graph.neighbors(wait).collect() } else { vec![onward(wait)?] };
         let (mut edges, mut blockers) = (Vec::new(), Vec::new());

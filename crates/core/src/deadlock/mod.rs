@@ -2,7 +2,7 @@
 //!
 //! 1. Servers report the waits that last, and [`queues`] keeps a copy.
 //! 2. A [`search`] pulls the blocked part of the graph to one host. [`searches`] starts a quick one
-//!    for each new wait, and now and then a sweep, which is the guarantee. A [`budget`] bounds them.
+//!    for each of the [`suspects`], and now and then a sweep, which is the guarantee. A [`budget`] bounds them.
 //! 3. [`graph`] finds the knots in what was pulled, and [`knot`] chooses their victims.
 //! 4. Each victim's root [`confirm`]s the cycle with all its servers and roots.
 //!
@@ -18,6 +18,7 @@ mod post;
 mod queues;
 mod search;
 mod searches;
+mod suspects;
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
@@ -36,6 +37,12 @@ pub trait Transactions {
     /// The transaction was born here, and is neither aborted nor asked to commit. Once that has
     /// ended it never returns.
     fn is_active(&self, txn: TxnId) -> bool;
+
+    /// This host can tell that the transaction is no longer active, wherever it was born.
+    fn is_ending(&self, txn: TxnId) -> bool;
+
+    /// The transaction's age, if it has come to this host.
+    fn age(&self, txn: TxnId) -> Option<u64>;
 
     /// The other hosts to which this one has calls outstanding for the transaction.
     fn callees(&self, txn: TxnId) -> Vec<HostId>;
@@ -102,7 +109,7 @@ impl Detector {
         txns: &impl Transactions,
         out: &mut Outbox,
     ) {
-        for letter in message.letters {
+        for letter in self.post.open(now, from, message) {
             self.handle_letter(now, from, letter, txns, out);
         }
     }
@@ -115,7 +122,7 @@ impl Detector {
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
         self.post.handle_time(now);
-        self.searches.handle_time(now, &self.queues, &mut self.post, out);
+        self.searches.handle_time(now, &self.queues, txns, &mut self.post, out);
         self.confirmations.handle_time(now, &mut self.post, out);
         while let Some(letter) = self.post.poll_local() {
             self.handle_letter(now, self.host, letter, txns, out);

@@ -1,13 +1,49 @@
 //! When to ask again, and when to give up.
+//!
+//! Hosts that are short of CPU answer slowly, and asking them again only makes that worse. So every
+//! wait of the detector follows the time that its answers take.
 
 use std::time::Duration;
 
 use crate::Time;
 
-pub(super) const FIRST_SILENCE: Duration = Duration::from_millis(25);
+const ROUND_TRIP_MIN: Duration = Duration::from_micros(250);
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
+const FIRST_SILENCE_MIN: Duration = Duration::from_millis(25);
 
-/// Each silence is twice as long as the last, so all of them take 775 ms.
+/// Each silence is twice as long as the last, so among quick hosts all of them take 775 ms.
 const SILENCES_MAX: u32 = 5;
+
+/// Steps towards each sample, so that one stall does not move it far.
+#[derive(Clone, Copy)]
+pub(super) struct RoundTrip {
+    usual: Duration,
+    last_sent: Time,
+}
+
+impl RoundTrip {
+    pub fn new() -> Self {
+        Self { usual: ROUND_TRIP_MIN, last_sent: Time::default() }
+    }
+
+    /// An answer that was overtaken does not count. A round's stragglers come one after the other, and
+    /// would make it slow just when it has to ask again.
+    pub fn note(&mut self, now: Time, sent: Time) {
+        if sent <= now && (self.last_sent < sent || now < self.last_sent) {
+            let step = now.since(sent).clamp(self.usual * 4 / 5, self.usual * 5 / 4);
+            *self = Self { usual: step.clamp(ROUND_TRIP_MIN, ROUND_TRIP_MAX), last_sent: sent };
+        }
+    }
+
+    pub fn usual(self) -> Duration {
+        self.usual
+    }
+
+    /// How long an answer may take before its question is first repeated.
+    pub fn first_silence(self) -> Duration {
+        FIRST_SILENCE_MIN.max(self.usual * 5)
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Patience {
@@ -16,11 +52,6 @@ pub(super) struct Patience {
 }
 
 impl Patience {
-    /// For a question that is asked now.
-    pub fn new(now: Time) -> Self {
-        Self::due_at(now + FIRST_SILENCE)
-    }
-
     pub fn due_at(due: Time) -> Self {
         Self { due, silences: 0 }
     }
@@ -30,9 +61,10 @@ impl Patience {
     }
 
     /// Notes that nothing came in time, and says whether to ask again.
-    pub fn persist(&mut self, now: Time) -> bool {
+    pub fn persist(&mut self, now: Time, round_trip: RoundTrip) -> bool {
         self.silences += 1;
-        self.due = now + FIRST_SILENCE * (1 << self.silences.min(SILENCES_MAX));
+        let doubled = FIRST_SILENCE_MIN * (1 << self.silences.min(SILENCES_MAX));
+        self.due = now + doubled.max(round_trip.first_silence());
         self.silences < SILENCES_MAX
     }
 }

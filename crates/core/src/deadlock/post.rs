@@ -12,31 +12,44 @@ use amalgam_wire::{
     frame::FRAME_BYTES_MAX,
 };
 use prost::Message as _;
+use rustc_hash::FxHashMap;
 
-use super::budget::Budget;
+use super::{budget::Budget, patience::RoundTrip};
 use crate::{Outbox, Time};
 
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
 const BATCH_BYTES: usize = 64 << 10;
 const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
 
-/// Long enough for the other answers of a round to come in.
-const LINGER: Duration = Duration::from_millis(1);
+/// Long enough for the other answers of a round to come in. Slow ones are further apart.
+const LINGER_MIN: Duration = Duration::from_millis(1);
 
 pub(super) struct Post {
     pub budget: Budget,
+    pub round_trip: RoundTrip,
     host: HostId,
     hosts: u32,
     local: VecDeque<Letter>,
     remote: BTreeMap<HostId, Vec<Letter>>,
+    /// For the hosts that have just written.
+    echoes: FxHashMap<HostId, u64>,
     lingering: Vec<(HostId, Letter)>,
     lingering_until: Option<Time>,
 }
 
 impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
-        let (local, remote, lingering) = Default::default();
-        Self { budget: Budget::new(), host, hosts, local, remote, lingering, lingering_until: None }
+        let (local, remote, echoes, lingering, lingering_until) = Default::default();
+        let (budget, round_trip) = (Budget::new(), RoundTrip::new());
+        Self { budget, round_trip, host, hosts, local, remote, echoes, lingering, lingering_until }
+    }
+
+    pub fn open(&mut self, now: Time, from: HostId, message: DetectorMessage) -> Vec<Letter> {
+        self.echoes.extend(message.sent_us.map(|sent_us| (from, sent_us)));
+        if let Some(echo_us) = message.echo_us {
+            self.round_trip.note(now, Time(echo_us));
+        }
+        message.letters
     }
 
     /// At the end of this turn, if the budget allows.
@@ -64,21 +77,24 @@ impl Post {
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         if !self.lingering.is_empty() {
-            self.lingering_until.get_or_insert(now + LINGER);
+            self.lingering_until.get_or_insert(now + LINGER_MIN.max(self.round_trip.usual() / 8));
         }
         if self.budget.silent_until().is_some() {
-            return;
+            // Time spent here says nothing of the network, or of the CPU.
+            return self.echoes.clear();
         }
         while let Some((to, letters)) = self.remote.pop_first() {
             out.add("detector_letters", letters.len() as u64);
             let mut letters =
                 letters.into_iter().filter(|letter| letter.encoded_len() <= LETTER_BYTES_MAX);
-            while let Some(message) = next_batch(&mut letters) {
+            while let Some(mut message) = next_batch(&mut letters) {
+                (message.sent_us, message.echo_us) = (Some(now.0), self.echoes.remove(&to));
                 self.budget.pay_for_message();
                 out.count("detector_messages");
                 out.send(to, message);
             }
         }
+        self.echoes.clear();
     }
 
     pub fn wake_at(&self) -> Option<Time> {

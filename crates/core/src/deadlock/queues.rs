@@ -54,6 +54,9 @@ struct QueueCopy {
     claims: BTreeMap<Place, Claim>,
     places: FxHashMap<u64, Place>,
     opened: Time,
+    /// When a wait last began or was granted, and when one was last granted.
+    changed: Time,
+    moved: Time,
     mark: Option<Mark>,
 }
 
@@ -90,7 +93,7 @@ impl Queues {
                     self.close(id);
                 }
                 Some(Kind::Open(open)) => self.open(now, id, server, open),
-                Some(Kind::Put(claim)) => moved.extend(self.put(id, claim)),
+                Some(Kind::Put(claim)) => moved.extend(self.put(now, id, claim)),
                 Some(Kind::Remove(claim)) => _ = self.remove(id, claim),
                 Some(Kind::Close(_)) => self.close(id),
                 None => {}
@@ -117,6 +120,16 @@ impl Queues {
 
     pub fn older_than(&self, now: Time, age: Duration) -> impl Iterator<Item = QueueId> {
         self.copies.iter().filter(move |(_, copy)| now.since(copy.opened) >= age).map(|(&id, _)| id)
+    }
+
+    /// Whether the lock of a claim has gone to a waiter since then.
+    pub fn has_moved(&self, claim: ClaimId, since: Time) -> bool {
+        self.copies.get(&claim.queue).is_some_and(|copy| copy.moved > since)
+    }
+
+    /// Whether a queue has had no new claim for so long.
+    pub fn has_stood(&self, id: QueueId, now: Time, span: Duration) -> bool {
+        self.copies.get(&id).is_some_and(|copy| now.since(copy.changed) >= span)
     }
 
     /// Says where the sighted transaction waits here.
@@ -179,9 +192,10 @@ impl Queues {
     fn open(&mut self, now: Time, id: QueueId, server: &str, Open { key, pool }: Open) {
         self.close(id);
         let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
-        let (server, claims, places) = (server.to_owned(), BTreeMap::new(), FxHashMap::default());
-        self.copies
-            .insert(id, QueueCopy { server, key, pool, claims, places, opened: now, mark: None });
+        let (server, (claims, places, mark)) = (server.to_owned(), Default::default());
+        let (opened, changed, moved) = (now, now, now);
+        let copy = QueueCopy { server, key, pool, claims, places, opened, changed, moved, mark };
+        self.copies.insert(id, copy);
     }
 
     fn close(&mut self, id: QueueId) {
@@ -191,14 +205,18 @@ impl Queues {
         }
     }
 
-    fn put(&mut self, queue: QueueId, claim: Claim) -> Option<ClaimId> {
+    fn put(&mut self, now: Time, queue: QueueId, claim: Claim) -> Option<ClaimId> {
         let was_known = self.remove(queue, claim.id);
         let (copy, place) = (self.copies.get_mut(&queue)?, place_of(claim));
         copy.claims.insert(place, claim);
         copy.places.insert(claim.id, place);
         self.claims += 1;
         let id = ClaimId { queue, place };
+        copy.changed = now;
         if place < FRONT {
+            if was_known {
+                copy.moved = now;
+            }
             return was_known.then_some(id);
         }
         self.waits.entry(claim.txn).or_default().push(id);

@@ -4,21 +4,21 @@
 //! and those hosts say in which queues it waits. There are no rounds: each answer is followed as it
 //! comes, so a silent host holds up only what lies beyond it.
 
-use std::{collections::hash_map::Entry, time::Duration};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{
-        Accusation, AskLeads, Leads, Queue, QueueId, QueueRead, ReadQueue, Seek, Sighting, Standing,
-    },
+    deadlock::{AskLeads, Leads, Queue, QueueId, QueueRead, ReadQueue, Seek, Sighting, Standing},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     budget::Purpose,
     graph,
-    patience::{FIRST_SILENCE, Patience},
+    knot::Knot,
+    patience::{Patience, RoundTrip},
     post::Post,
+    suspects::Start,
 };
 use crate::Time;
 
@@ -27,8 +27,8 @@ const QUICK_DEPTH_MAX: u32 = 32;
 const QUICK_QUESTIONS_MAX: usize = 96;
 const SWEEP_QUESTIONS_MAX: usize = 1 << 17;
 
-/// After this many questions a quick search follows only holders.
-const AHEAD_QUESTIONS_MAX: usize = 24;
+/// After this many questions a quick search follows only holders, and only with budget to spare.
+const SHORT_QUESTIONS_MAX: usize = 24;
 
 /// A sweep that walks to a queue asks what lies beyond it, so as not to walk on one wait at a time.
 const LEADS_AWAITED_MAX: u32 = 32;
@@ -37,6 +37,8 @@ const LEADS_MAX: usize = 4096;
 /// A sweep that has read this many queues for each that it began with goes on into the next period.
 /// Without that, a graph that takes longer than a period to read would never be read whole.
 const INSISTS_FROM_GROWTH: usize = 24;
+/// So does any sweep once round trips take this long.
+const INSISTS_FROM_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Question {
@@ -46,7 +48,7 @@ enum Question {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    Quick { origin: TxnId },
+    Quick { origin: TxnId, waits_for_younger: bool },
     Sweep { rank: u64, starts: usize },
 }
 
@@ -63,7 +65,7 @@ pub(super) struct Search {
     asked: FxHashSet<Question>,
     unanswered: FxHashMap<Question, Pending>,
     leads_awaited: u32,
-    queues: FxHashMap<QueueId, Queue>,
+    queues: FxHashMap<QueueId, Arc<Queue>>,
     /// Those whose roots have vouched for them, and the queues in which a sweep saw them wait.
     active: FxHashMap<TxnId, Vec<QueueId>>,
     /// It has learned something since it last looked for cycles.
@@ -72,8 +74,9 @@ pub(super) struct Search {
 
 impl Search {
     /// Looks for short cycles through `origin`: from one of its waits, or else from all of them.
-    pub fn quick(id: u64, origin: TxnId, wait: Option<Queue>, post: &mut Post) -> Self {
-        let mut search = Self::new(id, Kind::Quick { origin });
+    pub fn quick(id: u64, start: Start, post: &mut Post) -> Self {
+        let Start { origin, wait, waits_for_younger } = start;
+        let mut search = Self::new(id, Kind::Quick { origin, waits_for_younger });
         match wait {
             Some(excerpt) => search.add_excerpt(origin, excerpt, 0, post),
             None => search.follow(origin, 0, post),
@@ -103,14 +106,20 @@ impl Search {
 
     fn origin(&self) -> Option<TxnId> {
         match self.kind {
-            Kind::Quick { origin } => Some(origin),
+            Kind::Quick { origin, .. } => Some(origin),
             Kind::Sweep { .. } => None,
         }
     }
 
     /// Whether it began at a transaction that has turned out to be active.
-    pub fn has_active_origin(&self) -> bool {
+    fn has_active_origin(&self) -> bool {
         self.origin().is_some_and(|origin| self.active.contains_key(&origin))
+    }
+
+    pub fn is_worth_repeating(&self) -> bool {
+        let is_short = self.is_complete() && self.asked.len() <= SHORT_QUESTIONS_MAX;
+        self.has_active_origin()
+            || (is_short && matches!(self.kind, Kind::Quick { waits_for_younger: true, .. }))
     }
 
     pub fn is_sweep(&self) -> bool {
@@ -149,7 +158,7 @@ impl Search {
             post.send(forerunner, self.id, AskLeads { id: read.id });
         }
         queue.claims.iter().for_each(|claim| self.follow(claim.txn, depth + 1, post));
-        self.queues.insert(read.id, queue);
+        self.queues.insert(read.id, Arc::new(queue));
     }
 
     /// Leads only say where to look. Nothing enters the graph that this search has not read itself.
@@ -171,10 +180,10 @@ impl Search {
     }
 
     /// How long an answer may take before its question is repeated, at least.
-    pub fn tick(&self) -> Duration {
+    pub fn tick(&self, round_trip: RoundTrip) -> Duration {
         match self.kind {
-            Kind::Quick { .. } => FIRST_SILENCE / 2,
-            Kind::Sweep { .. } => FIRST_SILENCE,
+            Kind::Quick { .. } => round_trip.first_silence() / 2,
+            Kind::Sweep { .. } => round_trip.first_silence(),
         }
     }
 
@@ -188,7 +197,7 @@ impl Search {
                 None => *patience = Some(Patience::due_at(now)),
                 Some(patience) if patience.due() > now => {}
                 Some(patience) => {
-                    if !patience.persist(now) {
+                    if !patience.persist(now, post.round_trip) {
                         return false;
                     }
                     overdue.push(question);
@@ -201,8 +210,8 @@ impl Search {
         stalled
     }
 
-    /// The victims in what it has found, if that has changed.
-    pub fn accusations(&mut self, now: Time) -> Vec<Accusation> {
+    /// The knots in what it has found, if that has changed.
+    pub fn knots(&mut self) -> Vec<Knot> {
         // From a wait, the origin is sought only when somebody turns out to wait for it.
         let may_have_cycle = self.origin().is_none() || self.has_active_origin();
         if !std::mem::take(&mut self.news) || !may_have_cycle {
@@ -211,15 +220,14 @@ impl Search {
         let queues: Vec<_> = self.queues.values().collect();
         graph::knots(&queues, |txn| self.active.contains_key(&txn))
             .filter(|knot| self.origin().is_none_or(|origin| knot.contains(origin)))
-            .flat_map(|knot| knot.accusations(now))
             .collect()
     }
 
     fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
         // Those ahead matter only if they wait elsewhere too, so they get a small part of the budget.
         // A reader also needs a writer that links it to the readers who hold the lock.
-        let ahead = post.budget.allows(Purpose::Ahead)
-            && self.asked.len() < AHEAD_QUESTIONS_MAX
+        let ahead = post.budget.allows(Purpose::Roam)
+            && self.asked.len() < SHORT_QUESTIONS_MAX
             && !self.queues.contains_key(&excerpt.id);
         let mut needs_writer = excerpt.claims.last().is_some_and(|wait| !wait.exclusive);
         for claim in &excerpt.claims {
@@ -236,8 +244,10 @@ impl Search {
             }
         }
         match self.queues.entry(excerpt.id) {
-            Entry::Occupied(mut known) => known.get_mut().claims.extend(excerpt.claims),
-            Entry::Vacant(new) => _ = new.insert(excerpt),
+            Entry::Occupied(mut known) => {
+                Arc::make_mut(known.get_mut()).claims.extend(excerpt.claims)
+            }
+            Entry::Vacant(new) => _ = new.insert(Arc::new(excerpt)),
         }
     }
 
@@ -265,15 +275,25 @@ impl Search {
                 post.send_soon(host, self.id, Seek { txn, sweep: true });
             }
             (Kind::Sweep { rank, starts }, Question::Read(id)) => {
-                let insists = self.queues.len() >= starts * INSISTS_FROM_GROWTH;
+                let insists = self.queues.len() >= starts * INSISTS_FROM_GROWTH
+                    || post.round_trip.usual() >= INSISTS_FROM_ROUND_TRIP;
                 post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
-            (_, Question::Seek(host, txn)) if post.budget.spend(Purpose::Continue) => {
+            (_, Question::Seek(host, txn)) if post.budget.spend(self.purpose()) => {
                 post.send(host, self.id, Seek { txn, sweep: false });
             }
             (Kind::Quick { .. }, _) => return false,
         }
         true
+    }
+
+    /// A long chain would take all the budget, and short cycles are the common ones.
+    fn purpose(&self) -> Purpose {
+        match self.kind {
+            _ if self.asked.len() > SHORT_QUESTIONS_MAX => Purpose::Roam,
+            Kind::Quick { waits_for_younger: true, .. } => Purpose::Pursue,
+            _ => Purpose::Continue,
+        }
     }
 
     fn answered(&mut self, question: Question) -> Option<u32> {

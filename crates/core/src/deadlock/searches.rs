@@ -1,10 +1,8 @@
 //! Starts and ends this host's searches.
 //!
-//! Only a new wait can close a cycle, so each gets a quick search, which finds the usual short
-//! cycle within a few round trips. It cannot afford to look at everybody in a long queue, so there is
-//! another when a waiter is granted its lock: a cycle through it would now freeze that queue.
-//! Whatever these miss, for their budget or for lost messages, is found by a sweep. A host with old
-//! waits sweeps once in every period, at a random moment.
+//! A quick search from one of the [suspects](super::suspects) finds the usual short cycle within a few
+//! round trips. Whatever these miss, in a long queue, for their budget or for lost messages, is found
+//! by a sweep. A host with old waits sweeps once in every period, at a random moment.
 //!
 //! A sweep stops where one of higher rank has just been, so the highest that touches a cycle goes
 //! all the way round. A later period outranks an earlier one, whose findings may be stale, and within
@@ -16,29 +14,37 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::deadlock::{Leads, QueueId};
+use amalgam_wire::deadlock::{Accusation, Leads, QueueId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
 use super::{
+    Transactions,
     budget::Purpose,
+    knot::Culling,
     post::Post,
     queues::{ClaimId, Queues},
     search::Search,
+    suspects::{Suspect, Suspects},
 };
 use crate::{Outbox, Time};
-
-/// A search is repeated while its claim stands, if somebody waited for its origin: an accusation may
-/// have been lost or overtaken, or another host may have had no budget for the closing wait.
-const REPEAT_AFTER_MS: [u64; 5] = [4, 8, 16, 32, 64];
 
 /// Sweeps start only from queues this old, so an ordinary load has none.
 const SWEEP_AGE: Duration = Duration::from_millis(100);
 pub(super) const SWEEP_PERIOD: Duration = Duration::from_micros(PERIOD_US);
 const PERIOD_US: u64 = 400_000;
 
-/// A sweep may run, and give leads to others, until this many later ones have begun.
+/// A sweep may run, and give leads to others, until this many later ones have begun. The oldest that
+/// is unfinished goes on for longer, or among slow hosts none might ever get round a cycle.
 const SWEEPS_KEPT: usize = 6;
+
+/// A cycle closes with a new claim, so after this long only a fault can have hidden one that a queue
+/// is in. From then on it starts a sweep in every other period.
+const SETTLED: Duration = Duration::from_secs(3);
+
+/// Large knots take turns with the host's other work. Any more than these wait for the next sweep.
+const CULLINGS_MAX: usize = 4;
+const CULLING_PAUSE: Duration = Duration::from_micros(250);
 
 fn rank_at(now: Time) -> u64 {
     now.0 / PERIOD_US * PERIOD_US + (PERIOD_US - 1 - now.0 % PERIOD_US)
@@ -52,8 +58,9 @@ pub(super) struct Searches {
     random: SmallRng,
     running: FxHashMap<u64, Running>,
     timers: BTreeSet<(Time, u64)>,
-    /// Quick searches to begin, with how many each claim has had.
-    planned: BTreeSet<(Time, ClaimId, usize)>,
+    suspects: Suspects,
+    cullings: VecDeque<Culling>,
+    cull_at: Time,
     sweeps: VecDeque<u64>,
     next_sweep: Option<Time>,
 }
@@ -61,8 +68,8 @@ pub(super) struct Searches {
 struct Running {
     search: Search,
     timer: Option<Time>,
-    /// Of a quick search: its claim, and how many went before it.
-    start: Option<(ClaimId, usize)>,
+    /// Of a quick search, until it is planned again.
+    start: Option<Suspect>,
 }
 
 impl Searches {
@@ -71,37 +78,57 @@ impl Searches {
             random: SmallRng::seed_from_u64(seed),
             running: FxHashMap::default(),
             timers: BTreeSet::new(),
-            planned: BTreeSet::new(),
+            suspects: Suspects::default(),
+            cullings: VecDeque::new(),
+            cull_at: Time::default(),
             sweeps: VecDeque::new(),
             next_sweep: None,
         }
     }
 
     pub fn handle_claim(&mut self, now: Time, claim: ClaimId) {
-        self.planned.insert((now, claim, 0));
+        self.suspects.add(now, claim);
         if self.next_sweep.is_none() {
             self.plan_sweep(now + SWEEP_AGE);
         }
     }
 
-    pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
+    pub fn handle_time(
+        &mut self,
+        now: Time,
+        queues: &Queues,
+        txns: &impl Transactions,
+        post: &mut Post,
+        out: &mut Outbox,
+    ) {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
             self.handle_timer(now, id, post, out);
         }
-        while let Some(&(due, claim, tries)) = self.planned.first().filter(|(due, ..)| *due <= now)
-        {
-            self.planned.remove(&(due, claim, tries));
-            let Some(origin) = queues.claim(claim).map(|claim| claim.txn) else { continue };
-            let wait = queues.excerpt(claim);
-            let purpose = if wait.is_some() { Purpose::FromWaiter } else { Purpose::FromHolder };
-            if !post.budget.spend(purpose) {
-                out.count("searches_skipped");
-                continue;
+        while let Some((suspect, start)) = self.suspects.poll(now, queues, txns, post.round_trip) {
+            let purpose = if start.waits_for_younger { Purpose::Continue } else { Purpose::Begin };
+            if post.budget.spend(purpose) {
+                out.count("searches");
+                self.begin(
+                    now,
+                    Some(suspect),
+                    |id, post| Search::quick(id, start, post),
+                    post,
+                    out,
+                );
+            } else {
+                out.count("searches_put_off");
+                self.suspects.repeat(now, suspect, post.round_trip);
             }
-            out.count("searches");
-            let search = |id, post: &mut Post| Search::quick(id, origin, wait, post);
-            self.begin(now, Some((claim, tries)), search, post, out);
+        }
+        if self.cull_at <= now
+            && let Some(mut culling) = self.cullings.pop_front()
+        {
+            accuse(culling.advance(), "sweep_accusations", post, out);
+            if !culling.is_done() {
+                self.cullings.push_front(culling);
+            }
+            self.cull_at = now + CULLING_PAUSE;
         }
         if self.next_sweep.is_some_and(|due| due <= now) {
             self.sweep(now, queues, post, out);
@@ -123,7 +150,7 @@ impl Searches {
             self.conclude(now, id, post, out);
             self.stop(id);
         } else if running.timer.is_none() {
-            let due = now + running.search.tick();
+            let due = now + running.search.tick(post.round_trip);
             running.timer = Some(due);
             self.timers.insert((due, id));
         }
@@ -137,14 +164,14 @@ impl Searches {
 
     pub fn wake_at(&self) -> Option<Time> {
         let timer = self.timers.first().map(|&(due, _)| due);
-        let planned = self.planned.first().map(|&(due, ..)| due);
-        [timer, planned, self.next_sweep].into_iter().flatten().min()
+        let culling = self.cullings.front().map(|_| self.cull_at);
+        [timer, self.suspects.wake_at(), culling, self.next_sweep].into_iter().flatten().min()
     }
 
     fn begin(
         &mut self,
         now: Time,
-        start: Option<(ClaimId, usize)>,
+        start: Option<Suspect>,
         search: impl FnOnce(u64, &mut Post) -> Search,
         post: &mut Post,
         out: &mut Outbox,
@@ -156,17 +183,20 @@ impl Searches {
     }
 
     fn sweep(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
-        let old: Vec<_> = queues.older_than(now, SWEEP_AGE).collect();
+        let mut old: Vec<_> = queues.older_than(now, SWEEP_AGE).collect();
+        let is_slow = |id| self.running.get(id).is_some_and(|it| !it.search.is_complete());
+        let spared = usize::from(!old.is_empty() && self.sweeps.front().is_some_and(is_slow));
         if (old.is_empty() || self.sweeps.len() == SWEEPS_KEPT)
-            && let Some(oldest) = self.sweeps.pop_front()
+            && let Some(oldest) = self.sweeps.remove(spared)
         {
             self.conclude(now, oldest, post, out);
             self.stop(oldest);
             self.running.remove(&oldest);
         }
+        let rank = rank_at(now);
+        old.retain(|&id| period_of(rank).is_multiple_of(2) || !queues.has_stood(id, now, SETTLED));
         if !old.is_empty() {
             out.count("sweeps");
-            let rank = rank_at(now);
             let sweep = |id, post: &mut Post| Search::sweep(id, rank, old, post);
             let id = self.begin(now, None, sweep, post, out);
             self.sweeps.push_back(id);
@@ -194,17 +224,15 @@ impl Searches {
 
     fn conclude(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {
         let Some(running) = self.running.get_mut(&id) else { return };
-        let accusations = running.search.accusations(now);
-        if let Some((claim, tries)) = running.start
-            && let Some(&pause_ms) = REPEAT_AFTER_MS.get(tries)
-            && running.search.has_active_origin()
-        {
-            self.planned.insert((now + Duration::from_millis(pause_ms), claim, tries + 1));
-            running.start = Some((claim, REPEAT_AFTER_MS.len()));
+        // An accusation may be lost or overtaken, and the wait that closes a cycle may come later.
+        if let Some(suspect) = running.start.take_if(|_| running.search.is_worth_repeating()) {
+            self.suspects.repeat(now, suspect, post.round_trip);
         }
-        for accusation in accusations {
-            out.count(if running.search.is_sweep() { "sweep_accusations" } else { "accusations" });
-            post.send(accusation.precedence.victim.birth, id, accusation);
+        let counter = if running.search.is_sweep() { "sweep_accusations" } else { "accusations" };
+        for knot in running.search.knots() {
+            let (accusations, rest) = knot.choose(now);
+            accuse(accusations, counter, post, out);
+            self.cullings.extend(rest.filter(|_| self.cullings.len() < CULLINGS_MAX));
         }
     }
 
@@ -217,5 +245,12 @@ impl Searches {
         if !running.search.is_sweep() {
             self.running.remove(&id);
         }
+    }
+}
+
+fn accuse(accusations: Vec<Accusation>, counter: &'static str, post: &mut Post, out: &mut Outbox) {
+    for accusation in accusations {
+        out.count(counter);
+        post.send(accusation.precedence.victim.birth, 0, accusation);
     }
 }

@@ -176,6 +176,15 @@ impl Manager {
         self.branches.get(&txn).is_some_and(active)
     }
 
+    /// Whether its owner has asked to commit, as far as this host has heard.
+    pub fn is_ending(&self, txn: TxnId) -> bool {
+        self.branches.get(&txn).is_some_and(|branch| branch.late || branch.phase != Phase::Working)
+    }
+
+    pub fn age(&self, txn: TxnId) -> Option<u64> {
+        Some(self.branches.get(&txn)?.age)
+    }
+
     /// The other hosts to which the transaction has calls outstanding from here.
     pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
         let mut hosts: Vec<_> =

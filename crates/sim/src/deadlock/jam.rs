@@ -77,7 +77,7 @@ pub fn flow(seed: u64, hosts: u32, one_way_us: u64) -> Flow {
         let begin = world.after(0..5_000_000);
         begin_one(&mut world, begin, (0.85 * f64::from(hosts), 1e8));
     }
-    world.run_until(LIMIT);
+    world.run_until(Time(10_000_000));
     let mut took = std::mem::take(&mut world.txns.took);
     took.resize(transactions, Duration::MAX);
     took.sort_unstable();

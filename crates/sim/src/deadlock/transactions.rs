@@ -20,6 +20,7 @@ pub(super) enum TxnEvent {
     GiveUp(CallId),
     Return(CallId),
     Abort(TxnId),
+    HearOfEnd(TxnId, HostId),
     Release(TxnId, ServerId),
 }
 
@@ -27,12 +28,22 @@ pub(super) enum TxnEvent {
 #[derive(Default)]
 pub(super) struct Branches {
     active: FxHashSet<TxnId>,
+    ages: FxHashMap<TxnId, u64>,
+    ending: FxHashSet<TxnId>,
     callees: FxHashMap<TxnId, Vec<HostId>>,
 }
 
 impl deadlock::Transactions for Branches {
     fn is_active(&self, txn: TxnId) -> bool {
         self.active.contains(&txn)
+    }
+
+    fn is_ending(&self, txn: TxnId) -> bool {
+        self.ending.contains(&txn)
+    }
+
+    fn age(&self, txn: TxnId) -> Option<u64> {
+        self.ages.get(&txn).copied()
     }
 
     fn callees(&self, txn: TxnId) -> Vec<HostId> {
@@ -125,6 +136,9 @@ impl World {
                 self.photograph(vec![txn]);
                 self.end(txn);
             }
+            TxnEvent::HearOfEnd(txn, host) => {
+                _ = self.hosts[host as usize].branches.ending.insert(txn)
+            }
             TxnEvent::Release(txn, server) => self.serve(server, |server, _| server.release(txn)),
         }
     }
@@ -153,6 +167,8 @@ impl World {
         self.hosts[id.birth as usize].branches.active.remove(&id);
         txn.calls.into_iter().for_each(|call| self.returned(call));
         for server in txn.servers {
+            let at = self.after(self.weather.one_way_us.clone());
+            self.schedule(at, Event::Txn(TxnEvent::HearOfEnd(id, server.host)));
             let at = self.after(self.weather.release_us.clone());
             self.schedule(at, Event::Txn(TxnEvent::Release(id, server)));
         }
@@ -220,6 +236,7 @@ impl World {
 
     fn invoke(&mut self, id: CallId) {
         let Some(&Call { txn, age, request }) = self.txns.calls.get(&id) else { return };
+        self.hosts[request.server.host as usize].branches.ages.insert(txn, age);
         self.serve(request.server, |server, now| server.invoke(now, id, txn, age, request.want));
         if let Some(patience) = request.give_up_after {
             self.schedule(self.now + patience, Event::Txn(TxnEvent::GiveUp(id)));
