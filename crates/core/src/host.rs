@@ -110,6 +110,7 @@ impl Host {
     /// Fires timers, and sends and writes what this turn has gathered.
     pub fn flush(&mut self, now: Time) {
         self.cx.now = now;
+        self.cx.replicas.expect_answers_in(self.cx.peers.answer_time());
         // What one part flushes can give another more to flush.
         loop {
             let Self { cx, txns, detector, .. } = self;

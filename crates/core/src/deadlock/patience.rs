@@ -8,7 +8,9 @@ use std::time::Duration;
 use crate::Time;
 
 const ROUND_TRIP_MIN: Duration = Duration::from_micros(250);
-const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
+/// From here on, hosts are taken to be short of CPU.
+const ROUND_TRIP_SLOW: Duration = Duration::from_millis(10);
 const FIRST_SILENCE_MIN: Duration = Duration::from_millis(25);
 
 /// Each silence is twice as long as the last, so among quick hosts all of them take 775 ms.
@@ -30,13 +32,17 @@ impl RoundTrip {
     /// would make it slow just when it has to ask again.
     pub fn note(&mut self, now: Time, sent: Time) {
         if sent <= now && (self.last_sent < sent || now < self.last_sent) {
-            let step = now.since(sent).clamp(self.usual * 4 / 5, self.usual * 5 / 4);
+            let step = now.since(sent).clamp(self.usual * 2 / 3, self.usual * 3 / 2);
             *self = Self { usual: step.clamp(ROUND_TRIP_MIN, ROUND_TRIP_MAX), last_sent: sent };
         }
     }
 
     pub fn usual(self) -> Duration {
         self.usual
+    }
+
+    pub fn is_slow(self) -> bool {
+        self.usual >= ROUND_TRIP_SLOW
     }
 
     /// How long an answer may take before its question is first repeated.

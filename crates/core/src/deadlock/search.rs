@@ -35,10 +35,9 @@ const LEADS_AWAITED_MAX: u32 = 32;
 const LEADS_MAX: usize = 4096;
 
 /// A sweep that has read this many queues for each that it began with goes on into the next period.
-/// Without that, a graph that takes longer than a period to read would never be read whole.
+/// Without that, a graph that takes longer than a period to read would never be read whole. Among slow
+/// hosts that is true of any graph, so there every sweep goes on.
 const INSISTS_FROM_GROWTH: usize = 24;
-/// So does any sweep once round trips take this long.
-const INSISTS_FROM_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Question {
@@ -275,8 +274,8 @@ impl Search {
                 post.send_soon(host, self.id, Seek { txn, sweep: true });
             }
             (Kind::Sweep { rank, starts }, Question::Read(id)) => {
-                let insists = self.queues.len() >= starts * INSISTS_FROM_GROWTH
-                    || post.round_trip.usual() >= INSISTS_FROM_ROUND_TRIP;
+                let insists =
+                    self.queues.len() >= starts * INSISTS_FROM_GROWTH || post.round_trip.is_slow();
                 post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
             (_, Question::Seek(host, txn)) if post.budget.spend(self.purpose()) => {

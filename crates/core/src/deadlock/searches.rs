@@ -34,8 +34,7 @@ const SWEEP_AGE: Duration = Duration::from_millis(100);
 pub(super) const SWEEP_PERIOD: Duration = Duration::from_micros(PERIOD_US);
 const PERIOD_US: u64 = 400_000;
 
-/// A sweep may run, and give leads to others, until this many later ones have begun. The oldest that
-/// is unfinished goes on for longer, or among slow hosts none might ever get round a cycle.
+/// A sweep may run, and give leads to others, until this many later ones have begun.
 const SWEEPS_KEPT: usize = 6;
 
 /// A cycle closes with a new claim, so after this long only a fault can have hidden one that a queue
@@ -68,6 +67,8 @@ pub(super) struct Searches {
 struct Running {
     search: Search,
     timer: Option<Time>,
+    /// When it began, or last had an answer.
+    answered: Time,
     /// Of a quick search, until it is planned again.
     start: Option<Suspect>,
 }
@@ -131,7 +132,13 @@ impl Searches {
             self.cull_at = now + CULLING_PAUSE;
         }
         if self.next_sweep.is_some_and(|due| due <= now) {
-            self.sweep(now, queues, post, out);
+            if !self.is_sweeping_slowly(now, post) {
+                self.sweep(now, queues, post, out);
+            }
+            self.next_sweep = None;
+            if !queues.is_empty() || !self.sweeps.is_empty() {
+                self.plan_sweep(Time((now.0 / PERIOD_US + 1) * PERIOD_US));
+            }
         }
     }
 
@@ -146,6 +153,12 @@ impl Searches {
     ) {
         let Some(running) = self.running.get_mut(&id) else { return };
         step(&mut running.search, post);
+        running.answered = now;
+        self.settle(now, id, post, out);
+    }
+
+    fn settle(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {
+        let Some(running) = self.running.get_mut(&id) else { return };
         if running.search.is_complete() {
             self.conclude(now, id, post, out);
             self.stop(id);
@@ -177,17 +190,16 @@ impl Searches {
         out: &mut Outbox,
     ) -> u64 {
         let id = self.random.random();
-        self.running.insert(id, Running { search: search(id, post), timer: None, start });
-        self.advance(now, id, post, out, |_, _| {});
+        self.running
+            .insert(id, Running { search: search(id, post), timer: None, answered: now, start });
+        self.settle(now, id, post, out);
         id
     }
 
     fn sweep(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
         let mut old: Vec<_> = queues.older_than(now, SWEEP_AGE).collect();
-        let is_slow = |id| self.running.get(id).is_some_and(|it| !it.search.is_complete());
-        let spared = usize::from(!old.is_empty() && self.sweeps.front().is_some_and(is_slow));
         if (old.is_empty() || self.sweeps.len() == SWEEPS_KEPT)
-            && let Some(oldest) = self.sweeps.remove(spared)
+            && let Some(oldest) = self.sweeps.pop_front()
         {
             self.conclude(now, oldest, post, out);
             self.stop(oldest);
@@ -201,10 +213,16 @@ impl Searches {
             let id = self.begin(now, None, sweep, post, out);
             self.sweeps.push_back(id);
         }
-        self.next_sweep = None;
-        if !queues.is_empty() || !self.sweeps.is_empty() {
-            self.plan_sweep(Time((now.0 / PERIOD_US + 1) * PERIOD_US));
-        }
+    }
+
+    /// Slow hosts run one sweep at a time, for as long as it gets answers. So the less CPU they have,
+    /// the less they are asked.
+    fn is_sweeping_slowly(&self, now: Time, post: &Post) -> bool {
+        let last = self.sweeps.back().and_then(|id| self.running.get(id));
+        let is_alive = |last: &Running| {
+            !last.search.is_complete() && now.since(last.answered) < post.round_trip.first_silence()
+        };
+        post.round_trip.is_slow() && last.is_some_and(is_alive)
     }
 
     fn plan_sweep(&mut self, earliest: Time) {
@@ -219,7 +237,7 @@ impl Searches {
             out.count("search_silences");
             self.conclude(now, id, post, out);
         }
-        self.advance(now, id, post, out, |_, _| {});
+        self.settle(now, id, post, out);
     }
 
     fn conclude(&mut self, now: Time, id: u64, post: &mut Post, out: &mut Outbox) {

@@ -12,7 +12,7 @@ mod parts;
 mod store;
 mod writer;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     HostId, Lsn,
@@ -41,6 +41,9 @@ const WARD: Seat = 0;
 
 /// The place of the host's own group among those that it keeps.
 const OWN: usize = 0;
+
+/// With answers slower than this, a takeover could not wait for them and still be over in 5 s.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(300);
 
 /// Names a force or a confirmation. Later ones compare greater, and several may share a ticket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,11 +109,14 @@ struct Shared {
     disk: Disk,
     rng: SmallRng,
     events: VecDeque<Event>,
+    answer_time: Duration,
 }
 
 /// All that a part needs of the world to handle one input.
 struct Turn<'a> {
     now: Time,
+    /// Nobody is asked again, or given up, faster than hosts are answering.
+    answer_time: Duration,
     disk: &'a mut Disk,
     rng: &'a mut SmallRng,
     events: &'a mut VecDeque<Event>,
@@ -119,7 +125,8 @@ struct Turn<'a> {
 
 impl Shared {
     fn turn<'a>(&'a mut self, now: Time, out: &'a mut Outbox) -> Turn<'a> {
-        Turn { now, disk: &mut self.disk, rng: &mut self.rng, events: &mut self.events, out }
+        let Self { disk, rng, events, answer_time } = self;
+        Turn { now, answer_time: *answer_time, disk, rng, events, out }
     }
 }
 
@@ -146,7 +153,7 @@ impl Replicas {
             groups: stores.into_iter().map(|store| Group::new(store, &disk)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             cleaner: Cleaner::default(),
-            shared: Shared { disk, rng, events: VecDeque::new() },
+            shared: Shared { disk, rng, events: VecDeque::new(), answer_time: Duration::ZERO },
         })
     }
 
@@ -201,6 +208,12 @@ impl Replicas {
         if let Some(group) = find(&mut self.groups, group) {
             group.doubt(&mut self.shared.turn(now, out));
         }
+    }
+
+    /// Says how slow answers are at present. Hosts that are short of CPU would otherwise depose each
+    /// other, and every election is more work that decides nothing.
+    pub fn expect_answers_in(&mut self, time: Duration) {
+        self.shared.answer_time = time.min(ANSWER_TIME_MAX);
     }
 
     /// Tells this run of the host from all others, once it has opened. Later ones are greater.

@@ -52,6 +52,7 @@ pub struct Election {
     attempts: u32,
     began_at: Time,
     is_refused: bool,
+    answer_time: Duration,
     /// The last term that the ward is known to have reached.
     ward_term: u64,
     remind_at: Option<Time>,
@@ -63,6 +64,11 @@ struct Doubt {
 }
 
 impl Election {
+    /// A probe's answer takes two round trips, one after the other.
+    fn patience(&self) -> Duration {
+        PATIENCE.max(3 * self.answer_time)
+    }
+
     pub fn has_heard_leader(&self, term: u64) -> bool {
         self.led_term == term
     }
@@ -89,13 +95,13 @@ impl Election {
     /// Somebody else is campaigning or has won. A guardian leaves them time.
     pub fn note_later_term(&mut self, now: Time, own: Seat) {
         (self.presumed, self.lost_at, self.attempts) = (WARD, None, 1);
-        self.campaign_at = if own == WARD { now } else { now + PATIENCE };
+        self.campaign_at = if own == WARD { now } else { now + self.patience() };
     }
 
     pub fn note_leader(&mut self, now: Time, own: Seat, leader: Seat, term: u64) {
         if term > self.led_term {
             (self.presumed, self.led_term, self.lost_at, self.attempts) = (leader, term, None, 0);
-            self.campaign_at = if own == WARD { now } else { now + PATIENCE };
+            self.campaign_at = if own == WARD { now } else { now + self.patience() };
         }
     }
 
@@ -104,7 +110,8 @@ impl Election {
     }
 
     pub fn note_in_charge(&mut self, now: Time) {
-        (self.doubt, self.content_until, self.trusted_until) = (None, now + RETRY, now + PATIENCE);
+        (self.doubt, self.content_until, self.trusted_until) =
+            (None, now + RETRY, now + self.patience());
     }
 
     /// The ledger has reached a later term, which is probably what the doubter waited for.
@@ -132,7 +139,7 @@ impl Group {
         if self.leader.is_some() {
             if election.content_until <= now {
                 // If a later term has begun, the answers will say so.
-                election.content_until = now + RETRY;
+                election.content_until = now + RETRY.max(turn.answer_time);
                 self.poll_all(turn);
             }
         } else if let Some(doubt) = &mut election.doubt {
@@ -140,7 +147,7 @@ impl Group {
         } else if self.seat != WARD {
             let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE);
             let probe_at = now.max(election.content_until);
-            election.campaign_at = if is_gone { now } else { probe_at + PATIENCE };
+            election.campaign_at = if is_gone { now } else { probe_at + election.patience() };
             election.attempts = 0;
             election.doubt = Some(Doubt { until: now + DOUBT, probe_at });
         }
@@ -148,10 +155,11 @@ impl Group {
 
     pub(super) fn tick_election(&mut self, turn: &mut Turn) {
         let now = turn.now;
+        self.election.answer_time = turn.answer_time;
         self.remind_ward(turn);
         self.election.doubt.take_if(|doubt| doubt.until <= now);
         if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
-            doubt.probe_at = now + backoff(self.election.attempts / 2);
+            doubt.probe_at = now + backoff(self.election.attempts / 2).max(turn.answer_time);
             if self.gate.is_none() && self.election.presumed != self.seat {
                 self.send(self.election.presumed, Probe {}, turn);
             }
@@ -173,7 +181,7 @@ impl Group {
         self.node.receive(from, canvass.into());
         if !canvass.trial && self.node.has_voted_for(from) {
             (self.election.presumed, self.election.lost_at) = (from, None);
-            self.election.campaign_at = turn.now + PATIENCE;
+            self.election.campaign_at = turn.now + self.election.patience();
         }
     }
 
@@ -236,14 +244,14 @@ impl Group {
             && now.since(election.began_at) < CANDIDACY;
         if is_hopeful {
             // Asking again makes up for losses, and keeps those who have voted from campaigning.
-            election.campaign_at = now + RETRY;
+            election.campaign_at = now + RETRY.max(turn.answer_time);
             let canvass = Canvass { trial: false, last: self.node.last() };
             self.others().for_each(|seat| self.send(seat, canvass, turn));
         } else if !turn.disk.is_durable(self.post.term_frame) {
             // Its vote in this term may still be on its way.
             election.campaign_at = now + FIRST_TRIAL;
         } else {
-            let wait = FIRST_TRIAL * (1 << election.attempts.min(5));
+            let wait = (FIRST_TRIAL * (1 << election.attempts.min(5))).max(turn.answer_time);
             let wait = wait.mul_f32(turn.rng.random_range(0.5..1.0));
             election.attempts = election.attempts.saturating_add(1);
             (election.campaign_at, election.began_at) = (now + wait, now);

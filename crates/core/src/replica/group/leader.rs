@@ -110,9 +110,12 @@ impl Group {
             let follower = &mut leader.followers[seat];
             if self.node.is_level(seat) && follower.round == leader.round {
                 follower.retry_at = None;
-            } else if *follower.retry_at.get_or_insert(turn.now + RETRY) <= turn.now {
+            } else if *follower.retry_at.get_or_insert(turn.now + RETRY.max(turn.answer_time))
+                <= turn.now
+            {
                 follower.silences = follower.silences.saturating_add(1);
-                follower.retry_at = Some(turn.now + backoff(follower.silences));
+                follower.retry_at =
+                    Some(turn.now + backoff(follower.silences).max(turn.answer_time));
                 follower.needs_repair = true;
                 if follower.silences == SILENCES_UNTIL_THROTTLED {
                     self.node.throttle(seat);
