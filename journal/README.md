@@ -9,8 +9,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 **The log.** [The shared log](shared-log.md) · [Its pace](pace.md) · [The force path](force-path.md) · [Raft](replicated-log.md) · [Elections](elections.md) ·
 [The gate](gate.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
 
-**Waits.** [Finding cycles](deadlock-search.md) · [Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) ·
-[Stalls](stalls.md) · [Retries](retries.md) · [Overload](overload.md)
+**Waits.** [Finding cycles](deadlock-search.md) · [When to search](when-to-search.md) · [Short of CPU](short-of-cpu.md) ·
+[Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) · [Stalls](stalls.md) · [Retries](retries.md) · [Overload](overload.md)
 
 **Processes.** [The event loop](event-loop.md) · [Links](links.md) · [First contact](first-contact.md) ·
 [Wake-ups](wake-ups.md) · [The SDK's runtime](sdk-runtime.md)

@@ -38,6 +38,8 @@ made the sparse knot take 4.5 s, in many sweeps, so it is 16 million.
 | 4 | 5,000 | 2,969 | 0.56 s | 0.39 s |
 | 20 | 1,000 | 964 | 0.52 s | 0.05 s |
 
-**Still wrong:** the last column is real CPU time on a busy machine, which the column before does not include. A knot of
-thousands holds up one host's event loop for long enough that its peers may think it down. The choice should be spread
-over several turns. In jams of up to 2,000 transactions the longest turn was under 10 ms.
+The last column is real CPU time on a busy machine, which the column before does not include. It was long enough for peers
+to think a host down, so the choice is now made in slices of 131,072 visits, on packed arrays, and needs no bound. The longest
+turns of the three rows fell from 1,600, 392 and 58 ms to 80, 53 and 37, at a load average of 35 to 60. What remains is linear:
+building the graph. The first two knots are still broken within a second; the third took 0.41 s instead of 0.21.
+In jams of up to 2,000 transactions the longest turn was under 10 ms.

@@ -94,3 +94,20 @@ fn a_jam_does_not_have_to_wait_for_sweeps() {
 fn a_knot_is_undone() {
     assert_all_broken(&cases::knot(1, 1_200, 3), PROMISED);
 }
+
+#[test]
+fn so_is_one_that_takes_many_turns() {
+    assert_all_broken(&cases::knot(1, 6_000, 2), PROMISED);
+}
+
+#[test]
+fn hot_keys_that_move_cost_next_to_no_messages() {
+    let flow = flow(1, 100, 1_000);
+    assert!(flow.messages_each < 0.3 && flow.worst < Duration::from_millis(250), "{flow:?}");
+}
+
+#[test]
+fn slow_hosts_break_cycles_in_time() {
+    let measured = cases::cycles_among_slow_hosts(1, 70, 2_000, Duration::from_millis(50));
+    assert_all_broken(&measured, PROMISED);
+}
