@@ -182,7 +182,9 @@ impl Detector {
                 }
                 post.send(from, topic, sighting);
             }
-            Kind::ReadQueue(read) => post.send(from, topic, queues.read(now, from, read)),
+            Kind::ReadQueue(read) => {
+                post.send(from, topic, queues.read(now, from, read, post.round_trip))
+            }
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
                 search.handle_sighting(from, sighting, post);

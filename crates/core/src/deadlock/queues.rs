@@ -13,7 +13,10 @@ use bytes::Bytes;
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use super::searches::{SWEEP_PERIOD, period_of};
+use super::{
+    patience::RoundTrip,
+    searches::{SWEEP_PERIOD, period_of},
+};
 use crate::{Outbox, Time};
 
 /// Queues and claims together. A queue of this length still fits in a frame.
@@ -163,12 +166,19 @@ impl Queues {
 
     /// Shows a sweep a whole queue, unless one of higher rank has just been here: that one goes on
     /// to everything beyond, or else leaves it to one that is higher still.
-    pub fn read(&mut self, now: Time, host: HostId, read: ReadQueue) -> QueueRead {
+    pub fn read(
+        &mut self,
+        now: Time,
+        host: HostId,
+        read: ReadQueue,
+        round_trip: RoundTrip,
+    ) -> QueueRead {
+        let lately = SWEEP_PERIOD.max(round_trip.first_silence());
         let ReadQueue { id, rank, insists } = read;
         let refusal = QueueRead { id, queue: None, forerunner: None };
         let Some(copy) = self.copies.get_mut(&id) else { return refusal };
         let forerunner = copy.mark.map(|mark| mark.host);
-        match copy.mark.filter(|mark| mark.rank > rank && now.since(mark.at) < SWEEP_PERIOD) {
+        match copy.mark.filter(|mark| mark.rank > rank && now.since(mark.at) < lately) {
             None => copy.mark = Some(Mark { host, rank, at: now }),
             Some(mark) if insists && period_of(mark.rank) > period_of(rank) => {}
             Some(_) => return refusal,

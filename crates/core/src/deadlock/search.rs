@@ -35,8 +35,7 @@ const LEADS_AWAITED_MAX: u32 = 32;
 const LEADS_MAX: usize = 4096;
 
 /// A sweep that has read this many queues for each that it began with goes on into the next period.
-/// Without that, a graph that takes longer than a period to read would never be read whole. Among slow
-/// hosts that is true of any graph, so there every sweep goes on.
+/// Without that, a graph that takes longer than a period to read would never be read whole.
 const INSISTS_FROM_GROWTH: usize = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -275,7 +274,7 @@ impl Search {
             }
             (Kind::Sweep { rank, starts }, Question::Read(id)) => {
                 let insists =
-                    self.queues.len() >= starts * INSISTS_FROM_GROWTH || post.round_trip.is_slow();
+                    self.queues.len() >= starts * INSISTS_FROM_GROWTH && !post.round_trip.is_slow();
                 post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
             }
             (_, Question::Seek(host, txn)) if post.budget.spend(self.purpose()) => {

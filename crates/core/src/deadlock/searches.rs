@@ -22,6 +22,7 @@ use super::{
     Transactions,
     budget::Purpose,
     knot::Culling,
+    patience::RoundTrip,
     post::Post,
     queues::{ClaimId, Queues},
     search::Search,
@@ -45,7 +46,12 @@ const SETTLED: Duration = Duration::from_secs(3);
 const CULLINGS_MAX: usize = 4;
 const CULLING_PAUSE: Duration = Duration::from_micros(250);
 
-fn rank_at(now: Time) -> u64 {
+/// Among slow hosts a sweep takes many periods, and later ones would never let it get round a cycle.
+/// So there the first outranks all.
+fn rank_at(now: Time, round_trip: RoundTrip) -> u64 {
+    if round_trip.is_slow() {
+        return u64::MAX - now.0;
+    }
     now.0 / PERIOD_US * PERIOD_US + (PERIOD_US - 1 - now.0 % PERIOD_US)
 }
 
@@ -205,10 +211,10 @@ impl Searches {
             self.stop(oldest);
             self.running.remove(&oldest);
         }
-        let rank = rank_at(now);
-        old.retain(|&id| period_of(rank).is_multiple_of(2) || !queues.has_stood(id, now, SETTLED));
+        old.retain(|&id| period_of(now.0).is_multiple_of(2) || !queues.has_stood(id, now, SETTLED));
         if !old.is_empty() {
             out.count("sweeps");
+            let rank = rank_at(now, post.round_trip);
             let sweep = |id, post: &mut Post| Search::sweep(id, rank, old, post);
             let id = self.begin(now, None, sweep, post, out);
             self.sweeps.push_back(id);

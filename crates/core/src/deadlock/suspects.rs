@@ -21,7 +21,6 @@ use crate::Time;
 
 /// A lock has stopped after this many round trips: enough for a holder's remaining calls.
 const STOP_ROUND_TRIPS: u32 = 6;
-const STOP_MAX: Duration = Duration::from_millis(100);
 
 /// The pause before a search is repeated, which doubles each time.
 const FIRST_PAUSE_MIN: Duration = Duration::from_millis(4);
@@ -72,7 +71,7 @@ impl Suspects {
             self.planned.first().filter(|(due, _)| *due <= now)?;
             let (_, suspect) = self.planned.pop_first()?;
             let Some(start) = Start::at(suspect.claim, queues, txns) else { continue };
-            let stops_at = suspect.reported + STOP_MAX.min(round_trip.usual() * STOP_ROUND_TRIPS);
+            let stops_at = suspect.reported + round_trip.usual() * STOP_ROUND_TRIPS;
             // A new holder is a suspect itself, and a search from it covers all who wait behind.
             let has_moved =
                 start.wait.is_some() && queues.has_moved(suspect.claim, suspect.reported);
