@@ -11,6 +11,7 @@ const ROUND_TRIP_MIN: Duration = Duration::from_micros(250);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
 /// From here on, hosts are taken to be short of CPU.
 const ROUND_TRIP_SLOW: Duration = Duration::from_millis(10);
+const MEMORY: Duration = Duration::from_secs(2);
 const FIRST_SILENCE_MIN: Duration = Duration::from_millis(25);
 
 /// Each silence is twice as long as the last, so among quick hosts all of them take 775 ms.
@@ -21,11 +22,12 @@ const SILENCES_MAX: u32 = 5;
 pub(super) struct RoundTrip {
     usual: Duration,
     last_sent: Time,
+    last_heard: Time,
 }
 
 impl RoundTrip {
     pub fn new() -> Self {
-        Self { usual: ROUND_TRIP_MIN, last_sent: Time::default() }
+        Self { usual: ROUND_TRIP_MIN, last_sent: Time::default(), last_heard: Time::default() }
     }
 
     /// An answer that was overtaken does not count. A round's stragglers come one after the other, and
@@ -33,7 +35,15 @@ impl RoundTrip {
     pub fn note(&mut self, now: Time, sent: Time) {
         if sent <= now && (self.last_sent < sent || now < self.last_sent) {
             let step = now.since(sent).clamp(self.usual * 2 / 3, self.usual * 3 / 2);
-            *self = Self { usual: step.clamp(ROUND_TRIP_MIN, ROUND_TRIP_MAX), last_sent: sent };
+            let usual = step.clamp(ROUND_TRIP_MIN, ROUND_TRIP_MAX);
+            *self = Self { usual, last_sent: sent, last_heard: now };
+        }
+    }
+
+    /// A stall that is long past must not slow down the next search.
+    pub fn handle_time(&mut self, now: Time) {
+        if self.is_slow() && now.since(self.last_heard) > MEMORY {
+            *self = Self::new();
         }
     }
 

@@ -173,7 +173,7 @@ impl Queues {
         read: ReadQueue,
         round_trip: RoundTrip,
     ) -> QueueRead {
-        let lately = SWEEP_PERIOD.max(round_trip.first_silence());
+        let lately = round_trip.first_silence().clamp(SWEEP_PERIOD, 3 * SWEEP_PERIOD);
         let ReadQueue { id, rank, insists } = read;
         let refusal = QueueRead { id, queue: None, forerunner: None };
         let Some(copy) = self.copies.get_mut(&id) else { return refusal };
