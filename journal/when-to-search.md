@@ -1,0 +1,40 @@
+# When to search
+
+Figures are from `amalgam sim-deadlock` (`flow`, `stress`, `cycles`, `jam`, `ring`), seed 1.
+
+## The problem
+Every wait of 2 ms, and every hand-over, started a search. With round trips of 2 to 3 ms that is nearly every wait on a hot
+key, so the detector's packets came just when the network had none to spare. And a search that found no budget was dropped:
+while long chains formed, short cycles waited for a sweep, 388 to 552 ms at p99 in the audit.
+
+## Options
+| | trouble |
+| --- | --- |
+| report waits later, say at 20 ms (reasoned) | every real cycle stops its hot keys for that long |
+| skip a waiter that holds nothing (reasoned) | only its root knows, and asking is the cost that we want to save |
+| **skip a holder whose commit this host has heard of** | it covers only the second half of a hold |
+| **search at once only where the older waits for the younger** | the wait that closes a cycle may be another, so it must be repeated |
+| **search from the rest once the lock has stood for six round trips** | needs a measure of the round trip |
+
+We built the last three together (`suspects.rs`), and did not measure them apart. Ages cannot rise all the way round a
+cycle, and on a hot key most wait for somebody older. A search without budget is now put off, and one that has asked 24
+questions goes on only with budget to spare. A queue that has stood for 3 s starts a sweep half as often.
+
+| | before | now |
+| --- | --- | --- |
+| hot keys on 100 hosts, 1 to 1.5 ms each way: messages a transaction | 0.79 | **0.12** |
+| its transactions' p99 and worst, with 2 or 3 real cycles | 30, 110 ms | 27, 99 ms |
+| the same at 0.25 ms: messages | 0.05 | 0.00 |
+| cycles amid 20,000 waits: p50, p99, worst | 7.1, 11.2, 481 ms | 7.4, 12.4, 129 ms |
+| cycles while 3,000 waits of random ages form on 8 hosts: p99, worst | 199, 402 ms | 177, 327 ms |
+| with 5% lost and a silent host: p99, worst | **371, 612 ms** | 636, 885 ms |
+| 20,000 waits that stand for 20 s: messages, letters | 390,000, 3.4 million | 299,000, 2.0 million |
+| jam of 1,000: clears in, messages | 2.8 s, 61,000 | 2.2 s, 43,000 |
+| jam of 300 | 0.22 s | 0.24 s |
+
+## Wrong guesses
+- *The order of age would protect short cycles from chains.* Only from chains that formed in that order. With random ages it
+  made the p99 worse, 304 ms, until long searches were made to yield.
+- *Stepping towards each sample gives the median round trip.* A round's late answers come last, one after the other, and
+  raised it just when lost questions were due again: a ring of 1,000 at 5% of loss took 1.9 to 3.3 s in ten seeds, against
+  2.0 to 2.7. We blamed marks, repeats and the rarer sweeps first. Without overtaken answers it takes 1.7 to 2.5 s.
