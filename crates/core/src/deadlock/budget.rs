@@ -46,9 +46,7 @@ impl Budget {
     }
 
     pub fn allows(&self, purpose: Purpose) -> bool {
-        let quarters = purpose as i64;
-        self.questions > quarters * QUESTIONS_SAVED_MAX / 4
-            && (quarters == 0 || self.messages > quarters * MESSAGES_SAVED_MAX / 4)
+        self.questions > purpose as i64 * QUESTIONS_SAVED_MAX / 4
     }
 
     /// Pays for one question, if it can.
