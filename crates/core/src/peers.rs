@@ -22,8 +22,6 @@ const BEAT_MAX: Duration = Duration::from_millis(100);
 const BEATS_PER_PING: u32 = 3;
 const PINGS_PER_SECOND: f64 = 500.0;
 const PINGS_SAVED_MAX: f64 = 64.0;
-/// A ping counts as up to so many when answers take longer than two beats.
-const PING_PRICE_MAX: f64 = 4.0;
 /// A peer is quiet after this share of the time after which it is down.
 const QUIET_DIVISOR: u32 = 5;
 const BEAT_DOWN: Duration = Duration::from_millis(200);
@@ -167,7 +165,6 @@ impl Peers {
     }
 
     fn beat(&mut self, now: Time, host: HostId, out: &mut Outbox) {
-        let price = self.answer_time().div_duration_f64(2 * BEAT).clamp(1.0, PING_PRICE_MAX);
         let is_down = self.health(host) == Health::Down;
         let beat = if is_down { BEAT_DOWN } else { BEAT.mul_f32(self.slowness()) };
         let peer = &mut self.peers[host as usize];
@@ -180,7 +177,7 @@ impl Peers {
             peer.pinged_at = now;
         }
         if is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING) {
-            self.pings.add(now, -price);
+            self.pings.add(now, -1.0);
             out.send(host, Ping {});
         }
         peer.unanswered = peer.unanswered.saturating_add(1);
