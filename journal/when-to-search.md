@@ -25,12 +25,15 @@ questions goes on only with budget to spare. A queue that has stood for 3 s star
 | hot keys on 100 hosts, 1 to 1.5 ms each way: messages a transaction | 0.79 | **0.12** |
 | its transactions' p99 and worst, with 2 or 3 real cycles | 30, 110 ms | 27, 99 ms |
 | the same at 0.25 ms: messages | 0.05 | 0.00 |
-| cycles amid 20,000 waits: p50, p99, worst | 7.1, 11.2, 481 ms | 7.4, 12.4, 129 ms |
-| cycles while 3,000 waits of random ages form on 8 hosts: p99, worst | 199, 402 ms | 177, 327 ms |
-| with 5% lost and a silent host: p99, worst | **371, 612 ms** | 636, 885 ms |
+| cycles amid 20,000 waits: p50, p99, worst | 7.1, 11.2, 481 ms | 7.4, 25, 81 ms |
+| cycles while 3,000 waits of random ages form on 8 hosts: p99, worst | 199, 402 ms | 137, 177 ms |
+| with 5% lost and a silent host: p99, worst | **371, 612 ms** | 709, 1,000 ms |
 | 20,000 waits that stand for 20 s: messages, letters | 390,000, 3.4 million | 299,000, 2.0 million |
-| jam of 1,000: clears in, messages | 2.8 s, 61,000 | 2.2 s, 43,000 |
-| jam of 300 | 0.22 s | 0.24 s |
+| jams of 300, 1,000 and 2,000 clear in | 0.22, 2.8, 10.4 s | 0.24, 2.6, 11.6 s |
+
+The audit's `convoys_and_chains` had p99s of 696 and 460 ms before. Now it had 46 ms in the one run that the machine did not
+stall, and 180, 250 and 600 ms in three with stalls of about 70 ms; those three also had false aborts, where that could be
+traced while commits took hundreds of milliseconds. Load averages were 90 to 200. It needs a quiet machine.
 
 ## Wrong guesses
 - *The order of age would protect short cycles from chains.* Only from chains that formed in that order. With random ages it
@@ -38,3 +41,5 @@ questions goes on only with budget to spare. A queue that has stood for 3 s star
 - *Stepping towards each sample gives the median round trip.* A round's late answers come last, one after the other, and
   raised it just when lost questions were due again: a ring of 1,000 at 5% of loss took 1.9 to 3.3 s in ten seeds, against
   2.0 to 2.7. We blamed marks, repeats and the rarer sweeps first. Without overtaken answers it takes 1.7 to 2.5 s.
+- *Lesser searches should also yield when messages run low.* One jam of 2,000 in three then took 77 s and 10,965 victims, and
+  we did not find out why. Without that rule, eight seeds took 10.8 to 12.3 s.
