@@ -58,6 +58,14 @@ impl deadlock::Transactions for View<'_> {
         txn.birth == HostId::from(self.host) && self.attempts.get(&txn).is_some_and(is_working)
     }
 
+    fn is_ending(&self, txn: TxnId) -> bool {
+        self.attempts.get(&txn).is_none_or(|it| it.stages_begun > it.plan.steps.len())
+    }
+
+    fn age(&self, txn: TxnId) -> Option<u64> {
+        Some(self.attempts.get(&txn)?.plan.at_us)
+    }
+
     fn callees(&self, txn: TxnId) -> Vec<HostId> {
         let calls = self.attempts.get(&txn).into_iter().flat_map(|attempt| &attempt.calls);
         let out = calls.filter(|call| call.is_out && call.from == self.host);
