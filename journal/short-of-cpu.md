@@ -25,7 +25,7 @@ Every such wait now follows a measured round trip: the detector's own, and for r
 | among slow hosts | worst cycle | letters |
 | --- | --- | --- |
 | the newer period wins, as among quick ones | 5.8 s | 1.4 million |
-| no sweep stops for a later period (`b62dc8f`) | **1.9 s** | 2.1 million |
+| no sweep stops for a later period (`3c96d4e`) | **1.9 s** | 2.1 million |
 | **the oldest sweep wins**, one at a time on each host | 2.7 s | **0.7 million** |
 
 The second lost on real processes: in a jam every sweep read the whole graph, and the detectors sent more than before.
@@ -46,7 +46,7 @@ The second lost on real processes: in a jam every sweep read the whole graph, an
 | the same without the guardians' longer patience | | 0 and 98; 30 and 39 |
 
 *Fewer pings* made each cost up to four times as much of their budget. Fewer hosts were taken for dead, so more transactions
-stayed waiting, and decisions were no earlier. It is in `PINGS`, and was removed.
+stayed waiting, and decisions were no earlier. It is in `3c96d4e`, and was removed.
 
 Depositions fell to about a fifth, and sweeps to a half or less. But the detectors' messages did not fall, and with pings they
 are still most of the traffic: whatever one part saves, the rest take, since all are bounded for each host and not by the CPU
