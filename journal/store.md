@@ -71,7 +71,12 @@ guess. The machine alone, with 5 million scattered rows of 200 bytes:
 
 Each comparison in the tree follows a pointer to a key. `IndexMap` is a hash table whose order does not depend on the hash,
 so the simulator stays deterministic, and walking it backwards is a cursor that no delete can slip a key past. The price:
-when it doubles, that one service stops, for 15 ms at 230,000 keys and 210 ms at 3.7 million. Sharding would cure that.
+when it doubles, that one service stops, for 15 ms at 230,000 keys and 210 ms at 3.7 million.
+
+So the table is now 256 of them, chosen by a fixed hash of the key. Filling it with 4 million small rows on a busy machine,
+and taking for each insert the quickest of three runs, the longest took 1.3 ms where one table took 399, and all together
+1.3 s for 1.5. The pause still grows with the table, at that 256th. A table that moves a few keys with every insert would
+have none, but gives a checkpoint no cursor.
 
 ## A host with 1 GB
 From the fault until a transaction has read the data, on five hosts, with small commits running on two of its guardians.
