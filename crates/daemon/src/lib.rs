@@ -6,6 +6,7 @@
 
 mod clock;
 mod config;
+mod courier;
 mod disk;
 mod event_loop;
 mod links;
