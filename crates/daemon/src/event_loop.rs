@@ -114,7 +114,6 @@ impl Daemon {
         }
         self.host.flush(self.turn.now);
         self.route_outputs()?;
-        self.sessions.delegate();
         let packets = self.links.flush(&mut self.turn);
         if packets > 0 {
             self.host.outbox().add("packets", packets);

@@ -6,7 +6,6 @@
 
 mod clock;
 mod config;
-mod courier;
 mod disk;
 mod event_loop;
 mod links;

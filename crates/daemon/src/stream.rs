@@ -88,11 +88,6 @@ impl Stream {
         Ok(&scratch[..len])
     }
 
-    /// Whether the last write left something behind.
-    pub fn is_full(&self) -> bool {
-        self.interest.is_writable()
-    }
-
     pub fn flush(&mut self, poller: &Poller) -> io::Result<()> {
         if self.unsent.is_empty() {
             return Ok(());
