@@ -37,7 +37,7 @@ Each row adds to the one above. Three rounds, each with its own seed; the hyperv
 | frames decoded in place, and the store's shards | 540, 549, 505 | 11.1, 13.9, 12.7 | 29, 47, 39 |
 | mimalloc | 536, 532, 503 | 10.5, 12.7, 9.9 | 33, 40, 25 |
 | whole-program optimisation, in one unit | 564, 557, 529 | 9.6, 12.6, 8.7 | 24, 46, 21 |
-| the alarm set again, if it would ring needlessly within 1 ms (ALARM) | 549, 562, 541 | | |
+| the alarm set again, if it would ring needlessly within 1 ms (`1bc8ae4`) | 549, 562, 541 | | |
 | or whenever it would | 545, 566, 541 | | |
 
 - **Frames.** Sharing the receive buffer cost an allocation and several atomic operations for each frame, and whoever kept a
@@ -50,7 +50,35 @@ Each row adds to the one above. Three rounds, each with its own seed; the hyperv
 At 40 hosts of 30 services, in one pair of runs, the first four rows together gave 354 commits per core-second for 337, and a
 p99 of 24 ms for 27.
 
-COURIER
+## The build
+On another machine, at 3,000 a second. The three builds ran side by side.
+
+| | commits per core-second | build, s |
+| --- | --- | --- |
+| thin LTO | 500, 510, 523 | 68 |
+| thin, one unit for each crate | 514, 519, 543 | 130 |
+| **fat, one unit** | 540, 516, 574 | 206 |
+
+We pay the build time, since the release build is what gets measured and run. While working on the code, set
+`CARGO_PROFILE_RELEASE_LTO=thin` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`.
+
+## A second thread for local writes
+A saturated daemon spends a fifth of its time waking its services and owners. So we gave it a *courier* (`4273263`): a turn
+with four or more local sockets to write to hands them to a thread, and goes on. It lost, and is removed.
+
+| p99 in ms (commits per core-second) | one thread | with the courier |
+| --- | --- | --- |
+| 20,000 a second | 24 (1,394), 13 (1,362), 13 (1,381) | 14 (1,299), 22 (1,340), 15 (1,267) |
+| 40,000, `--ordered` | 100 (2,222), 503 (2,167), 84 (2,264) | 788 (1,924), 598 (1,976), 904 (1,789) |
+| 60,000 | 84, 4,940, 2,580 | 2,640, 8,500, 2,740 |
+
+The hypervisor withheld CPU in several of these runs. We did not find out why it loses. The loop must wait for one round to end
+before it starts the next, so whenever the courier is slow to get a core, everything is.
+
+## Where the top rate is now
+With the standard keys, 40,000 a second held a p99 under 50 ms in three runs of three, and 50,000 had 30 ms in its only one.
+**60,000 is missed**: 52 ms on one machine, and 84 ms and two collapses on another. With `--ordered`, as in the comparison with
+PostgreSQL, calls go one at a time and locks are held for longer: 40,000 is already too much (52, 100, 503 and 84 ms).
 
 ## Reasoned from the profile, and not built
 | | at most | why not |
