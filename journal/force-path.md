@@ -75,9 +75,9 @@ Threads that fsync one file need a handle each. Linux reports a failed write onc
 force could succeed because its neighbour had taken the error.
 
 ## The slowest 1%
-`bench --hosts 8 --rate 4000 --seconds 36 --hottest-rate 5` fills a segment on each host every 3.3 s, so it should see many cleanings.
-The p99 of each ten seconds stayed between 6.6 and 7.5 ms. But the worst moments came at 3.3, 6.6, 13.3, 16.5 and 19.9 s:
-when new segments were made, and 4 MiB of zeros stood in the disk's queue ahead of everybody's forces. Single runs:
+`bench --hosts 8 --rate 4000 --seconds 36 --hottest-rate 5` fills a segment on each host about every 6 s.
+The p99 of each ten seconds stayed between 6.6 and 7.5 ms. But the worst moments came at 6.7, 13, 20, 25, 31 and 37 s.
+We blame the making of new segments, when 4 MiB of zeros stand in the disk's queue ahead of everybody's forces. Single runs:
 
 | a new segment is written | p99, ms | p99.9, ms | the slowest, ms |
 | --- | --- | --- | --- |
@@ -86,4 +86,7 @@ when new segments were made, and 4 MiB of zeros stood in the disk's queue ahead 
 | with an `fdatasync` after each 256 KiB; io_uring | 6.0 | 8.1 | 11 |
 
 We kept the steps, but end each with `sync_file_range`: sixteen commits of the file system's journal for each segment would
-hurt a disk that is capped in operations.
+hurt a disk that is capped in operations. That form, and the final form of the pace, have not been timed on a quiet machine.
+
+One run of 3 minutes at 2,000 a second, on a machine busy with other work, showed no period and no drift: the p99 of ten seconds
+went from 10 ms up to 51 and back to 11. That noise would hide a spike of less than about 50 ms.
