@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 [Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) · [Stalls](stalls.md) · [Retries](retries.md) · [Overload](overload.md)
 
 **Processes.** [The event loop](event-loop.md) · [Links](links.md) · [First contact](first-contact.md) ·
+[Packets, and links made ahead](packets.md) ·
 [Wake-ups](wake-ups.md) · [A transaction's CPU](cpu.md) · [The SDK's runtime](sdk-runtime.md)
 
 **Testing.** [Every bug, and what found it](bugs.md) · [The simulator](simulator.md) · [Models](gate-model.md) ·
