@@ -4,16 +4,47 @@ use std::{sync::Arc, time::Duration};
 
 use amalgam_wire::HostId;
 
-/// Which hosts guard which host's log. The same on every host.
+/// The cluster's map. It only grows, and hosts may hold different versions of it.
 #[derive(Clone, Debug)]
 pub struct Placement {
-    guardians: Arc<[Vec<HostId>]>,
+    sites: Arc<[Site]>,
+}
+
+/// What the map says of one host.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Site {
+    /// Those with which its group began. Who guards it now is for the group itself to say.
+    pub guardians: Vec<HostId>,
+    /// Hosts that may fail together share one.
+    pub domain: u32,
+    /// Too flaky to guard the logs of others.
+    pub edge: bool,
+    /// What the operator wants of it.
+    pub state: State,
+}
+
+/// A host's part in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum State {
+    /// It may be chosen as a guardian.
+    Active,
+    /// The groups that it guards move to others.
+    Draining,
+    /// It is gone for good, and its id is never used again.
+    Removed,
 }
 
 impl Placement {
-    /// From the guardians of each host, in order of host.
+    /// From the sites, in order of host.
+    pub fn of(sites: Vec<Site>) -> Self {
+        Self { sites: sites.into() }
+    }
+
+    /// From the guardians of each host, in order of host. Each is a failure domain of its own.
     pub fn new(guardians: Vec<Vec<HostId>>) -> Self {
-        Self { guardians: guardians.into() }
+        let site =
+            |(guardians, domain)| Site { guardians, domain, edge: false, state: State::Active };
+        Self::of(guardians.into_iter().zip(0..).map(site).collect())
     }
 
     /// Each host guarded by those that follow it.
@@ -22,17 +53,27 @@ impl Placement {
         Self::new((0..hosts).map(after).collect())
     }
 
-    /// The size of the cluster.
+    /// How many ids have been given out.
     pub fn hosts(&self) -> u32 {
-        self.guardians.len() as u32
+        self.sites.len() as u32
     }
 
-    /// The other replicas of `ward`'s log; none if there is no such host.
+    /// In order of host.
+    pub fn sites(&self) -> &[Site] {
+        &self.sites
+    }
+
+    /// None for a host that this version does not know.
+    pub fn state(&self, host: HostId) -> Option<State> {
+        self.sites.get(host as usize).map(|site| site.state)
+    }
+
+    /// The first guardians of `ward`; none if there is no such host.
     pub fn guardians(&self, ward: HostId) -> &[HostId] {
-        self.guardians.get(ward as usize).map_or(&[], Vec::as_slice)
+        self.sites.get(ward as usize).map_or(&[], |site| &site.guardians)
     }
 
-    /// The hosts whose logs `guardian` keeps a replica of, besides its own.
+    /// The hosts that have `guardian` among their first guardians.
     pub fn wards(&self, guardian: HostId) -> impl Iterator<Item = HostId> {
         (0..self.hosts()).filter(move |&ward| self.guardians(ward).contains(&guardian))
     }
@@ -58,6 +99,8 @@ pub struct Config {
     pub transactions_max: usize,
     /// How long `outcome` can tell a commit from an abort, at least.
     pub outcome_retention: Duration,
+    /// A guardian that has been silent for this long, or up to twice as long, is replaced.
+    pub grace: Duration,
 }
 
 impl Config {
@@ -72,6 +115,7 @@ impl Config {
             patience: Duration::from_millis(250),
             transactions_max: 4096,
             outcome_retention: Duration::from_secs(24 * 3600),
+            grace: Duration::from_secs(600),
         }
     }
 }

@@ -18,7 +18,7 @@ mod strain;
 mod time;
 mod txn;
 
-pub use config::{Config, Placement};
+pub use config::{Config, Placement, Site, State};
 pub use host::{Host, Input};
 pub use outbox::{Fatal, Outbox, Output, SessionId};
 pub use time::Time;
