@@ -10,7 +10,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 [The gate](gate.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
 
 **Waits.** [Finding cycles](deadlock-search.md) · [When to search](when-to-search.md) · [Short of CPU](short-of-cpu.md) ·
-[Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) · [Stalls](stalls.md) · [Retries](retries.md) · [Overload](overload.md)
+[Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) · [Stalls](stalls.md) ·
+[One rule for jams](one-rule-for-jams.md) · [Retries](retries.md) · [Overload](overload.md)
 
 **Processes.** [The event loop](event-loop.md) · [Links](links.md) · [First contact](first-contact.md) ·
 [Packets, and links made ahead](packets.md) ·

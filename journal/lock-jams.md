@@ -42,7 +42,7 @@ No order of service is enough alone, not even one that we could not build. Some 
 ## What we chose
 Queues are in order of age behind their head. A queue is **jammed** if it has 4 waiters, and since it was last empty has
 been handed over twice and has lost a waiter to an abort for every 64 hand-overs. Then one may wait, and other newcomers
-are aborted as `overload`. The jam ends when more find room than not (`sdk/locks/jam.rs`).
+are aborted as `overload`. The jam ends when more find room than not. [One rule](one-rule-for-jams.md) has since replaced this.
 
 On real processes, with other work on the machine, single runs:
 

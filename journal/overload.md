@@ -71,6 +71,8 @@ tangled, so the processors were idle, the marks stopped, and it opened again.
 With hotter keys, counting a lock's refusal as a mark changed nothing, and nor did marks from 1 ms.
 
 ## Too much for one key
+(The rule that is chosen here has [since been replaced](one-rule-for-jams.md).)
+
 Transactions that take one lock cause no deadlocks, so their queue never counted as jammed. It grew until the wait
 equalled the deadline, and then the lock went to those about to time out: offered 2,000 a second for 4 s, the key served
 about 90 a second on a crowded machine, then 11 to 35, and was not back to normal 15 s later.

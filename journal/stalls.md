@@ -70,7 +70,7 @@ On the machines the same stall then drained in 2.5 s. An independent check at on
 waiters, so that a member of a cycle could be aborted as `overload`. Now any gap in the search spares the holder.
 
 What is left is a heap of rules (haste, tokens, jams, stops, deadlines, admission) where one would like a principle. Each
-cured a collapse that we had measured, and we have not tried taking the earlier ones out again.
+cured a collapse that we had measured, and [one rule](one-rule-for-jams.md) has since replaced jams, stops and deadlines.
 
 ## Wrong guesses
 - That the time to worry about was a dead host's. A host that stalls for half a second and comes back is worse, since its
