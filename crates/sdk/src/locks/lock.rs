@@ -14,12 +14,8 @@ use super::{
     reports::Reports,
 };
 
-/// A waiter's place in the queue: upgrades first, then by age, and then by id.
+/// A waiter's place in the queue: upgrades first, then by turn, and then by id.
 pub(super) type Place = (Standing, u64, u64);
-
-fn place_of(claim: &Claim) -> Place {
-    (claim.standing(), claim.age, claim.id)
-}
 
 #[derive(Debug)]
 pub(super) struct Waiter {
@@ -67,8 +63,7 @@ impl Lock {
 
     /// Whether a new claim can be granted without waiting.
     pub fn admits(&self, claim: &Claim) -> bool {
-        let is_first = self.queue.keys().next().is_none_or(|&head| place_of(claim) < head);
-        (is_first || claim.standing() == Standing::Upgrading) && self.fits(claim)
+        (self.queue.is_empty() || claim.standing() == Standing::Upgrading) && self.fits(claim)
     }
 
     fn fits(&self, claim: &Claim) -> bool {
@@ -103,8 +98,8 @@ impl Lock {
         if self.queue.is_empty() {
             self.growth = Growth::default();
         }
-        let place = place_of(&claim);
-        claim.turn = Some(claim.age);
+        let head_turn = self.queue.first_key_value().map_or(0, |(place, _)| place.1);
+        let place = (claim.standing(), *claim.turn.insert(claim.age.max(head_turn)), claim.id);
         self.queue.insert(place, Waiter { claim, ticket, reported: false });
         place
     }

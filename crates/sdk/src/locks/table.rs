@@ -23,8 +23,8 @@ const TABLE: u32 = 0;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
-/// The oldest transaction is served first, so a reader waits behind an older writer, and nobody
-/// starves. An upgrade goes to the very front: those in the queue wait for its shared
+/// The oldest transaction is served first, but nobody passes the head of a queue, so a reader waits
+/// behind a waiting writer. An upgrade goes to the very front: those in the queue wait for its shared
 /// hold anyway.
 #[derive(Debug)]
 pub struct LockTable {
@@ -137,7 +137,7 @@ impl LockTable {
 
     /// Takes a lock only if that needs no wait.
     pub fn try_acquire(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> bool {
-        self.take(txn, u64::MAX, key, mode).is_ok()
+        self.take(txn, key, mode).is_ok()
     }
 
     /// Whether the transaction has the lock, in this mode or a stronger one.
@@ -221,7 +221,7 @@ impl LockTable {
     }
 
     /// Takes the lock, or returns the claim that has to wait for it.
-    fn take(&mut self, txn: TxnId, age: u64, key: Bytes, mode: Mode) -> Result<(), Claim> {
+    fn take(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> Result<(), Claim> {
         let id = self.next_id();
         let lock = self.locks.entry(key.clone()).or_default();
         let standing = match lock.held_by(txn) {
@@ -230,7 +230,7 @@ impl LockTable {
             None => Standing::Queued,
         };
         let exclusive = mode == Mode::Exclusive;
-        let claim = Claim { id, txn, age, exclusive, standing: standing.into(), turn: None };
+        let claim = Claim { id, txn, age: 0, exclusive, standing: standing.into(), turn: None };
         if !lock.admits(&claim) {
             return Err(claim);
         }
@@ -243,7 +243,7 @@ impl LockTable {
 
     fn submit(&mut self, request: Request) -> Acquired {
         let Request { ticket, txn, age, .. } = request;
-        let Err(claim) = self.take(txn, age, request.key.clone(), request.mode) else {
+        let Err(claim) = self.take(txn, request.key.clone(), request.mode) else {
             return Acquired::Granted;
         };
         let waits = &mut self.parties.entry(txn).or_default().waits;
@@ -252,7 +252,7 @@ impl LockTable {
         } else {
             let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
             let lock = self.locks.entry(key.clone()).or_default();
-            let place = lock.enqueue(claim, ticket);
+            let place = lock.enqueue(Claim { age, ..claim }, ticket);
             self.young.insert(claim.id, YoungWait { due, key, place });
             waits.push(Wait { request, place, followers: Vec::new() });
         }

@@ -248,20 +248,10 @@ fn a_lasting_rush_on_a_new_key_keeps_the_lock_at_work_and_its_queue_short() {
 }
 
 #[test]
-fn the_oldest_is_served_first() {
+fn the_oldest_is_served_first_but_does_not_pass_the_head() {
     let mut table = LockTable::new();
     hold(&mut table, 9, Exclusive);
-    let [first, youngest, oldest, middle] =
-        [5, 8, 1, 6].map(|who| wait(&mut table, who, Exclusive));
-    let granted = [9, 1, 5, 6].map(|who| release(&mut table, who));
-    assert_eq!(granted, [[oldest], [first], [middle], [youngest]]);
-}
-
-#[test]
-fn a_reader_passes_only_younger_writers() {
-    let mut table = LockTable::new();
-    hold(&mut table, 9, Shared);
-    wait(&mut table, 5, Exclusive);
-    hold(&mut table, 4, Shared);
-    wait(&mut table, 6, Shared);
+    let [head, youngest, oldest, middle] = [5, 8, 1, 6].map(|who| wait(&mut table, who, Exclusive));
+    let granted = [9, 5, 1, 6].map(|who| release(&mut table, who));
+    assert_eq!(granted, [[head], [oldest], [middle], [youngest]]);
 }
