@@ -37,12 +37,14 @@ In the first six rows the stall came at 0.5 s. Only the old rules (up to `ca7b57
 | also refuse, at any stopped lock, whoever holds a hot one (known by magic) | 1,100; 60 to 80 | |
 | the same, told by a mark that travels with the calls | 6,400; 0 | never recovers at the edge |
 | count every request; a server grows wary when it sees an abort | 37,000; 0 | with the mark 23,000, which is not worth a field in four messages |
-| **count every request; the host grows wary, and tells its servers** | 3,800 to 7,200; 0 | |
+| **count every request; the host grows wary, and tells its servers** | 3,800; 0 | |
 
 ## What we chose
 **Nobody joins the queue of a lock that is in demand and has fallen behind** (`sdk/locks/demand.rs`). How soon it counts as
 behind depends on whether the host has just seen an abort for failure or overload. A host sees thirty times as many aborts
-as one of its servers, so the fleet is wary soon after a stall begins. Each part was then taken out:
+as one of its servers, so the fleet is wary soon after a stall begins. Each part was then taken out.
+This table and the figures after it let the oldest pass the head of a queue, which we did not keep (see below). Without that,
+the first row is 355, 32 and 598, 134.
 
 | p99 in ms, in the second of the trouble and the next | stall | edge |
 | --- | --- | --- |
@@ -70,13 +72,14 @@ were granted late.
 | | p99 | p99.9 |
 | --- | --- | --- |
 | first come | 33.4 | 54.2 |
-| oldest first, behind the head (as it was) | 33.4 | 54.8 |
-| **oldest first** | 32.2 | 52.7 |
+| **oldest first, behind the head** (as it was) | 33.4 | 54.8 |
+| oldest first | 32.2 | 52.7 |
 | and readers join the first waiting reader | 32.4 | 51.4 |
 | whoever holds hot locks first | 32.3 | 50.9 |
 | whoever holds or is asking for them, known by magic | 30.8 | 51.1 |
 
-Most queues have one waiter, so there is little to choose. We took the oldest, which is the simplest and starves nobody.
+Most queues have one waiter, so there is little to choose. We built plain oldest first (`454bcfd`) and took it out
+again: a burst of 300 in the detector's own tests then cleared in 1.2 s instead of under 0.4.
 The time of holding matters far more: 2.5 ms more for a commit doubles p99. Handing a written lock on before its commit
 would halve that time, but would show a value that may yet be aborted.
 
