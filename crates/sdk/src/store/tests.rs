@@ -145,6 +145,17 @@ impl Rig {
 }
 
 #[test]
+fn an_offer_says_whether_the_transaction_had_to_wait() {
+    let (mut rig, write) = (Rig::new(Durability::Recoverable), put("a", 1, 1));
+    assert_eq!(rig.run(1, &write), Step::Done(None));
+    assert!(matches!(rig.run(2, &write), Step::Wait(_)));
+    assert!(!rig.machine.offer(id(1)).unwrap().has_waited);
+    rig.end(1, true);
+    assert_eq!(rig.run(2, &write), Step::Done(None));
+    assert!(rig.machine.offer(id(2)).unwrap().has_waited);
+}
+
+#[test]
 fn an_offer_says_that_its_locks_are_logged_only_if_it_wrote_every_key_that_it_locked() {
     let mut rig = Rig::new(Durability::Recoverable);
     let for_update = Operation::Read("c".into(), Mode::Exclusive);
