@@ -123,7 +123,6 @@ impl Host {
         }
         self.cx.peers.flush(now, &mut self.cx.out);
         self.cx.servers.flush(now, &mut self.cx.out);
-        self.cx.out.flush(now);
         let is_short = self.cx.replicas.is_short_of_space();
         if !std::mem::replace(&mut self.was_short_of_space, is_short) && is_short {
             self.streams.handle_short_of_space(&mut self.cx);
@@ -139,7 +138,7 @@ impl Host {
     pub fn wake_at(&self) -> Option<Time> {
         let Self { cx, txns, detector, .. } = self;
         let times = [txns.wake_at(), detector.wake_at(), cx.replicas.wake_at(), cx.peers.wake_at()];
-        times.into_iter().flatten().chain(cx.servers.wake_at()).chain(cx.out.wake_at()).min()
+        times.into_iter().flatten().chain(cx.servers.wake_at()).min()
     }
 
     /// What an operator sees.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use amalgam_wire::{HostId, local::Notice, peer::Message};
 use rustc_hash::FxHashMap;
 
-use crate::{Time, log::DiskRequest};
+use crate::log::DiskRequest;
 
 /// A local connection. The driver never reuses one while the host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,8 +47,6 @@ pub enum Fatal {
 #[derive(Debug, Default)]
 pub struct Outbox {
     outputs: VecDeque<Output>,
-    /// Messages that wait for another to the same host, and until when. Oldest first.
-    waiting: VecDeque<(Time, HostId, Message)>,
     counters: FxHashMap<&'static str, u64>,
 }
 
@@ -65,30 +63,7 @@ impl Outbox {
 
     /// Queues a message for another host.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
-        while let Some(at) = self.waiting.iter().position(|(_, host, _)| *host == to) {
-            let (.., earlier) = self.waiting.remove(at).expect("it was just found");
-            self.count("messages_joined");
-            self.send_now(to, earlier);
-        }
-        self.send_now(to, message.into());
-    }
-
-    /// Lets a message share a packet with the next one to that host, if that comes in time.
-    pub(crate) fn send_by(&mut self, due: Time, to: HostId, message: impl Into<Message>) {
-        self.waiting.push_back((due, to, message.into()));
-    }
-
-    pub(crate) fn flush(&mut self, now: Time) {
-        while let Some((_, to, message)) = self.waiting.pop_front_if(|(due, ..)| *due <= now) {
-            self.send_now(to, message);
-        }
-    }
-
-    pub(crate) fn wake_at(&self) -> Option<Time> {
-        self.waiting.front().map(|&(due, ..)| due)
-    }
-
-    fn send_now(&mut self, to: HostId, message: Message) {
+        let message = message.into();
         self.count(match message {
             Message::Call(_) | Message::Return(_) => "messages_calls",
             Message::Witness(_) | Message::Witnessed(_) | Message::Replaced(_) => {

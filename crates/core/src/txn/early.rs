@@ -4,21 +4,16 @@
 //! their records while the answer is on its way. It promises nothing yet, and may still abort. But
 //! when the question comes it can usually vote at once.
 
-use amalgam_wire::{
-    CallResult, Style, TxnId, Vote,
-    peer::{Joined, Return},
-};
+use amalgam_wire::{CallResult, Style, TxnId, Vote, peer::Joined};
 
 use super::{
     Manager,
-    branch::{Branch, Call, Caller, Member, Phase, Records},
+    branch::{Branch, Caller, Member, Phase, Records},
 };
 use crate::context::Context;
 
 /// A branch that is called again and again would pay for a force each time.
 const EARLY_FORCES_MAX: u8 = 3;
-/// Calls that came together are mostly awaited together, so their answers can share a packet.
-const SIBLING_WAIT: std::time::Duration = std::time::Duration::from_micros(300);
 
 impl Manager {
     /// Answers a call that leaves the transaction running.
@@ -30,7 +25,7 @@ impl Manager {
         result: CallResult,
     ) {
         let Some(branch) = self.branches.get_mut(&txn) else { return };
-        let Caller::Peer { host, call } = caller else { return caller.answer(cx, result, None) };
+        let Caller::Peer { host, .. } = caller else { return caller.answer(cx, result, None) };
         let is_ready = branch.has_all_offers();
         let forces = is_ready
             && branch.records == Records::Unprepared
@@ -43,13 +38,6 @@ impl Manager {
             branch: branch.stamp,
             incarnation: needs_witness.then(|| cx.replicas.incarnation()),
         });
-        let is_sibling =
-            |it: &Call| matches!(it.caller, Caller::Peer { host: by, .. } if by == host);
-        if branch.calls.iter().any(is_sibling) {
-            let strained = cx.strain.is_high().then_some(true);
-            let returned = Return { call, result, joined, strained };
-            return cx.out.send_by(cx.now + SIBLING_WAIT, host, returned);
-        }
         caller.answer(cx, result, joined);
         if forces {
             branch.early_forces += 1;
