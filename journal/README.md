@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Commit.** [How the decision outlives its host](coordinator-survival.md) · [Nobody acknowledges an outcome](outcomes-are-asked-for.md) ·
 [Late calls](late-calls.md) · [Old copies](old-copies.md) · [Early prepare](early-prepare.md) ·
-[Redo that rides the vote](redo-rides-the-vote.md)
+[Redo that rides the vote](redo-rides-the-vote.md) · [Awaited locks](awaited-locks.md)
 
 **The log.** [The shared log](shared-log.md) · [Its pace](pace.md) · [The force path](force-path.md) · [Raft](replicated-log.md) · [Elections](elections.md) ·
 [The gate](gate.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
