@@ -50,7 +50,18 @@ is others' p99 in the second of the return, and the p99 of all that were due in 
 | 1.5 | 1 | 0.5 | 476; 4,167 | 1,132; 3,411 |
 
 A rate for each host is too much in a large fleet and too little in a small one. The host's own answers scale with
-what it is used to, so we took 1.5, 1 and **an eighth**. It is a real trade: a backlog that goes faster hurts others more.
+what it is used to, so we took 1.5, 1 and an eighth. It is a real trade: a backlog that goes faster hurts others more.
+
+Those runs, and all below, had the older rules against [jams](lock-jams.md). With the rule that never aborts a waiter, an
+eighth was too much. Others' p99 in the three seconds after the return, for four seeds:
+
+| tokens for each answer | | | | | 8 hosts |
+| --- | --- | --- | --- | --- | --- |
+| an eighth | 300, 836, 504 | 171, 748, 413 | 396, 1,094, 916 | 172, 1,305, 429 | 80, 8, 7 |
+| **a sixteenth** | 358, 52, 34 | 107, 35, 30 | 120, 37, 30 | 105, 41, 31 | 386, 10, 7 |
+
+So the margin is thin, and it is thinner when hot locks are near their limit anyway. At 1 to 1.5 ms each way the healthy p99
+was 68 ms, and with an eighth the return still jammed the fleet for seconds (bystanders: 882 ms).
 
 At full size, 400 hosts and 60,000 a second, the four hosts with the hottest keys were lost for 3 s, and all commit. The
 same run of the old code had not ended when we stopped it, after twice as long.

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use crate::{SessionId, Time, bucket::Bucket};
 
 const TOKENS_PER_COMMIT: f64 = 0.25;
-const TOKENS_PER_ANSWER: f64 = 0.125;
+const TOKENS_PER_ANSWER: f64 = 0.0625;
 const PER_SECOND_FIRST: f64 = 20.0;
 /// A retry that has waited this long is refused, so that its owner hears something.
 const WAIT_MAX: Duration = Duration::from_millis(500);

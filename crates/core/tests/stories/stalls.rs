@@ -144,6 +144,6 @@ fn retries_that_wait_for_a_lost_host_hold_up_no_others() {
     ages[40..].iter().for_each(|&age| retry(&mut stage, doomed, age));
     begun(&mut stage, doomed);
     let txn = stage.begin(other);
-    (0..16).for_each(|_| stage.call(txn, &[other, server]));
+    (0..32).for_each(|_| stage.call(txn, &[other, server]));
     assert_eq!(begun(&mut stage, doomed).len(), 2, "its answers let them go");
 }
