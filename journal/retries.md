@@ -61,7 +61,11 @@ eighth was too much. Others' p99 in the three seconds after the return, for four
 | **a sixteenth** | 358, 52, 34 | 107, 35, 30 | 120, 37, 30 | 105, 41, 31 | 386, 10, 7 |
 
 So the margin is thin, and it is thinner when hot locks are near their limit anyway. At 1 to 1.5 ms each way the healthy p99
-was 68 ms, and with an eighth the return still jammed the fleet for seconds (bystanders: 882 ms).
+was 70 ms, and the return still jams the fleet for seconds (bystanders: 882 ms with an eighth, 124 with a sixteenth).
+
+**Still open.** At 400 hosts with that rule and a sixteenth, a cut is harmless (bystanders 24 ms, others 51 at the return).
+But after a loss of power the return jams the fleet: bystanders 118, 4,310 and 3,402 ms, and 1,128 of 480,000 had not
+committed 4 s after the load. The older rules passed that run, as follows.
 
 At full size, 400 hosts and 60,000 a second, the four hosts with the hottest keys were lost for 3 s, and all commit. The
 same run of the old code had not ended when we stopped it, after twice as long.
