@@ -199,6 +199,7 @@ impl Host {
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Reply(reply) => txns.reply(cx, session, reply),
             Request::Ballot(ballot) => txns.handle_ballot(cx, session, ballot),
+            Request::Quit(quit) => txns.quit(cx, session, quit),
 
             Request::Write(write) => streams.write(cx, txns, session, write)?,
             Request::Force(force) => streams.force(cx, session, force.tag)?,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use amalgam_wire::{
-    Answer, HostId, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Call, Invoke, Notice},
+    Abort, Answer, HostId, PAYLOAD_BYTES_MAX, TxnId,
+    local::{Call, Invoke, Notice, Quit},
 };
 use bytes::Bytes;
 use tokio::sync::Semaphore;
@@ -67,6 +67,12 @@ impl Caller {
     /// keeps its own locks must [`Error::veto`] rather than take a new one.
     pub fn is_late(&self) -> bool {
         self.late
+    }
+
+    /// For a server that has not voted: aborts the transaction for this reason, where a vote against
+    /// it would say only "vetoed". Claim a deadlock only for a real cycle among your own locks.
+    pub fn quit(&self, abort: Abort) {
+        self.link.send(Quit { txn: self.txn, abort });
     }
 
     /// Calls a server, which thereby joins the transaction. Calls may run in parallel. Dropping

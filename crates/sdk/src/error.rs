@@ -51,8 +51,8 @@ impl Error {
 
     /// Whether the transaction aborted for a reason that another try may not meet.
     pub fn is_transient(&self) -> bool {
-        use Reason::{Deadlock, Failure, Overload, Timeout};
-        matches!(self.reason(), Some(Deadlock | Failure | Overload | Timeout))
+        use Reason::{Conflict, Deadlock, Failure, Overload, Timeout};
+        matches!(self.reason(), Some(Conflict | Deadlock | Failure | Overload | Timeout))
     }
 
     /// A connection that is lost before commit takes its transactions with it.

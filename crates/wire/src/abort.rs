@@ -26,6 +26,7 @@ impl Reason {
             Self::Requested => "requested",
             Self::Vetoed => "vetoed",
             Self::Overload => "overload",
+            Self::Conflict => "conflict",
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Style, TxnId,
-    local::End,
+    local::{End, Quit},
     peer::{self, Commit, Finish, Heard},
     record::Ended,
 };
@@ -39,6 +39,14 @@ impl Manager {
             cx.send(superior, peer::Abort { txn, abort: abort.clone() });
         }
         self.abort_branch(cx, txn, abort);
+    }
+
+    /// A local server aborts for a reason of its own. Its vote, once cast, cannot be taken back.
+    pub fn quit(&mut self, cx: &mut Context, session: SessionId, Quit { txn, abort }: Quit) {
+        let member = cx.servers.of(session).and_then(|id| self.branches.get_mut(&txn)?.member(id));
+        if member.is_some_and(|member| member.state != Asking::Answered) {
+            self.fail(cx, txn, abort);
+        }
     }
 
     pub fn handle_abort(&mut self, cx: &mut Context, from: HostId, message: peer::Abort) {
@@ -215,5 +223,6 @@ fn aborts_counter(reason: Reason) -> &'static str {
         Reason::Requested => "aborts_requested",
         Reason::Vetoed => "aborts_vetoed",
         Reason::Overload => "aborts_overload",
+        Reason::Conflict => "aborts_conflict",
     }
 }

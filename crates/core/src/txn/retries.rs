@@ -95,7 +95,7 @@ impl Retries {
         let lane = match (abort.lost_host, abort.reason(), came_by) {
             (Some(host), ..) => Lane::Lost(host),
             (_, Reason::Overload, Some(lane)) => lane,
-            (_, Reason::Deadlock, _) => return self.remember(age, None),
+            (_, Reason::Deadlock | Reason::Conflict, _) => return self.remember(age, None),
             _ => return,
         };
         self.scale(now, lane, 0.5);

@@ -184,7 +184,7 @@ impl From<amalgam_wire::Reason> for Reason {
             Wire::Deadlock => Self::Deadlock,
             Wire::Timeout => Self::Timeout,
             Wire::Requested => Self::Requested,
-            Wire::Vetoed => Self::Vetoed,
+            Wire::Vetoed | Wire::Conflict => Self::Vetoed,
             Wire::Failure => Self::Failure,
             Wire::Overload => Self::Overload,
         }

@@ -79,7 +79,7 @@ impl Host {
 
     /// Runs `work` in a transaction and commits it, or aborts it if `work` fails.
     ///
-    /// After a deadlock, a timeout, a failure or overload, `work` runs again in a new transaction
+    /// After an abort that [`Error::is_transient`], `work` runs again in a new transaction
     /// of the same age. An unknown outcome is resolved first, so at most one run ever takes effect.
     /// When patience runs out, the last error is returned.
     pub async fn transact<T, F>(&self, mut work: impl FnMut(Caller) -> F) -> Result<T>

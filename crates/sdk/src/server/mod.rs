@@ -53,6 +53,12 @@ pub trait Server: Sync {
         async {}
     }
 
+    /// The detector is about to take the server's word for its [`Waits`]. One that only observes
+    /// them, in another process, must look afresh now.
+    fn refresh_waits(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// The server's records take too much room: write a checkpoint, force it, and move the tail.
     fn checkpoint(&self) -> impl Future<Output = Result<()>> + Send {
         async { Ok(()) }
@@ -160,7 +166,11 @@ async fn run(
                 Notice::Deadlock(notice) => {
                     // An earlier notice may have ended a wait, and the answer must show that.
                     handlers.poll(context);
-                    waits.handle_detector(&notice);
+                    let waits = waits.clone();
+                    handlers.run(async move {
+                        server.refresh_waits().await;
+                        waits.handle_detector(&notice);
+                    });
                 }
                 other => return Poll::Ready(unexpected(other)),
             }

@@ -139,6 +139,7 @@ impl Truth {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && !attempt.commit_asked,
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
+            Reason::Conflict => false,
             Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
             Reason::Failure => self.healthy_since.is_none_or(|since| attempt.begun_at < since),
             Reason::Timeout => {
