@@ -1,0 +1,51 @@
+"""Transactions across hosts, through the Amalgam daemon of this one.
+
+Owners use `Host`, or `AsyncHost` with asyncio. Servers use `amalgam.store` or `amalgam.server`,
+and web services `amalgam.http`. The guide is docs/python.md.
+"""
+
+from ._blocking import Host, Transaction
+from ._caller import AsyncCaller
+from ._errors import (
+    Aborted,
+    Deadlock,
+    Disconnected,
+    Error,
+    Failure,
+    OutcomeUnknown,
+    Overload,
+    Refused,
+    Rejected,
+    Requested,
+    Timeout,
+    Transient,
+    Unrecoverable,
+    Vetoed,
+    Wait,
+)
+from ._id import TxnId
+from ._owner import AsyncHost, AsyncTransaction
+
+__all__ = [
+    "Aborted",
+    "AsyncCaller",
+    "AsyncHost",
+    "AsyncTransaction",
+    "Deadlock",
+    "Disconnected",
+    "Error",
+    "Failure",
+    "Host",
+    "OutcomeUnknown",
+    "Overload",
+    "Refused",
+    "Rejected",
+    "Requested",
+    "Timeout",
+    "Transaction",
+    "Transient",
+    "TxnId",
+    "Unrecoverable",
+    "Vetoed",
+    "Wait",
+]

@@ -1,0 +1,114 @@
+"""The blocking face. It has no logic of its own: an event loop in a thread does the work."""
+
+import asyncio
+import functools
+import os
+import threading
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from ._caller import AsyncCaller
+from ._id import TxnId
+from ._link import Path, socket_path
+from ._owner import AsyncHost, Retries
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _wait(loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, T]) -> T:
+    if asyncio._get_running_loop() is loop:
+        work.close()
+        raise RuntimeError("this would block the event loop that has to do the work: await it")
+    future = asyncio.run_coroutine_threadsafe(work, loop)
+    try:
+        return future.result()
+    finally:
+        future.cancel()  # After a KeyboardInterrupt.
+
+
+class Transaction:
+    """Makes calls for one transaction, from any thread but that of its event loop."""
+
+    def __init__(self, caller: AsyncCaller) -> None:
+        #: As in `AsyncCaller`.
+        self.id, self.age, self.host = caller.id, caller.age, caller.host
+        self._caller = caller
+        self._loop = caller._link.closed.get_loop()
+
+    def call(self, host: int, service: str, request: bytes | str) -> bytes:
+        """See `AsyncCaller.call`."""
+        return _wait(self._loop, self._caller.call(host, service, request))
+
+
+class Host:
+    """`AsyncHost` for code that blocks. Threads may share it, and so may a forked process."""
+
+    def __init__(
+        self, socket: Path | None = None, *, timeout: float = 10.0, patience: float = 30.0
+    ) -> None:
+        self._make = functools.partial(
+            AsyncHost, socket_path(socket), timeout=timeout, patience=patience
+        )
+        # By process, since a fork leaves the thread behind.
+        self._running: dict[int, tuple[AsyncHost, asyncio.AbstractEventLoop]] = {}
+
+    @contextmanager
+    def transaction(self, *, age: int | None = None) -> Iterator[Transaction]:
+        """See `AsyncHost.transaction`."""
+        host, loop = self._start()
+        tx = _wait(loop, host._begin(age))
+        try:
+            yield Transaction(tx)
+            _wait(loop, host._finish(tx))
+        finally:
+            loop.call_soon_threadsafe(tx._drop)
+
+    def transact(self, work: Callable[[Transaction], T]) -> T:
+        """See `AsyncHost.transact`."""
+        retries = Retries(self._start()[0].patience)
+        while True:
+            try:
+                with self.transaction(age=retries.age) as tx:
+                    retries.age = tx.age
+                    return work(tx)
+            except Exception as error:
+                time.sleep(retries.pause_after(error))
+
+    def transactional(self, work: Callable[Concatenate[Transaction, P], T]) -> Callable[P, T]:
+        """`transact` as a decorator, which supplies the function's first argument."""
+
+        @functools.wraps(work)
+        def run(*args: P.args, **kwargs: P.kwargs) -> T:
+            return self.transact(lambda tx: work(tx, *args, **kwargs))
+
+        return run
+
+    def resolve(self, txn: TxnId) -> bool:
+        """See `AsyncHost.resolve`."""
+        host, loop = self._start()
+        return _wait(loop, host.resolve(txn))
+
+    def close(self) -> None:
+        """See `AsyncHost.close`."""
+        host, loop = self._start()
+        _wait(loop, host.close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _start(self) -> tuple[AsyncHost, asyncio.AbstractEventLoop]:
+        pid = os.getpid()
+        return self._running.get(pid) or self._running.setdefault(pid, (self._make(), _loop(pid)))
+
+
+@functools.cache
+def _loop(pid: int) -> asyncio.AbstractEventLoop:
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name=f"amalgam-{pid}", daemon=True).start()
+    return loop

@@ -1,0 +1,151 @@
+"""One connection to the daemon.
+
+A link never reconnects. Whoever still holds one that has closed reaches nobody, which keeps the
+work of an old connection out of a new one.
+"""
+
+import asyncio
+import itertools
+import os
+import random
+from collections.abc import Callable, Iterator
+from typing import Any, Self, cast
+
+from google.protobuf.message import Message
+
+from ._errors import Disconnected, Error, Refused
+from ._wire import local_pb2 as local
+
+VERSION = 1
+PAYLOAD_BYTES_MAX = 1 << 20
+
+Path = str | os.PathLike[str]
+
+_FIELDS = {
+    field.message_type: field.name
+    for field in local.RequestFrame.DESCRIPTOR.fields
+    if field.message_type is not None
+}
+
+
+def socket_path(given: Path | None) -> str:
+    return os.fspath(given or os.environ.get("AMALGAM_SOCKET", "amalgam.sock"))
+
+
+def within_limit(payload: bytes | str) -> bytes:
+    """Refuses here what would make the daemon close the connection that everybody shares."""
+    data = payload.encode() if isinstance(payload, str) else bytes(memoryview(payload))
+    if len(data) > PAYLOAD_BYTES_MAX:
+        raise Refused(f"{len(data)} bytes are over the limit of {PAYLOAD_BYTES_MAX}")
+    return data
+
+
+def pauses() -> Iterator[float]:
+    """Seconds that double, each cut short at random so that those who failed together part ways."""
+    ceiling = 0.002
+    while True:
+        yield random.uniform(ceiling / 2, ceiling)
+        ceiling = min(ceiling * 2, 0.2)
+
+
+class Link(asyncio.Protocol):
+    """Sends without waiting, and matches answers to questions."""
+
+    welcome: local.Welcome
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._incoming = bytearray()
+        self._outgoing: list[bytes] = []
+        self._tags = itertools.count(1)
+        # Welcome has no tag, and is filed under 0.
+        self._questions: dict[int, asyncio.Future[Any]] = {0: self._loop.create_future()}
+        #: Takes the notices that answer no question.
+        self.on_notice: Callable[[Any], None] = lambda _: None
+        #: Why it closed.
+        self.closed: asyncio.Future[Exception] = self._loop.create_future()
+
+    @classmethod
+    async def open(cls, path: str) -> Self:
+        link = cls()
+        welcomed = link._questions[0]
+        try:
+            await link._loop.create_unix_connection(lambda: link, path)
+        except OSError as error:
+            raise Disconnected(f"{path}: {error}") from None
+        try:
+            link.send(local.Hello(version=VERSION))
+            link.welcome = await answer(welcomed)
+        except BaseException:
+            link.close()
+            raise
+        return link
+
+    def send(self, request: Message) -> None:
+        """All that is sent in one turn of the event loop leaves in one write."""
+        if self.closed.done():
+            return
+        fields: dict[str, Any] = {_FIELDS[request.DESCRIPTOR]: request}
+        frame = local.RequestFrame(**fields).SerializeToString()
+        if not self._outgoing:
+            self._loop.call_soon(self._flush)
+        self._outgoing += (len(frame).to_bytes(4, "little"), frame)
+
+    def ask(self, request: Any) -> asyncio.Future[Any]:
+        """Tags and sends a request. Only the daemon or a close ends the future: see `answer`."""
+        asked = self._loop.create_future()
+        if self.closed.done():
+            asked.set_result(Disconnected(str(self.closed.result())))
+        else:
+            request.tag = next(self._tags)
+            self.send(request)
+            self._questions[request.tag] = asked
+        return asked
+
+    def close(self, why: Exception | None = None) -> None:
+        if self.closed.done():
+            return
+        self.closed.set_result(why or Disconnected("the connection to the daemon closed"))
+        self._transport.abort()
+        for asked in self._questions.values():
+            asked.set_result(Disconnected(str(self.closed.result())))
+        self._questions.clear()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._incoming
+        buffer += data
+        while len(buffer) >= (end := 4 + int.from_bytes(buffer[:4], "little")):
+            frame = local.NoticeFrame.FromString(bytes(buffer[4:end]))
+            del buffer[:end]
+            if (kind := frame.WhichOneof("notice")) and not self.closed.done():
+                self._deliver(getattr(frame, kind))
+
+    def _deliver(self, notice: Any) -> None:
+        tag = 0 if isinstance(notice, local.Welcome) else getattr(notice, "tag", None)
+        if tag in self._questions:
+            refused = isinstance(notice, local.Refused)
+            self._questions.pop(tag).set_result(Refused(notice.why) if refused else notice)
+        elif isinstance(notice, local.Refused):
+            # Requests that were under way may have taken effect, so they must not read as refused.
+            self.close(Disconnected(f"the daemon closed the connection: {notice.why}"))
+        else:
+            self.on_notice(notice)
+
+    def _flush(self) -> None:
+        if not self.closed.done():
+            self._transport.write(b"".join(self._outgoing))
+        self._outgoing.clear()
+
+
+async def answer(asked: asyncio.Future[Any]) -> Any:
+    """Waits for an answer. If the waiter is cancelled, the question stays open."""
+    notice = await asyncio.shield(asked)
+    if isinstance(notice, Error):
+        raise notice
+    return notice

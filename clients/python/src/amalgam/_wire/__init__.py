@@ -1,0 +1,1 @@
+"""The messages of the local protocol, as `generate.py` wrote them."""

@@ -1,0 +1,328 @@
+from amalgam._wire import txn_pb2 as _txn_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Standing(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    STANDING_HOLDING: _ClassVar[Standing]
+    STANDING_UPGRADING: _ClassVar[Standing]
+    STANDING_QUEUED: _ClassVar[Standing]
+STANDING_HOLDING: Standing
+STANDING_UPGRADING: Standing
+STANDING_QUEUED: Standing
+
+class Claim(_message.Message):
+    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
+    STANDING_FIELD_NUMBER: _ClassVar[int]
+    TURN_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    txn: _txn_pb2.TxnId
+    age: int
+    exclusive: bool
+    standing: Standing
+    turn: int
+    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ...) -> None: ...
+
+class ToDetector(_message.Message):
+    __slots__ = ("report", "checked", "inspect")
+    REPORT_FIELD_NUMBER: _ClassVar[int]
+    CHECKED_FIELD_NUMBER: _ClassVar[int]
+    INSPECT_FIELD_NUMBER: _ClassVar[int]
+    report: Report
+    checked: Checked
+    inspect: Inspect
+    def __init__(self, report: _Optional[_Union[Report, _Mapping]] = ..., checked: _Optional[_Union[Checked, _Mapping]] = ..., inspect: _Optional[_Union[Inspect, _Mapping]] = ...) -> None: ...
+
+class FromDetector(_message.Message):
+    __slots__ = ("check", "inspection")
+    CHECK_FIELD_NUMBER: _ClassVar[int]
+    INSPECTION_FIELD_NUMBER: _ClassVar[int]
+    check: Check
+    inspection: Inspection
+    def __init__(self, check: _Optional[_Union[Check, _Mapping]] = ..., inspection: _Optional[_Union[Inspection, _Mapping]] = ...) -> None: ...
+
+class Report(_message.Message):
+    __slots__ = ("table", "changes")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    table: int
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    def __init__(self, table: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ...) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ("queue", "open", "put", "remove", "close")
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_FIELD_NUMBER: _ClassVar[int]
+    CLOSE_FIELD_NUMBER: _ClassVar[int]
+    queue: int
+    open: Open
+    put: Claim
+    remove: int
+    close: Close
+    def __init__(self, queue: _Optional[int] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., put: _Optional[_Union[Claim, _Mapping]] = ..., remove: _Optional[int] = ..., close: _Optional[_Union[Close, _Mapping]] = ...) -> None: ...
+
+class Open(_message.Message):
+    __slots__ = ("key", "pool")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    POOL_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    pool: bool
+    def __init__(self, key: _Optional[bytes] = ..., pool: _Optional[bool] = ...) -> None: ...
+
+class Close(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Edge(_message.Message):
+    __slots__ = ("wait", "waiter", "obstacle", "blocker")
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    WAITER_FIELD_NUMBER: _ClassVar[int]
+    OBSTACLE_FIELD_NUMBER: _ClassVar[int]
+    BLOCKER_FIELD_NUMBER: _ClassVar[int]
+    wait: int
+    waiter: _txn_pb2.TxnId
+    obstacle: int
+    blocker: _txn_pb2.TxnId
+    def __init__(self, wait: _Optional[int] = ..., waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., obstacle: _Optional[int] = ..., blocker: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class Check(_message.Message):
+    __slots__ = ("id", "table", "edges")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    EDGES_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    table: int
+    edges: _containers.RepeatedCompositeFieldContainer[Edge]
+    def __init__(self, id: _Optional[int] = ..., table: _Optional[int] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
+
+class Checked(_message.Message):
+    __slots__ = ("id", "stands")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    STANDS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    stands: bool
+    def __init__(self, id: _Optional[int] = ..., stands: _Optional[bool] = ...) -> None: ...
+
+class Inspect(_message.Message):
+    __slots__ = ("host", "waits", "deadlocks")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    WAITS_FIELD_NUMBER: _ClassVar[int]
+    DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    waits: bool
+    deadlocks: bool
+    def __init__(self, host: _Optional[int] = ..., waits: _Optional[bool] = ..., deadlocks: _Optional[bool] = ...) -> None: ...
+
+class Inspection(_message.Message):
+    __slots__ = ("host", "queues", "truncated", "deadlocks")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    QUEUES_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    queues: _containers.RepeatedCompositeFieldContainer[Queue]
+    truncated: bool
+    deadlocks: _containers.RepeatedCompositeFieldContainer[Deadlock]
+    def __init__(self, host: _Optional[int] = ..., queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., truncated: _Optional[bool] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ...) -> None: ...
+
+class Deadlock(_message.Message):
+    __slots__ = ("ago_ms", "cycle")
+    AGO_MS_FIELD_NUMBER: _ClassVar[int]
+    CYCLE_FIELD_NUMBER: _ClassVar[int]
+    ago_ms: int
+    cycle: _containers.RepeatedCompositeFieldContainer[_txn_pb2.Wait]
+    def __init__(self, ago_ms: _Optional[int] = ..., cycle: _Optional[_Iterable[_Union[_txn_pb2.Wait, _Mapping]]] = ...) -> None: ...
+
+class QueueId(_message.Message):
+    __slots__ = ("host", "reporter", "table", "queue")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    REPORTER_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    reporter: int
+    table: int
+    queue: int
+    def __init__(self, host: _Optional[int] = ..., reporter: _Optional[int] = ..., table: _Optional[int] = ..., queue: _Optional[int] = ...) -> None: ...
+
+class Queue(_message.Message):
+    __slots__ = ("id", "server", "key", "pool", "claims")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SERVER_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    POOL_FIELD_NUMBER: _ClassVar[int]
+    CLAIMS_FIELD_NUMBER: _ClassVar[int]
+    id: QueueId
+    server: str
+    key: bytes
+    pool: bool
+    claims: _containers.RepeatedCompositeFieldContainer[Claim]
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...) -> None: ...
+
+class DetectorMessage(_message.Message):
+    __slots__ = ("letters", "sent_us", "echo_us")
+    LETTERS_FIELD_NUMBER: _ClassVar[int]
+    SENT_US_FIELD_NUMBER: _ClassVar[int]
+    ECHO_US_FIELD_NUMBER: _ClassVar[int]
+    letters: _containers.RepeatedCompositeFieldContainer[Letter]
+    sent_us: int
+    echo_us: int
+    def __init__(self, letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ..., sent_us: _Optional[int] = ..., echo_us: _Optional[int] = ...) -> None: ...
+
+class Letter(_message.Message):
+    __slots__ = ("topic", "seek", "sighting", "read_queue", "queue_read", "ask_leads", "leads", "accusation", "ask_active", "ask_stands", "testimony", "inspect", "inspection")
+    TOPIC_FIELD_NUMBER: _ClassVar[int]
+    SEEK_FIELD_NUMBER: _ClassVar[int]
+    SIGHTING_FIELD_NUMBER: _ClassVar[int]
+    READ_QUEUE_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_READ_FIELD_NUMBER: _ClassVar[int]
+    ASK_LEADS_FIELD_NUMBER: _ClassVar[int]
+    LEADS_FIELD_NUMBER: _ClassVar[int]
+    ACCUSATION_FIELD_NUMBER: _ClassVar[int]
+    ASK_ACTIVE_FIELD_NUMBER: _ClassVar[int]
+    ASK_STANDS_FIELD_NUMBER: _ClassVar[int]
+    TESTIMONY_FIELD_NUMBER: _ClassVar[int]
+    INSPECT_FIELD_NUMBER: _ClassVar[int]
+    INSPECTION_FIELD_NUMBER: _ClassVar[int]
+    topic: int
+    seek: Seek
+    sighting: Sighting
+    read_queue: ReadQueue
+    queue_read: QueueRead
+    ask_leads: AskLeads
+    leads: Leads
+    accusation: Accusation
+    ask_active: AskActive
+    ask_stands: AskStands
+    testimony: Testimony
+    inspect: Inspect
+    inspection: Inspection
+    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., read_queue: _Optional[_Union[ReadQueue, _Mapping]] = ..., queue_read: _Optional[_Union[QueueRead, _Mapping]] = ..., ask_leads: _Optional[_Union[AskLeads, _Mapping]] = ..., leads: _Optional[_Union[Leads, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., inspect: _Optional[_Union[Inspect, _Mapping]] = ..., inspection: _Optional[_Union[Inspection, _Mapping]] = ...) -> None: ...
+
+class Seek(_message.Message):
+    __slots__ = ("txn", "sweep")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    SWEEP_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    sweep: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., sweep: _Optional[bool] = ...) -> None: ...
+
+class Sighting(_message.Message):
+    __slots__ = ("txn", "active", "callees", "queues", "excerpts")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_FIELD_NUMBER: _ClassVar[int]
+    CALLEES_FIELD_NUMBER: _ClassVar[int]
+    QUEUES_FIELD_NUMBER: _ClassVar[int]
+    EXCERPTS_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    active: bool
+    callees: _containers.RepeatedScalarFieldContainer[int]
+    queues: _containers.RepeatedCompositeFieldContainer[QueueId]
+    excerpts: _containers.RepeatedCompositeFieldContainer[Queue]
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., active: _Optional[bool] = ..., callees: _Optional[_Iterable[int]] = ..., queues: _Optional[_Iterable[_Union[QueueId, _Mapping]]] = ..., excerpts: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ...) -> None: ...
+
+class ReadQueue(_message.Message):
+    __slots__ = ("id", "rank", "insists")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    RANK_FIELD_NUMBER: _ClassVar[int]
+    INSISTS_FIELD_NUMBER: _ClassVar[int]
+    id: QueueId
+    rank: int
+    insists: bool
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., rank: _Optional[int] = ..., insists: _Optional[bool] = ...) -> None: ...
+
+class QueueRead(_message.Message):
+    __slots__ = ("id", "queue", "forerunner")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    FORERUNNER_FIELD_NUMBER: _ClassVar[int]
+    id: QueueId
+    queue: Queue
+    forerunner: int
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., queue: _Optional[_Union[Queue, _Mapping]] = ..., forerunner: _Optional[int] = ...) -> None: ...
+
+class AskLeads(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: QueueId
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ...) -> None: ...
+
+class Leads(_message.Message):
+    __slots__ = ("queues",)
+    QUEUES_FIELD_NUMBER: _ClassVar[int]
+    queues: _containers.RepeatedCompositeFieldContainer[QueueId]
+    def __init__(self, queues: _Optional[_Iterable[_Union[QueueId, _Mapping]]] = ...) -> None: ...
+
+class Accusation(_message.Message):
+    __slots__ = ("steps", "cycle_length", "precedence")
+    STEPS_FIELD_NUMBER: _ClassVar[int]
+    CYCLE_LENGTH_FIELD_NUMBER: _ClassVar[int]
+    PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
+    steps: _containers.RepeatedCompositeFieldContainer[Step]
+    cycle_length: int
+    precedence: Precedence
+    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ...) -> None: ...
+
+class Step(_message.Message):
+    __slots__ = ("waiter", "queue", "server", "key", "edges")
+    WAITER_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    SERVER_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    EDGES_FIELD_NUMBER: _ClassVar[int]
+    waiter: _txn_pb2.TxnId
+    queue: QueueId
+    server: str
+    key: bytes
+    edges: _containers.RepeatedCompositeFieldContainer[Edge]
+    def __init__(self, waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
+
+class Precedence(_message.Message):
+    __slots__ = ("youngest", "age", "victim")
+    YOUNGEST_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    VICTIM_FIELD_NUMBER: _ClassVar[int]
+    youngest: bool
+    age: int
+    victim: _txn_pb2.TxnId
+    def __init__(self, youngest: _Optional[bool] = ..., age: _Optional[int] = ..., victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class AskActive(_message.Message):
+    __slots__ = ("question", "txn", "precedence")
+    QUESTION_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
+    question: int
+    txn: _txn_pb2.TxnId
+    precedence: Precedence
+    def __init__(self, question: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ...) -> None: ...
+
+class AskStands(_message.Message):
+    __slots__ = ("question", "queue", "edges")
+    QUESTION_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_FIELD_NUMBER: _ClassVar[int]
+    EDGES_FIELD_NUMBER: _ClassVar[int]
+    question: int
+    queue: QueueId
+    edges: _containers.RepeatedCompositeFieldContainer[Edge]
+    def __init__(self, question: _Optional[int] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
+
+class Testimony(_message.Message):
+    __slots__ = ("question", "yes")
+    QUESTION_FIELD_NUMBER: _ClassVar[int]
+    YES_FIELD_NUMBER: _ClassVar[int]
+    question: int
+    yes: bool
+    def __init__(self, question: _Optional[int] = ..., yes: _Optional[bool] = ...) -> None: ...

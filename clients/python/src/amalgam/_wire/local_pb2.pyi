@@ -1,0 +1,377 @@
+from amalgam._wire import deadlock_pb2 as _deadlock_pb2
+from amalgam._wire import txn_pb2 as _txn_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class RequestFrame(_message.Message):
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "attach", "ready", "reply", "ballot", "write", "force", "scan", "move_tail", "deadlock", "ask_status")
+    HELLO_FIELD_NUMBER: _ClassVar[int]
+    BEGIN_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
+    ASK_OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    ATTACH_FIELD_NUMBER: _ClassVar[int]
+    READY_FIELD_NUMBER: _ClassVar[int]
+    REPLY_FIELD_NUMBER: _ClassVar[int]
+    BALLOT_FIELD_NUMBER: _ClassVar[int]
+    WRITE_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    MOVE_TAIL_FIELD_NUMBER: _ClassVar[int]
+    DEADLOCK_FIELD_NUMBER: _ClassVar[int]
+    ASK_STATUS_FIELD_NUMBER: _ClassVar[int]
+    hello: Hello
+    begin: Begin
+    call: Call
+    commit: Commit
+    cancel: Cancel
+    ask_outcome: AskOutcome
+    attach: Attach
+    ready: Ready
+    reply: Reply
+    ballot: Ballot
+    write: Write
+    force: Force
+    scan: Scan
+    move_tail: MoveTail
+    deadlock: _deadlock_pb2.ToDetector
+    ask_status: AskStatus
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...) -> None: ...
+
+class NoticeFrame(_message.Message):
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "attached", "invoke", "prepare", "end", "forced", "scanned", "checkpoint_wanted", "deadlock", "status")
+    WELCOME_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_FIELD_NUMBER: _ClassVar[int]
+    BEGUN_FIELD_NUMBER: _ClassVar[int]
+    RETURNED_FIELD_NUMBER: _ClassVar[int]
+    FINISHED_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_FIELD_NUMBER: _ClassVar[int]
+    ATTACHED_FIELD_NUMBER: _ClassVar[int]
+    INVOKE_FIELD_NUMBER: _ClassVar[int]
+    PREPARE_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    FORCED_FIELD_NUMBER: _ClassVar[int]
+    SCANNED_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_WANTED_FIELD_NUMBER: _ClassVar[int]
+    DEADLOCK_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    welcome: Welcome
+    refused: Refused
+    begun: Begun
+    returned: Returned
+    finished: Finished
+    known: Known
+    attached: Attached
+    invoke: Invoke
+    prepare: Prepare
+    end: End
+    forced: Forced
+    scanned: Scanned
+    checkpoint_wanted: CheckpointWanted
+    deadlock: _deadlock_pb2.FromDetector
+    status: Status
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ...) -> None: ...
+
+class Hello(_message.Message):
+    __slots__ = ("version",)
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    def __init__(self, version: _Optional[int] = ...) -> None: ...
+
+class Welcome(_message.Message):
+    __slots__ = ("host", "hosts")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    HOSTS_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    hosts: int
+    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ...) -> None: ...
+
+class Refused(_message.Message):
+    __slots__ = ("tag", "why")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    WHY_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    why: str
+    def __init__(self, tag: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
+
+class Begin(_message.Message):
+    __slots__ = ("tag", "timeout_ms", "age")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    timeout_ms: int
+    age: int
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ...) -> None: ...
+
+class Begun(_message.Message):
+    __slots__ = ("tag", "txn", "age")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    age: int
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ...) -> None: ...
+
+class Call(_message.Message):
+    __slots__ = ("tag", "txn", "host", "service", "payload", "within")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    WITHIN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    host: int
+    service: str
+    payload: bytes
+    within: int
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., host: _Optional[int] = ..., service: _Optional[str] = ..., payload: _Optional[bytes] = ..., within: _Optional[int] = ...) -> None: ...
+
+class Returned(_message.Message):
+    __slots__ = ("tag", "result")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    result: _txn_pb2.CallResult
+    def __init__(self, tag: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ...) -> None: ...
+
+class Commit(_message.Message):
+    __slots__ = ("tag", "txn")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class Finished(_message.Message):
+    __slots__ = ("tag", "outcome", "abort")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    ABORT_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    outcome: _txn_pb2.Outcome
+    abort: _txn_pb2.Abort
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ..., abort: _Optional[_Union[_txn_pb2.Abort, _Mapping]] = ...) -> None: ...
+
+class Cancel(_message.Message):
+    __slots__ = ("txn",)
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class AskOutcome(_message.Message):
+    __slots__ = ("tag", "txn")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class Known(_message.Message):
+    __slots__ = ("tag", "outcome")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    outcome: _txn_pb2.Outcome
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ...) -> None: ...
+
+class Attach(_message.Message):
+    __slots__ = ("tag", "name", "style", "ends_can_wait")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    STYLE_FIELD_NUMBER: _ClassVar[int]
+    ENDS_CAN_WAIT_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    name: str
+    style: _txn_pb2.Style
+    ends_can_wait: bool
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ...) -> None: ...
+
+class Attached(_message.Message):
+    __slots__ = ("tag", "tail", "next", "in_doubt")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TAIL_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    tail: int
+    next: int
+    in_doubt: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    def __init__(self, tag: _Optional[int] = ..., tail: _Optional[int] = ..., next: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
+
+class Ready(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Invoke(_message.Message):
+    __slots__ = ("call", "txn", "age", "payload", "late", "wary")
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    AGE_FIELD_NUMBER: _ClassVar[int]
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    LATE_FIELD_NUMBER: _ClassVar[int]
+    WARY_FIELD_NUMBER: _ClassVar[int]
+    call: int
+    txn: _txn_pb2.TxnId
+    age: int
+    payload: bytes
+    late: bool
+    wary: bool
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., wary: _Optional[bool] = ...) -> None: ...
+
+class Reply(_message.Message):
+    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited")
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    OFFER_FIELD_NUMBER: _ClassVar[int]
+    LOCKS_ARE_LOGGED_FIELD_NUMBER: _ClassVar[int]
+    HAS_WAITED_FIELD_NUMBER: _ClassVar[int]
+    call: int
+    result: _txn_pb2.CallResult
+    offer: _txn_pb2.Vote
+    locks_are_logged: bool
+    has_waited: bool
+    def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ...) -> None: ...
+
+class Prepare(_message.Message):
+    __slots__ = ("txn",)
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class Ballot(_message.Message):
+    __slots__ = ("txn", "vote")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    VOTE_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    vote: _txn_pb2.Vote
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ...) -> None: ...
+
+class End(_message.Message):
+    __slots__ = ("txn", "committed", "reason")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    committed: bool
+    reason: _txn_pb2.Reason
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., committed: _Optional[bool] = ..., reason: _Optional[_Union[_txn_pb2.Reason, str]] = ...) -> None: ...
+
+class Write(_message.Message):
+    __slots__ = ("lsn", "txn", "data")
+    LSN_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    lsn: int
+    txn: _txn_pb2.TxnId
+    data: bytes
+    def __init__(self, lsn: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., data: _Optional[bytes] = ...) -> None: ...
+
+class Force(_message.Message):
+    __slots__ = ("tag",)
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    def __init__(self, tag: _Optional[int] = ...) -> None: ...
+
+class Forced(_message.Message):
+    __slots__ = ("tag",)
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    def __init__(self, tag: _Optional[int] = ...) -> None: ...
+
+class Scan(_message.Message):
+    __slots__ = ("tag", "limit", "txn")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    limit: int
+    txn: _txn_pb2.TxnId
+    def __init__(self, tag: _Optional[int] = ..., limit: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., **kwargs) -> None: ...
+
+class Scanned(_message.Message):
+    __slots__ = ("tag", "records", "next")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    records: _containers.RepeatedCompositeFieldContainer[LogRecord]
+    next: int
+    def __init__(self, tag: _Optional[int] = ..., records: _Optional[_Iterable[_Union[LogRecord, _Mapping]]] = ..., next: _Optional[int] = ...) -> None: ...
+
+class LogRecord(_message.Message):
+    __slots__ = ("lsn", "txn", "data", "aborted")
+    LSN_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    ABORTED_FIELD_NUMBER: _ClassVar[int]
+    lsn: int
+    txn: _txn_pb2.TxnId
+    data: bytes
+    aborted: bool
+    def __init__(self, lsn: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., data: _Optional[bytes] = ..., aborted: _Optional[bool] = ...) -> None: ...
+
+class MoveTail(_message.Message):
+    __slots__ = ("lsn",)
+    LSN_FIELD_NUMBER: _ClassVar[int]
+    lsn: int
+    def __init__(self, lsn: _Optional[int] = ...) -> None: ...
+
+class CheckpointWanted(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class AskStatus(_message.Message):
+    __slots__ = ("tag",)
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    def __init__(self, tag: _Optional[int] = ...) -> None: ...
+
+class Status(_message.Message):
+    __slots__ = ("tag", "open", "standing", "replicas", "servers", "transactions", "in_doubt", "counters", "caught_up")
+    class CountersEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
+    STANDING_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    SERVERS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    COUNTERS_FIELD_NUMBER: _ClassVar[int]
+    CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    open: bool
+    standing: str
+    replicas: int
+    servers: _containers.RepeatedScalarFieldContainer[str]
+    transactions: int
+    in_doubt: _containers.RepeatedCompositeFieldContainer[InDoubt]
+    counters: _containers.ScalarMap[str, int]
+    caught_up: bool
+    def __init__(self, tag: _Optional[int] = ..., open: _Optional[bool] = ..., standing: _Optional[str] = ..., replicas: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., caught_up: _Optional[bool] = ...) -> None: ...
+
+class InDoubt(_message.Message):
+    __slots__ = ("txn", "waited_ms", "why")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    WAITED_MS_FIELD_NUMBER: _ClassVar[int]
+    WHY_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    waited_ms: int
+    why: str
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., waited_ms: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...

@@ -1,0 +1,177 @@
+"""Shared and exclusive locks, held until their transaction ends, and shown to the detector."""
+
+import asyncio
+import bisect
+import itertools
+from dataclasses import dataclass, field
+from typing import Any
+
+from .._errors import Unrecoverable
+from .._id import TxnId, id_from_wire, id_to_wire
+from .._link import Link
+from .._wire import deadlock_pb2 as deadlock
+from ._call import Call
+
+#: A shorter wait costs no message.
+_REPORT_AFTER_S = 0.002
+_KEY_BYTES_MAX = 256
+
+
+@dataclass(eq=False)
+class _Claim:
+    """One transaction's hold on a lock, or its wait for it. An upgrade is a second claim."""
+
+    id: int
+    txn: TxnId
+    age: int
+    exclusive: bool
+    lock: "_Lock"
+    standing: deadlock.Standing
+    #: Set when it is granted or withdrawn.
+    settled: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def conflicts_with(self, other: "_Claim") -> bool:
+        return self.txn != other.txn and (self.exclusive or other.exclusive)
+
+    def place(self) -> tuple[int, int]:
+        return self.standing, self.id
+
+    def to_wire(self) -> deadlock.Claim:
+        return deadlock.Claim(
+            id=self.id,
+            txn=id_to_wire(self.txn),
+            age=self.age,
+            exclusive=self.exclusive,
+            standing=self.standing,
+        )
+
+
+@dataclass(eq=False)
+class _Lock:
+    key: bytes
+    holders: list[_Claim] = field(default_factory=list)
+    #: In order of place: upgrades, and then the rest as they came.
+    waiters: list[_Claim] = field(default_factory=list)
+    #: The number of the detector's copy. It has one from when a wait has lasted until none is left.
+    queue: int | None = None
+
+
+class Locks:
+    """One server's locks, for the life of one connection. Queues are first come, first served."""
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._ids = itertools.count(1)
+        self._locks: dict[bytes, _Lock] = {}
+        self._claims: dict[int, _Claim] = {}
+        self._by_txn: dict[TxnId, dict[_Lock, list[_Claim]]] = {}
+
+    async def acquire(self, call: Call, key: bytes, *, exclusive: bool) -> None:
+        """Waits for a lock, which the call's transaction then has until it ends."""
+        while True:
+            # A task can outlive its handler, and a handler can swallow its cancellation.
+            call._ensure_open()
+            own = self._own(call.id, key)
+            held = [claim for claim in own if claim.standing == deadlock.STANDING_HOLDING]
+            if any(claim.exclusive or not exclusive for claim in held):
+                return
+            if call.is_late:
+                raise call._doom("it needed a new lock while votes were collected")
+            if len(held) < len(own):
+                # A transaction has one place in a queue, however often it asks.
+                await own[-1].settled.wait()
+            else:
+                await self._wait(self._enqueue(call.id, call.age, key, exclusive))
+
+    def restore(self, txn: TxnId, key: bytes) -> None:
+        """Gives a transaction that is in doubt its exclusive lock back, during recovery."""
+        if not self._own(txn, key) and not self._enqueue(txn, 0, key, True).settled.is_set():
+            raise Unrecoverable(f"{txn} shares a key with another transaction that is in doubt")
+
+    def _release(self, txn: TxnId) -> None:
+        for lock, claims in self._by_txn.pop(txn, {}).items():
+            self._remove(lock, claims)
+
+    def _answer(self, check: deadlock.Check) -> None:
+        """Somebody may be aborted on this word, so it comes from the locks as they are now."""
+        checked = deadlock.Checked(id=check.id, stands=all(map(self._stands, check.edges)))
+        self._link.send(deadlock.ToDetector(checked=checked))
+
+    def _stands(self, edge: deadlock.Edge) -> bool:
+        wait, obstacle = self._claims.get(edge.wait), self._claims.get(edge.obstacle)
+        return (
+            wait is not None
+            and obstacle is not None
+            and (wait.txn, obstacle.txn) == (id_from_wire(edge.waiter), id_from_wire(edge.blocker))
+            and wait.standing != deadlock.STANDING_HOLDING
+            and wait.lock is obstacle.lock
+            and obstacle.place() < wait.place()
+            and wait.conflicts_with(obstacle)
+        )
+
+    def _own(self, txn: TxnId, key: bytes) -> list[_Claim]:
+        lock = self._locks.get(key)
+        return self._by_txn.get(txn, {}).get(lock, []) if lock else []
+
+    def _enqueue(self, txn: TxnId, age: int, key: bytes, exclusive: bool) -> _Claim:
+        lock = self._locks.get(key) or self._locks.setdefault(key, _Lock(key))
+        own = self._by_txn.setdefault(txn, {}).setdefault(lock, [])
+        standing = deadlock.STANDING_UPGRADING if own else deadlock.STANDING_QUEUED
+        claim = _Claim(next(self._ids), txn, age, exclusive, lock, standing)
+        own.append(claim)
+        self._claims[claim.id] = claim
+        bisect.insort(lock.waiters, claim, key=_Claim.place)
+        self._grant(lock)
+        if not claim.settled.is_set():
+            self._report_claim(claim)
+        return claim
+
+    async def _wait(self, claim: _Claim) -> None:
+        if claim.settled.is_set():
+            return
+        alarm = asyncio.get_running_loop().call_later(_REPORT_AFTER_S, self._open, claim.lock)
+        try:
+            await claim.settled.wait()
+        finally:
+            alarm.cancel()
+            if not claim.settled.is_set():
+                self._own(claim.txn, claim.lock.key).remove(claim)
+                self._remove(claim.lock, [claim])
+
+    def _remove(self, lock: _Lock, claims: list[_Claim]) -> None:
+        for claim in claims:
+            holds = claim.standing == deadlock.STANDING_HOLDING
+            (lock.holders if holds else lock.waiters).remove(claim)
+            del self._claims[claim.id]
+            claim.settled.set()
+            self._report(lock, remove=claim.id)
+        self._grant(lock)
+        if claims and not lock.holders:
+            del self._locks[lock.key]
+
+    def _grant(self, lock: _Lock) -> None:
+        while lock.waiters and not any(map(lock.waiters[0].conflicts_with, lock.holders)):
+            claim = lock.waiters.pop(0)
+            claim.standing = deadlock.STANDING_HOLDING
+            lock.holders.append(claim)
+            claim.settled.set()
+            self._report_claim(claim)
+        if lock.queue is not None and not lock.waiters:
+            self._report(lock, close=deadlock.Close())
+            lock.queue = None
+
+    def _open(self, lock: _Lock) -> None:
+        if lock.queue is None and lock.waiters:
+            lock.queue = next(self._ids)
+            self._report(lock, open=deadlock.Open(key=lock.key[:_KEY_BYTES_MAX], pool=False))
+            for claim in lock.holders + lock.waiters:
+                self._report_claim(claim)
+
+    def _report_claim(self, claim: _Claim) -> None:
+        if claim.lock.queue is not None:
+            self._report(claim.lock, put=claim.to_wire())
+
+    def _report(self, lock: _Lock, **kind: Any) -> None:
+        if lock.queue is not None:
+            report = deadlock.Report(table=0, changes=[deadlock.Change(queue=lock.queue, **kind)])
+            self._link.send(deadlock.ToDetector(report=report))

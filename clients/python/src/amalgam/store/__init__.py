@@ -1,0 +1,10 @@
+"""A transactional key-value store, for a server that wants to write no recovery code.
+
+`serve` runs a handler for each call, and the handler reads and writes through an `Access`. Locks
+are held until the transaction ends, so transactions are serializable. All values are in memory.
+A recoverable store also keeps them in its host's log, as redo and checkpoints.
+"""
+
+from ._store import Access, Handler, serve
+
+__all__ = ["Access", "Handler", "serve"]

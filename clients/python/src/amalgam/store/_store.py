@@ -1,0 +1,165 @@
+"""The store as a two-phase server."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from .. import server
+from .._errors import Rejected, Unrecoverable, Vetoed, leaves
+from .._id import TxnId
+from .._link import Path
+from ..server import Call, Server, Start, Style, Vote
+from ._records import ENTRY_BYTES_MAX, Part, encode, replay
+
+#: So much of a transaction's redo is written with its replies. More waits for its vote.
+_SMALL_BYTES = 128 << 10
+
+Handler = Callable[["Access", bytes], Awaitable[bytes | str]]
+
+
+async def serve(
+    name: str, handler: Handler, *, recoverable: bool = True, socket: Path | None = None
+) -> NoReturn:
+    """Serves calls to `name` with `handler`, through any number of restarts of the daemon.
+
+    A store that is not recoverable is volatile: it never uses a disk, and starts empty whenever
+    its process or its daemon does. A handler that raises after it has written aborts the
+    transaction, even with `Rejected`, so that half a call never commits.
+    """
+
+    async def recover(start: Start) -> Server:
+        if not recoverable and start.log.tail < start.log.next:
+            raise Unrecoverable(f"{name!r} has records, and a volatile store would lose them")
+        return _Store(start, handler, recoverable, *await replay(start))
+
+    await server.serve(name, Style.TWO_PHASE, recover, socket=socket)
+
+
+class Access:
+    """One handler's view of the store: what is committed, and its own transaction's writes."""
+
+    def __init__(self, store: "_Store", call: Call) -> None:
+        #: For calls to other servers, and the transaction's `id`.
+        self.tx = call
+        self._store = store
+        self._wrote = False
+
+    async def get(self, key: bytes | str) -> bytes | None:
+        """Reads under a shared lock."""
+        return await self._read(_bytes(key), exclusive=False)
+
+    async def get_for_update(self, key: bytes | str) -> bytes | None:
+        """Reads under an exclusive lock. Two that `get` a key and then write it would deadlock."""
+        return await self._read(_bytes(key), exclusive=True)
+
+    async def put(self, key: bytes | str, value: bytes | str) -> None:
+        """Gives a key a value. Together they may hold 512 KiB."""
+        await self._write(_bytes(key), _bytes(value))
+
+    async def delete(self, key: bytes | str) -> None:
+        """Removes a key, if it is there."""
+        await self._write(_bytes(key), None)
+
+    async def _read(self, key: bytes, exclusive: bool) -> bytes | None:
+        await self._store.locks.acquire(self.tx, key, exclusive=exclusive)
+        part = self._store.parts.get(self.tx.id)
+        return part.writes[key] if part and key in part.writes else self._store.values.get(key)
+
+    async def _write(self, key: bytes, value: bytes | None) -> None:
+        size = len(key) + len(value or b"")
+        if size > ENTRY_BYTES_MAX:
+            raise Rejected(f"{size} bytes are over the limit of {ENTRY_BYTES_MAX}")
+        await self._store.locks.acquire(self.tx, key, exclusive=True)
+        part = self._store.parts.setdefault(self.tx.id, Part())
+        part.writes[key] = part.unlogged[key] = value
+        part.size += size
+        self._wrote = True
+
+
+def _bytes(data: bytes | str) -> bytes:
+    return data.encode() if isinstance(data, str) else bytes(memoryview(data))
+
+
+class _Store(Server):
+    def __init__(
+        self,
+        start: Start,
+        handler: Handler,
+        recoverable: bool,
+        values: dict[bytes, bytes],
+        parts: dict[TxnId, Part],
+    ) -> None:
+        self.locks, self.values, self.parts = start.locks, values, parts
+        self._log, self._handler, self._recoverable = start.log, handler, recoverable
+        self._ended = asyncio.Event()
+        # Read locks need not come back: a transaction that has voted reads nothing new.
+        for txn, part in parts.items():
+            for key in part.writes:
+                self.locks.restore(txn, key)
+
+    async def handle(self, call: Call, request: bytes) -> bytes | str:
+        access = Access(self, call)
+        try:
+            return await self._handler(access, request)
+        except Exception as error:
+            if access._wrote and all(isinstance(leaf, Rejected) for leaf in leaves(error)):
+                raise Vetoed(leaves(error)[0]) from error
+            raise
+
+    def offer(self, txn: TxnId) -> Vote | None:
+        part = self.parts.get(txn)
+        if part is None:
+            return Vote.READ_ONLY
+        if not self._recoverable:
+            return Vote.VOLATILE
+        if part.size > _SMALL_BYTES:
+            return None
+        for batch in encode(part.unlogged):
+            self._write_redo(txn, part, batch)
+        part.unlogged.clear()
+        return Vote.RECOVERABLE
+
+    async def vote(self, call: Call) -> Vote:
+        while (vote := self.offer(call.id)) is None:
+            part = self.parts[call.id]
+            if not part.unlogged:
+                return Vote.RECOVERABLE
+            # A late call may write while this waits, and then this goes round again.
+            writes, part.unlogged = part.unlogged, {}
+            for batch in encode(writes):
+                self._write_redo(call.id, part, batch)
+                await self._log.force()
+        return vote
+
+    def end(self, txn: TxnId, committed: bool) -> None:
+        part = self.parts.pop(txn, None)
+        if part and committed:
+            for key, value in part.writes.items():
+                if value is None:
+                    self.values.pop(key, None)
+                else:
+                    self.values[key] = value
+        self._ended.set()
+
+    async def checkpoint(self) -> None:
+        """Stops nothing: all that its copy misses has redo at or above `base`.
+
+        An earlier checkpoint's chunks must all fall below `base`. One that outlived the redo that
+        followed it could bring back a deleted key.
+        """
+        floor = self._log.next
+        while (base := self._first_undecided()) < floor:
+            self._ended.clear()
+            await self._ended.wait()
+        for chunk in encode(self.values.copy()):
+            self._log.write(None, chunk)
+            await self._log.force()
+        self._log.move_tail(base)
+
+    def _first_undecided(self) -> int:
+        firsts = (part.first for part in self.parts.values() if part.first is not None)
+        return min(firsts, default=self._log.next)
+
+    def _write_redo(self, txn: TxnId, part: Part, batch: bytes) -> None:
+        lsn = self._log.write(txn, batch)
+        part.first = lsn if part.first is None else part.first
