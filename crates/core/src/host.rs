@@ -194,6 +194,13 @@ impl Host {
             Request::Commit(commit) => txns.commit(cx, session, commit),
             Request::Cancel(cancel) => txns.cancel(cx, session, cancel.txn),
             Request::AskOutcome(ask) => txns.ask_outcome(cx, session, ask),
+            Request::Checkpoint(checkpoint) => txns.checkpoint(cx, session, checkpoint),
+            Request::HandOver(hand_over) => txns.hand_over(cx, session, hand_over)?,
+            Request::TakeOver(take_over) => txns.take_over(cx, session, take_over),
+
+            Request::Issue(issue) => txns.issue(cx, session, issue)?,
+            Request::Recall(recall) => txns.recall(cx, session, recall),
+            Request::Redeem(redeem) => txns.redeem(cx, session, redeem),
 
             Request::Attach(attach) => streams.attach(cx, txns, session, attach),
             Request::Ready(_) => streams.ready(cx, session)?,
@@ -226,6 +233,8 @@ impl Host {
         match message {
             Message::Call(call) => txns.handle_call(cx, from, call),
             Message::Return(returned) => txns.handle_return(cx, from, returned),
+            Message::Redeem(redeem) => txns.handle_redeem(cx, from, redeem),
+            Message::Dishonoured(refusal) => txns.handle_dishonoured(cx, refusal.id),
             Message::Prepare(prepare) => txns.handle_prepare(cx, from, prepare),
             Message::Voted(voted) => txns.handle_voted(cx, from, voted),
             Message::Witness(witness) => txns.handle_witness(cx, from, witness),

@@ -65,7 +65,10 @@ impl Outbox {
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
         let message = message.into();
         self.count(match message {
-            Message::Call(_) | Message::Return(_) => "messages_calls",
+            Message::Call(_)
+            | Message::Return(_)
+            | Message::Redeem(_)
+            | Message::Dishonoured(_) => "messages_calls",
             Message::Witness(_) | Message::Witnessed(_) | Message::Replaced(_) => {
                 "messages_witnesses"
             }

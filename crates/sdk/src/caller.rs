@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use amalgam_wire::{
     Abort, Answer, HostId, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Call, Invoke, Notice, Quit},
+    local::{Call, Invoke, Notice, Prepare, Quit},
 };
 use bytes::Bytes;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     Error, Result,
@@ -26,8 +26,9 @@ pub struct Caller {
     txn: TxnId,
     age: u64,
     /// The call that this server is handling.
-    within: Option<u64>,
+    pub(crate) within: Option<u64>,
     late: bool,
+    keeps_locks: bool,
     /// Only an owner has one. A handler is stopped when its transaction ends.
     deadline: Option<Deadline>,
     outstanding: Arc<Semaphore>,
@@ -36,7 +37,16 @@ pub struct Caller {
 impl Caller {
     fn new(link: Link, txn: TxnId, age: u64) -> Self {
         let outstanding = Arc::new(Semaphore::new(CALLS_MAX as usize));
-        Self { link, txn, age, within: None, late: false, deadline: None, outstanding }
+        Self {
+            link,
+            txn,
+            age,
+            within: None,
+            late: false,
+            keeps_locks: false,
+            deadline: None,
+            outstanding,
+        }
     }
 
     pub(crate) fn for_owner(link: Link, txn: TxnId, age: u64, deadline: Deadline) -> Self {
@@ -49,8 +59,8 @@ impl Caller {
     }
 
     /// A voter waits for no lock, so its age does not matter.
-    pub(crate) fn for_voter(link: Link, txn: TxnId) -> Self {
-        Self { late: true, ..Self::new(link, txn, 0) }
+    pub(crate) fn for_voter(link: Link, prepare: &Prepare) -> Self {
+        Self { late: true, keeps_locks: prepare.keep_locks(), ..Self::new(link, prepare.txn, 0) }
     }
 
     /// The transaction.
@@ -75,6 +85,12 @@ impl Caller {
         self.link.send(Quit { txn: self.txn, abort });
     }
 
+    /// Whether this vote is for a checkpoint, so that even a reader must keep its locks. Only a
+    /// server that [can bequeath](crate::server::Server::CAN_BEQUEATH) them is asked that.
+    pub fn keeps_locks(&self) -> bool {
+        self.keeps_locks
+    }
+
     /// Calls a server, which thereby joins the transaction. Calls may run in parallel. Dropping
     /// the future does not recall the call: what it does is still part of the transaction.
     pub async fn call(
@@ -84,18 +100,34 @@ impl Caller {
         request: impl Into<Bytes>,
     ) -> Result<Bytes> {
         let payload = within_limit(request.into())?;
-        match self.deadline {
-            Some(deadline) => deadline.bound(self.ask(host, service, payload)).await,
-            None => self.ask(host, service, payload).await,
-        }
+        self.within_deadline(self.ask(host, service, payload)).await
     }
 
     async fn ask(&self, host: HostId, service: &str, payload: Bytes) -> Result<Bytes> {
-        let permit = self.outstanding.clone().acquire_owned().await;
-        let permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
+        let permit = Some(self.permit().await?);
         let (txn, within, service) = (self.txn, self.within, service.to_owned());
         let call = |tag| Call { tag, txn, host, service, payload, within };
-        match self.link.ask_holding(Some(permit), call).await.map_err(Error::before_commit)? {
+        Self::result_of(self.link.ask_holding(permit, call).await.map_err(Error::before_commit)?)
+    }
+
+    pub(crate) async fn within_deadline<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match self.deadline {
+            Some(deadline) => deadline.bound(work).await,
+            None => work.await,
+        }
+    }
+
+    /// To be held for as long as a call is outstanding.
+    pub(crate) async fn permit(&self) -> Result<OwnedSemaphorePermit> {
+        let permit = self.outstanding.clone().acquire_owned().await;
+        permit.map_err(|_| Error::Refused("the time for calls is over".into()))
+    }
+
+    pub(crate) fn result_of(notice: Notice) -> Result<Bytes> {
+        match notice {
             Notice::Returned(returned) => match returned.result.answer {
                 Some(Answer::Reply(reply)) => Ok(reply),
                 Some(Answer::Rejected(why)) => Err(Error::Rejected(why)),

@@ -25,6 +25,7 @@ pub mod locks;
 mod owner;
 pub mod server;
 pub mod store;
+mod token;
 
 pub use amalgam_wire::{
     Abort, HostId, Lsn, Outcome, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote, Wait,
@@ -36,6 +37,8 @@ pub use self::{
     caller::Caller,
     error::{Error, Result},
     owner::{Host, Transaction},
+    server::Door,
+    token::{RECEIPT_HEADER, TOKEN_HEADER},
 };
 
 /// Has the tests compile the guide's code.

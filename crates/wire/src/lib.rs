@@ -4,8 +4,10 @@
 mod abort;
 pub mod frame;
 mod id;
+mod token;
 
 pub use id::ParseIdError;
+pub use token::{Secret, Token};
 pub use txn::{
     Abort, CallResult, Outcome, Reason, Stamp, Style, TxnId, Vote, Wait, call_result::Answer,
 };

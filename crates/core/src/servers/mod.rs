@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     Style,
-    local::{Attach, End, Invoke},
+    local::{Attach, Bequeath, End, Invoke},
 };
 use rustc_hash::FxHashMap;
 
@@ -26,6 +26,7 @@ pub(crate) struct ServerId(usize);
 pub(crate) struct Server {
     pub name: String,
     pub style: Style,
+    pub can_bequeath: bool,
     presence: Presence,
     ends_can_wait: bool,
     /// The calls that it has yet to answer.
@@ -52,6 +53,8 @@ pub(crate) struct Servers {
     servers: Vec<Server>,
     by_name: FxHashMap<String, ServerId>,
     by_session: FxHashMap<SessionId, ServerId>,
+    /// The places of guests that have gone.
+    vacant: Vec<ServerId>,
     /// Those that were left with ends, in order of `ends_due`. Most have been called since.
     lingering: VecDeque<(Time, ServerId)>,
 }
@@ -90,7 +93,7 @@ impl Servers {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Server> {
-        self.servers.iter()
+        self.servers.iter().filter(|server| !server.name.is_empty())
     }
 
     /// The id of a name, whether or not anybody holds it.
@@ -112,7 +115,7 @@ impl Servers {
         if self.of(session).is_some() {
             return Err("this connection is already a server".into());
         }
-        if self.named(name).is_none() && self.servers.len() >= NAMES_MAX {
+        if self.named(name).is_none() && self.by_name.len() >= NAMES_MAX {
             return Err(format!("this host already has {NAMES_MAX} servers"));
         }
         let id = self.intern(name);
@@ -121,9 +124,21 @@ impl Servers {
             return Err(format!("another process is already the server {name:?}"));
         };
         (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
+        server.can_bequeath = attach.can_bequeath();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);
         Ok(())
+    }
+
+    /// Makes a session a stateless server with no name, which only tokens lead to.
+    pub fn admit_guest(&mut self, session: SessionId) -> ServerId {
+        let id = self.vacant.pop().unwrap_or_else(|| {
+            self.servers.push(Server::default());
+            ServerId(self.servers.len() - 1)
+        });
+        self.servers[id.0].presence = Presence::Ready(session);
+        self.by_session.insert(session, id);
+        id
     }
 
     pub fn start_recovery(&mut self, id: ServerId) {
@@ -146,6 +161,7 @@ impl Servers {
         let id = self.by_session.remove(&session)?;
         let server = &mut self.servers[id.0];
         *server = Server { name: std::mem::take(&mut server.name), ..Server::default() };
+        self.vacant.extend(server.name.is_empty().then_some(id));
         Some(id)
     }
 
@@ -175,6 +191,13 @@ impl Servers {
         } else if server.ends.len() == 1 {
             server.ends_due = now + END_LINGER;
             self.lingering.push_back((server.ends_due, id));
+        }
+    }
+
+    /// Never waits, since the heir may be asked to vote without being called.
+    pub fn bequeath(&mut self, id: ServerId, bequest: Bequeath, out: &mut Outbox) {
+        if let Some(session) = self[id].ready() {
+            out.notify(session, bequest);
         }
     }
 

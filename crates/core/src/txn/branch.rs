@@ -1,6 +1,6 @@
 //! One host's part of one transaction.
 
-use amalgam_wire::{HostId, Stamp, Style, TxnId, Vote};
+use amalgam_wire::{Abort, HostId, Secret, Stamp, Style, TxnId, Vote, peer};
 
 use super::{retries::Lane, witness::Hearing};
 use crate::{SessionId, Time, servers::ServerId};
@@ -47,6 +47,20 @@ pub(super) struct Branch {
     pub lane: Option<Lane>,
     /// A host that it called was strained.
     pub met_strain: bool,
+
+    /// Who gets its locks, if it ends with a checkpoint.
+    pub heir: Option<Box<Heir>>,
+    /// Whose locks it gets.
+    pub forebear: Option<TxnId>,
+    /// Its owner has handed it over to whoever knows this.
+    pub on_offer: Option<Secret>,
+}
+
+#[derive(Clone)]
+pub(super) struct Heir {
+    pub named: peer::Heir,
+    /// Set if its branch here has aborted already.
+    pub abort: Option<Abort>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -118,6 +132,8 @@ pub(super) struct Member {
     pub offer: Option<Vote>,
     /// As it said with that offer.
     pub locks_are_logged: bool,
+    /// It is a member of the heir too.
+    pub bequeaths: bool,
 }
 
 pub(super) struct Subordinate {
@@ -139,6 +155,7 @@ pub(super) enum Asking {
 }
 
 /// A call that starts or ends on this host, or both.
+#[derive(Clone, Copy)]
 pub(super) struct Call {
     pub stamp: Stamp,
     pub caller: Caller,
@@ -147,14 +164,33 @@ pub(super) struct Call {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Caller {
-    Session { session: SessionId, tag: u64, within: Option<u64> },
-    Peer { host: HostId, call: Stamp },
+    Session {
+        session: SessionId,
+        tag: u64,
+        within: Option<u64>,
+    },
+    Peer {
+        host: HostId,
+        call: Stamp,
+    },
+    /// The call that stands for a token, which this one carries out.
+    Token(Stamp),
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Callee {
     Server(ServerId),
     Peer(HostId),
+    /// Whoever shows this secret first.
+    Token(Secret, Presented),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Presented {
+    Never,
+    Once,
+    /// And the issuer has the bearer's response.
+    WithReceipt,
 }
 
 impl Member {
@@ -166,6 +202,7 @@ impl Member {
             wrote: false,
             offer: None,
             locks_are_logged: false,
+            bequeaths: false,
         }
     }
 
@@ -185,7 +222,7 @@ impl Caller {
     pub fn session(self) -> Option<SessionId> {
         match self {
             Self::Session { session, .. } => Some(session),
-            Self::Peer { .. } => None,
+            Self::Peer { .. } | Self::Token(_) => None,
         }
     }
 }
@@ -219,7 +256,14 @@ impl Branch {
             haste: Haste::None,
             lane: None,
             met_strain: false,
+            heir: None,
+            forebear: None,
+            on_offer: None,
         }
+    }
+
+    pub fn timeout_ms(&self, now: Time) -> u32 {
+        self.deadline.since(now).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     pub fn is_root(&self) -> bool {
@@ -263,7 +307,7 @@ impl Branch {
     pub fn callees(&self) -> impl Iterator<Item = HostId> {
         self.calls.iter().filter_map(|call| match call.callee {
             Callee::Peer(host) => Some(host),
-            Callee::Server(_) => None,
+            Callee::Server(_) | Callee::Token(..) => None,
         })
     }
 

@@ -29,7 +29,6 @@ impl Manager {
     /// A local owner or server calls.
     pub fn call(&mut self, cx: &mut Context, session: SessionId, call: local::Call) {
         let local::Call { tag, txn, host, service, payload, within } = call;
-        let caller = Caller::Session { session, tag, within };
         if host >= cx.config.placement.hosts() {
             return cx.refuse(session, tag, format!("there is no host {host}"));
         }
@@ -40,24 +39,54 @@ impl Manager {
                 format!("a call has at most {PAYLOAD_BYTES_MAX} bytes"),
             );
         }
-        let server = cx.servers.of(session);
-        let admitted = |branch: &mut Branch| branch.admit_caller(session, server, within);
-        if !self.branches.get_mut(&txn).is_some_and(admitted) {
-            let abort = match self.failed.get(&txn) {
-                Some((owner, abort)) if *owner == session => abort.clone(),
-                _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
-            };
-            return caller.answer(cx, abort.into(), None);
-        }
+        let Some(caller) = self.admit_caller(cx, txn, session, tag, within) else { return };
         if host == cx.config.host {
             self.invoke(cx, txn, caller, &service, payload);
         } else if cx.peers.is_down(cx.now, host) {
             cx.out.count("calls_to_down_hosts");
             self.fail_call(cx, txn, caller, unreachable(host));
-        } else if let Some((call, branch)) = self.track(cx, txn, caller, Callee::Peer(host)) {
-            let Branch { age, late, deadline, .. } = *branch;
-            let timeout_ms = deadline.since(cx.now).as_millis().try_into().unwrap_or(u32::MAX);
-            cx.send(host, peer::Call { call, txn, age, timeout_ms, service, payload, late });
+        } else {
+            self.call_peer(cx, txn, caller, host, (service, payload), None);
+        }
+    }
+
+    /// Only its owner may call in a transaction, and a server that is called or asked to vote.
+    pub(super) fn admit_caller(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        session: SessionId,
+        tag: u64,
+        within: Option<u64>,
+    ) -> Option<Caller> {
+        let caller = Caller::Session { session, tag, within };
+        let server = cx.servers.of(session);
+        let admitted = |branch: &mut Branch| branch.admit_caller(session, server, within);
+        if self.branches.get_mut(&txn).is_some_and(admitted) {
+            return Some(caller);
+        }
+        let abort = match self.failed.get(&txn) {
+            Some((owner, abort)) if *owner == session => abort.clone(),
+            _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
+        };
+        caller.answer(cx, abort.into(), None);
+        None
+    }
+
+    pub(super) fn call_peer(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        caller: Caller,
+        host: HostId,
+        (service, payload): (String, Bytes),
+        redeems: Option<Stamp>,
+    ) {
+        if let Some((call, branch)) = self.track(cx, txn, caller, Callee::Peer(host)) {
+            let Branch { age, late, .. } = *branch;
+            let timeout_ms = branch.timeout_ms(cx.now);
+            let call = peer::Call { call, txn, age, timeout_ms, service, payload, late, redeems };
+            cx.send(host, call);
         }
     }
 
@@ -71,9 +100,13 @@ impl Manager {
             return caller.answer(cx, abort.into(), None);
         }
         *last = call.call;
-        match self.join(cx, from, &call) {
-            Ok(()) => self.invoke(cx, call.txn, caller, &call.service, call.payload),
-            Err(abort) => caller.answer(cx, abort.into(), None),
+        match (self.join(cx, from, &call), call.redeems) {
+            (Ok(()), None) => self.invoke(cx, call.txn, caller, &call.service, call.payload),
+            (Ok(()), Some(id)) => self.invoke_bearer(cx, call.txn, caller, id),
+            (Err(abort), redeems) => {
+                redeems.into_iter().for_each(|id| self.turn_away(cx, id, abort.clone()));
+                caller.answer(cx, abort.into(), None);
+            }
         }
     }
 
@@ -82,7 +115,13 @@ impl Manager {
         let ended = || Abort::new(Reason::Failure, "it had already ended");
         if let Some(branch) = self.branches.get_mut(&txn) {
             branch.late |= call.late;
-            return if branch.can_fail() { Ok(()) } else { Err(ended()) };
+            if !branch.can_fail() {
+                return Err(ended());
+            }
+            if let Some(forebear) = branch.forebear {
+                self.settle_forebear(cx, forebear);
+            }
+            return Ok(());
         }
         if txn.birth == cx.config.host || txn.birth >= cx.config.placement.hosts() {
             return Err(ended());
@@ -107,14 +146,28 @@ impl Manager {
             let unknown = Answer::Rejected(format!("host {host} has no service named {name:?}"));
             return self.answer(cx, txn, caller, unknown.into());
         };
+        self.invoke_server(cx, txn, caller, server, payload, None);
+    }
+
+    /// False if the transaction has failed instead.
+    pub(super) fn invoke_server(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        caller: Caller,
+        server: ServerId,
+        payload: Bytes,
+        tag: Option<u64>,
+    ) -> bool {
         let Some((stamp, branch)) = self.track(cx, txn, caller, Callee::Server(server)) else {
-            return;
+            return false;
         };
         branch.enlist(server, cx.servers[server].style);
         let Branch { age, late, .. } = *branch;
         let wary = (cx.now < self.wary_until).then_some(true);
-        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, wary };
+        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, wary, tag };
         cx.servers.invoke(server, invoke, &mut cx.out);
+        true
     }
 
     /// A local server answers an invocation.
@@ -192,7 +245,7 @@ impl Manager {
         }
     }
 
-    fn track(
+    pub(super) fn track(
         &mut self,
         cx: &mut Context,
         txn: TxnId,
@@ -212,7 +265,7 @@ impl Manager {
         Some((stamp, branch))
     }
 
-    fn untrack(
+    pub(super) fn untrack(
         &mut self,
         cx: &Context,
         sequence: u64,
@@ -227,7 +280,7 @@ impl Manager {
     }
 
     /// Aborts for the sake of a call that is not, or no longer, tracked.
-    fn fail_call(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, abort: Abort) {
+    pub(super) fn fail_call(&mut self, cx: &mut Context, txn: TxnId, caller: Caller, abort: Abort) {
         self.fail(cx, txn, abort.clone());
         caller.answer(cx, abort.into(), None);
     }
@@ -290,6 +343,8 @@ impl Caller {
                 let strained = cx.strain.is_high().then_some(true);
                 cx.send(host, Return { call, result, joined, strained });
             }
+            // Its issuer hears of an abort through the call that stands for the token.
+            Self::Token(_) => {}
         }
     }
 }

@@ -25,7 +25,11 @@ impl Manager {
         result: CallResult,
     ) {
         let Some(branch) = self.branches.get_mut(&txn) else { return };
-        let Caller::Peer { host, .. } = caller else { return caller.answer(cx, result, None) };
+        let host = match caller {
+            Caller::Peer { host, .. } => host,
+            Caller::Session { .. } => return caller.answer(cx, result, None),
+            Caller::Token(stamp) => return self.close_token_if_done(cx, txn, stamp),
+        };
         let is_ready = branch.has_all_offers();
         let forces = is_ready
             && branch.records == Records::Unprepared

@@ -65,6 +65,7 @@ impl Manager {
         if matches!(abort.reason(), Reason::Failure | Reason::Overload) {
             self.wary_until = cx.now + WARY_TIME;
         }
+        self.break_line(cx, &mut branch, &abort);
         branch.log_end(cx, false);
         branch.tell_members(cx, Some(abort.reason()), |_| true);
         // A callee hears of the abort after the call itself, on the same link.
@@ -105,7 +106,11 @@ impl Manager {
 
     /// `may_linger` is false if the news came past the superior, which then awaits no answer.
     pub(super) fn commit_branch(&mut self, cx: &mut Context, txn: TxnId, may_linger: bool) {
-        let Some(branch) = self.branches.get_mut(&txn) else { return };
+        let Some(mut branch) = self.branches.get_mut(&txn) else { return };
+        if branch.heir.is_some() && branch.is_root() {
+            self.crown_heir(cx, txn);
+            branch = self.branches.get_mut(&txn).expect("an heir's abort leaves its forebear");
+        }
         let delayed = branch.delayed && may_linger;
         if branch.is_root() {
             cx.out.count("commits");
@@ -209,9 +214,10 @@ impl Branch {
     ) {
         let end =
             End { txn: self.txn, committed: aborted.is_none(), reason: aborted.map(Into::into) };
-        for member in self.members.extract_if(.., |member| now(member.style)) {
-            cx.servers.tell(cx.now, member.server, end, &mut cx.out);
+        for member in self.members.iter().filter(|member| now(member.style)) {
+            self.release(cx, member, end);
         }
+        self.members.retain(|member| !now(member.style));
     }
 }
 

@@ -6,18 +6,24 @@
 //! it is interrupted, [`watch`] notices, and [`inquiry`] asks the birth group what happened.
 //! [`forget`] trims the record of old commits. Under overload,
 //! [`window`] limits what begins, and the rest waits in the [`lobby`].
+//!
+//! Off that walk, a [`token`] carries a call over another transport, an [`heir`] goes on after a
+//! checkpoint, and a [`handover`] changes the owner.
 
 mod branch;
 mod call;
 mod early;
 mod end;
 mod forget;
+mod handover;
+mod heir;
 mod hurry;
 mod inquiry;
 mod lobby;
 mod owner;
 mod pressed;
 mod retries;
+mod token;
 mod vote;
 mod watch;
 mod window;
@@ -32,6 +38,7 @@ use self::{
     inquiry::Questions,
     lobby::Lobby,
     retries::Retries,
+    token::Bearers,
     window::Window,
     witness::Hearings,
 };
@@ -53,6 +60,7 @@ pub(crate) struct Manager {
     roots: usize,
     /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
     last_calls: FxHashMap<HostId, Stamp>,
+    bearers: Bearers,
 
     /// The last term in which this host opened; 0 until it has.
     term: u64,
@@ -205,6 +213,7 @@ impl Manager {
             (self.roots > 0, "a count of roots"),
             (!self.lobby.is_empty(), "a request to begin"),
             (!self.calls.is_empty(), "a call"),
+            (!self.bearers.is_empty(), "a token's bearer"),
             (!self.questions.is_empty(), "a question"),
             (proofs > 0, "a force or a confirmation"),
         ];
@@ -250,7 +259,9 @@ impl Manager {
     }
 
     fn has_work(&self) -> bool {
-        !(self.branches.is_empty() && self.questions.is_empty() && self.lobby.is_empty())
+        let waits =
+            !(self.questions.is_empty() && self.lobby.is_empty() && self.bearers.is_empty());
+        waits || !self.branches.is_empty()
     }
 
     fn select(&self, wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {

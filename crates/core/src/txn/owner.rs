@@ -30,7 +30,7 @@ impl Manager {
             self.lobby.expire(cx.now, |applicant| {
                 cx.out.count("begins_refused");
                 let abort = Abort::new(Reason::Overload, "the hosts are too busy");
-                refuse(cx, applicant.session, applicant.begin, abort);
+                refuse(cx, applicant.session, applicant.begin.tag, abort);
             });
         }
         while let Some(turn) = self.retries.poll(cx.now) {
@@ -40,7 +40,7 @@ impl Manager {
                 }
                 Turn::GiveUp(session, begin, abort) => {
                     cx.out.count("retries_refused");
-                    refuse(cx, session, begin, abort);
+                    refuse(cx, session, begin.tag, abort);
                 }
             }
         }
@@ -49,7 +49,7 @@ impl Manager {
         {
             match self.admit(cx, false) {
                 Ok(()) => self.start(cx, applicant),
-                Err(abort) => refuse(cx, applicant.session, applicant.begin, abort),
+                Err(abort) => refuse(cx, applicant.session, applicant.begin.tag, abort),
             }
         }
     }
@@ -59,7 +59,7 @@ impl Manager {
             self.lobby.len() + if applicant.lane.is_some() { 0 } else { self.retries.len() };
         let unfinished = self.roots + self.failed.len() + waiting;
         if let Err(abort) = self.admit(cx, unfinished >= cx.config.transactions_max) {
-            refuse(cx, applicant.session, applicant.begin, abort);
+            refuse(cx, applicant.session, applicant.begin.tag, abort);
         } else if self.lobby.is_empty() && self.window.has_room() {
             self.start(cx, applicant);
         } else {
@@ -70,8 +70,7 @@ impl Manager {
 
     fn start(&mut self, cx: &mut Context, applicant: Applicant) {
         let Applicant { session, begin, since, lane } = applicant;
-        self.last_txn += 1;
-        let txn = TxnId { birth: cx.config.host, term: self.term, sequence: self.last_txn };
+        let txn = self.next_id(cx);
         // A retry is known by its age, so no two first tries share one.
         let age = begin.age.unwrap_or_else(|| {
             self.last_age = since.0.max(self.last_age + 1);
@@ -82,7 +81,12 @@ impl Manager {
         self.branches.insert(txn, Branch { lane, ..branch });
         self.roots += 1;
         self.window.note_begin(txn);
-        cx.notify(session, Begun { tag: begin.tag, txn, age });
+        cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });
+    }
+
+    pub(super) fn next_id(&mut self, cx: &Context) -> TxnId {
+        self.last_txn += 1;
+        TxnId { birth: cx.config.host, term: self.term, sequence: self.last_txn }
     }
 
     /// Whether this host takes a new branch. It is cheapest to refuse before any lock is held.
@@ -103,22 +107,31 @@ impl Manager {
     }
 
     pub fn commit(&mut self, cx: &mut Context, session: SessionId, Commit { tag, txn }: Commit) {
+        if let Some(branch) = self.at_rest(cx, session, tag, txn) {
+            branch.role = Role::Root { owner: Some(session), commit: Some(tag) };
+            self.start_round(cx, txn, 1, false);
+        }
+    }
+
+    /// The root, if the session owns it and no call is outstanding. Otherwise answers the request.
+    pub(super) fn at_rest(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        tag: u64,
+        txn: TxnId,
+    ) -> Option<&mut Branch> {
         if let Some(abort) = self.take_failed(session, txn) {
-            return cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
+            refuse(cx, session, tag, abort);
+            return None;
         }
-        let Some(branch) = self.owned(session, txn) else {
-            let why = format!("this connection is not the owner of a running transaction {txn}");
-            return cx.refuse(session, tag, why);
+        let why = match self.owned(session, txn) {
+            Some(branch) if branch.calls.is_empty() => return Some(branch),
+            Some(_) => "an owner cannot let go of a transaction while calls are outstanding".into(),
+            None => format!("this connection is not the owner of a running transaction {txn}"),
         };
-        if !branch.calls.is_empty() {
-            return cx.refuse(
-                session,
-                tag,
-                "a transaction cannot commit while calls are outstanding",
-            );
-        }
-        branch.role = Role::Root { owner: Some(session), commit: Some(tag) };
-        self.start_round(cx, txn, 1, false);
+        cx.refuse(session, tag, why);
+        None
     }
 
     pub fn cancel(&mut self, cx: &mut Context, session: SessionId, txn: TxnId) {
@@ -161,8 +174,8 @@ impl Branch {
     }
 }
 
-fn refuse(cx: &mut Context, session: SessionId, begin: Begin, abort: Abort) {
-    cx.notify(session, finished(begin.tag, Outcome::Aborted, Some(abort)));
+pub(super) fn refuse(cx: &mut Context, session: SessionId, tag: u64, abort: Abort) {
+    cx.notify(session, finished(tag, Outcome::Aborted, Some(abort)));
 }
 
 fn finished(tag: u64, outcome: Outcome, abort: Option<Abort>) -> Finished {

@@ -29,9 +29,13 @@ impl Manager {
         let is_it = |branch: &&Branch| {
             branch.stamp == prepare.branch && branch.superior() == Some(from) && !branch.doomed
         };
-        match self.branches.get(&txn).filter(is_it).map(|branch| branch.phase) {
-            Some(Phase::Voted(round)) if round >= prepare.round => {}
-            Some(Phase::Working | Phase::Voted(_)) => {
+        match self.branches.get(&txn).filter(is_it).map(|branch| (branch.phase, branch.forebear)) {
+            Some((Phase::Working, forebear)) => {
+                forebear.into_iter().for_each(|forebear| self.settle_forebear(cx, forebear));
+                prepare.heir.into_iter().for_each(|heir| self.beget(cx, txn, heir));
+                self.start_round(cx, txn, prepare.round, prepare.witnessed);
+            }
+            Some((Phase::Voted(round), _)) if round < prepare.round => {
                 self.start_round(cx, txn, prepare.round, prepare.witnessed);
             }
             Some(_) => {}
@@ -54,6 +58,7 @@ impl Manager {
         branch.deadline = branch.deadline.min(cx.now + VOTING_TIME + slack);
         branch.since = cx.now;
         branch.late = true;
+        let heir = branch.heir.as_ref().filter(|_| round == 1).map(|heir| heir.named);
         for subordinate in &mut branch.subordinates {
             subordinate.state = Asking::Asked;
             let Subordinate { host, stamp, .. } = *subordinate;
@@ -61,7 +66,7 @@ impl Manager {
             let hearing = incarnation.and_then(|it| self.hearings.open(cx, txn, host, it));
             let witnessed = hearing.is_some();
             branch.hearings.extend(hearing);
-            cx.send(host, peer::Prepare { txn, branch: stamp, round, witnessed });
+            cx.send(host, peer::Prepare { txn, branch: stamp, round, witnessed, heir });
         }
         // The root proves itself only once, after the last round.
         let owed = matches!(branch.phase, Phase::Voting(last) if last.needs_proof);
@@ -90,7 +95,12 @@ impl Manager {
         let vote = member.strength(ballot.vote());
         match (member.state, vote) {
             (Asking::Overtaken, _) => member.state = Asking::NotYet,
-            (_, Vote::ReadOnly) => branch.members.retain(|member| member.server != server),
+            (_, Vote::ReadOnly) => {
+                let reader = branch.members.extract_if(.., |member| member.server == server).next();
+                if let Some(reader) = reader.filter(|reader| reader.bequeaths) {
+                    branch.release(cx, &reader, End { txn, committed: false, reason: None });
+                }
+            }
             _ => member.state = Asking::Answered,
         }
         branch.strongest = branch.strongest.max(vote);
@@ -239,18 +249,14 @@ impl Branch {
             member.state = Asking::Answered;
             match (member.style, member.offer.take().map(|offer| member.strength(offer))) {
                 (Style::Immediate, _) | (Style::TwoPhase, Some(Vote::ReadOnly)) => {
-                    cx.servers.tell(
-                        cx.now,
-                        member.server,
-                        End { txn, committed: false, reason: None },
-                        &mut cx.out,
-                    );
+                    self.release(cx, member, End { txn, committed: false, reason: None });
                     return false;
                 }
                 (Style::TwoPhase, Some(vote)) => self.strongest = self.strongest.max(vote),
                 (Style::TwoPhase, None) => {
                     member.state = Asking::Asked;
-                    cx.notify(session, local::Prepare { txn });
+                    let keep_locks = member.bequeaths.then_some(true);
+                    cx.notify(session, local::Prepare { txn, keep_locks });
                 }
                 _ => {}
             }

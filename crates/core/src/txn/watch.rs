@@ -38,6 +38,7 @@ impl Manager {
     pub(super) fn watch(&mut self, cx: &mut Context) {
         self.watch_at = cx.now + WATCH_INTERVAL;
         self.expire_questions(cx);
+        self.watch_issuers(cx);
         let now = cx.now;
         let looks_at_all = self.watch_settled_at <= now;
         if looks_at_all {

@@ -271,7 +271,10 @@ impl Stage {
     ) -> (Process, Vec<TxnId>) {
         let server = Process { name, ..self.owner(host) };
         let (style, ends_can_wait) = (style.into(), Some(name == PATIENT));
-        self.ask(server, local::Attach { tag: 1, name: name.into(), style, ends_can_wait });
+        self.ask(
+            server,
+            local::Attach { tag: 1, name: name.into(), style, ends_can_wait, can_bequeath: None },
+        );
         let attached = hears!(self, server, Attached);
         self.next_lsns.insert(server.session, attached.next);
         (server, attached.in_doubt)

@@ -67,6 +67,16 @@ impl State {
         }
     }
 
+    fn expect(&mut self, permit: Option<OwnedSemaphorePermit>) -> (u64, oneshot::Receiver<Notice>) {
+        let (answer, asked) = oneshot::channel();
+        let tag = TAG_FIRST + self.asked;
+        self.asked += 1;
+        if !self.closed {
+            self.questions.insert(tag, Question { answer, _permit: permit });
+        }
+        (tag, asked)
+    }
+
     /// Takes an answer whose asker has gone. A transaction would wait for its owner for ever.
     fn discard(&mut self, answer: Notice) {
         if let Notice::Begun(begun) = answer {
@@ -126,15 +136,16 @@ impl Link {
         permit: Option<OwnedSemaphorePermit>,
         request: impl FnOnce(u64) -> R,
     ) -> Asked {
-        let (answer, asked) = oneshot::channel();
         let mut state = self.state();
-        if !state.closed {
-            let tag = TAG_FIRST + state.asked;
-            state.asked += 1;
-            state.questions.insert(tag, Question { answer, _permit: permit });
-            state.send(&request(tag).into());
-        }
-        Asked { link: self.clone(), answer: asked }
+        let (tag, answer) = state.expect(permit);
+        state.send(&request(tag).into());
+        Asked { link: self.clone(), answer }
+    }
+
+    /// A new tag and its future answer, for a request that is yet to be sent.
+    pub fn expect(&self, permit: Option<OwnedSemaphorePermit>) -> (u64, Asked) {
+        let (tag, answer) = self.state().expect(permit);
+        (tag, Asked { link: self.clone(), answer })
     }
 
     /// Makes the socket take a turn, unless it is taking one.
@@ -234,6 +245,10 @@ impl Socket {
     fn deliver(&mut self, notice: Notice) {
         let question = tag_of(&notice).and_then(|tag| lock(&self.state).questions.remove(&tag));
         let Some(question) = question else { return self.notices.push_back(notice) };
+        if let Notice::Invoke(_) = notice {
+            // It answers a Redeem, and must also keep its place among the Ends.
+            self.notices.push_back(notice.clone());
+        }
         if let Err(unheard) = question.answer.send(notice) {
             lock(&self.state).discard(unheard);
         }
@@ -263,6 +278,8 @@ fn tag_of(notice: &Notice) -> Option<u64> {
         Notice::Returned(answer) => Some(answer.tag),
         Notice::Finished(answer) => Some(answer.tag),
         Notice::Known(answer) => Some(answer.tag),
+        Notice::Issued(answer) => Some(answer.tag),
+        Notice::Invoke(answer) => answer.tag,
         Notice::Attached(answer) => Some(answer.tag),
         Notice::Forced(answer) => Some(answer.tag),
         Notice::Scanned(answer) => Some(answer.tag),

@@ -92,6 +92,14 @@ impl Lock {
         }
     }
 
+    /// The heir's claim has a new id, so no proof of a wait for the old holder covers it.
+    pub fn pass_on(&mut self, txn: TxnId, heir: TxnId, id: u64, reports: &mut Reports) {
+        if let Some(&strongest) = self.holders.iter().rfind(|holder| holder.txn == txn) {
+            self.let_go(txn, reports);
+            self.hold(Claim { id, txn: heir, ..strongest }, self.granted_at, reports);
+        }
+    }
+
     /// With all queues in order of age, the holder of one hot lock is near the front at the next, and
     /// does not keep its own queue waiting for the whole of that one.
     pub fn enqueue(&mut self, mut claim: Claim, ticket: Ticket) -> Place {

@@ -183,6 +183,23 @@ impl LockTable {
         }
     }
 
+    /// Gives everything that the transaction holds to one that has nothing here yet. Nobody can come
+    /// between them. Its waits stay, until [`Self::release`].
+    pub fn bequeath(&mut self, txn: TxnId, heir: TxnId) {
+        let Some(party) = self.parties.get_mut(&txn) else { return };
+        let held = std::mem::take(&mut party.held);
+        let last_granted_at = party.last_granted_at;
+        for key in &held {
+            let id = self.next_id();
+            if let Some(lock) = self.locks.get_mut(key) {
+                lock.pass_on(txn, heir, id, &mut self.reports);
+            }
+        }
+        let heir = self.parties.entry(heir).or_default();
+        heir.held.extend(held);
+        heir.last_granted_at = last_granted_at;
+    }
+
     /// The next request whose wait is over. Poll after [`Self::release`] and [`Self::cancel`].
     pub fn poll_grant(&mut self) -> Option<Grant> {
         self.grants.pop_front()

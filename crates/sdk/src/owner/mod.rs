@@ -125,11 +125,20 @@ impl Host {
     /// Begins a transaction. A retry passes the [`Caller::age`] of the first try, so that it does
     /// not lose every deadlock.
     pub async fn begin_aged(&self, age: Option<u64>) -> Result<Transaction> {
-        let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
+        let timeout_ms = self.timeout_ms();
         let deadline = Deadline::after(timeout_ms);
         let begin =
             async { Transaction::begin(self.link().await?, timeout_ms, deadline, age).await };
         deadline.bound(begin).await.map_err(Error::before_commit)
+    }
+
+    /// Becomes the owner of a transaction that a process of this host has
+    /// [handed over](Transaction::hand_over). Its deadline stays. A token is good once.
+    pub async fn take_over(&self, token: &str) -> Result<Transaction> {
+        let timeout_ms = self.timeout_ms();
+        let take_over =
+            async { Transaction::take_over(self.link().await?, token.into(), timeout_ms).await };
+        Deadline::after(timeout_ms).bound(take_over).await
     }
 
     /// What is known now of a transaction that was born on any host.
@@ -170,6 +179,10 @@ impl Host {
     /// Drops the connection, as the death of this process would. The next request makes a new one.
     pub async fn disconnect(&self) {
         self.connection.link.lock().await.close();
+    }
+
+    fn timeout_ms(&self) -> u32 {
+        self.timeout.as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     async fn link(&self) -> Result<Link> {

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId,
-    local::{Begin, Cancel, Commit, Notice},
+    local::{Begin, Begun, Cancel, Checkpoint, Commit, HandOver, Notice, Request, TakeOver},
 };
 use futures::FutureExt;
 
@@ -12,6 +12,7 @@ use super::Deadline;
 use crate::{
     Caller, Error, Result,
     link::{Link, unexpected},
+    token,
 };
 
 /// A transaction that this process owns. It makes calls like any [`Caller`], and is aborted if it
@@ -19,8 +20,9 @@ use crate::{
 #[must_use = "a transaction that is dropped is aborted"]
 pub struct Transaction {
     caller: Caller,
+    timeout_ms: u32,
     deadline: Deadline,
-    commit_sent: bool,
+    is_given_up: bool,
 }
 
 impl Transaction {
@@ -31,38 +33,82 @@ impl Transaction {
         age: Option<u64>,
     ) -> Result<Self> {
         match link.ask(|tag| Begin { tag, timeout_ms, age }).await? {
-            Notice::Begun(begun) => {
-                let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);
-                Ok(Self { caller, deadline, commit_sent: false })
-            }
+            Notice::Begun(begun) => Ok(Self::new(link, begun, timeout_ms, deadline)),
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),
         }
     }
 
+    pub(super) async fn take_over(link: Link, token: String, timeout_ms: u32) -> Result<Self> {
+        match link.ask(|tag| TakeOver { tag, token }).await? {
+            Notice::Begun(begun) => {
+                Ok(Self::new(link, begun, timeout_ms, Deadline::after(begun.timeout_ms())))
+            }
+            other => Err(unexpected(other)),
+        }
+    }
+
+    fn new(link: Link, begun: Begun, timeout_ms: u32, deadline: Deadline) -> Self {
+        let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);
+        Self { caller, timeout_ms, deadline, is_given_up: false }
+    }
+
     /// Commits, once all calls have returned. The error is [`Error::Aborted`] or
     /// [`Error::Unknown`].
     pub async fn commit(mut self) -> Result<()> {
-        self.deadline.bound(self.settle().map(Ok)).await?;
         let txn = self.id();
+        match self.give_up(|tag| Commit { tag, txn }).await? {
+            Some(Notice::Finished(it)) if it.outcome() == Outcome::Committed => Ok(()),
+            _ => Err(Error::Unknown(txn)),
+        }
+    }
+
+    /// Commits the work so far, and goes on with all its locks. The transaction that is returned has
+    /// a new id, the same age, and its whole timeout before it. The errors are those of
+    /// [`Self::commit`], and after either the locks are gone.
+    pub async fn checkpoint(mut self) -> Result<Self> {
+        let (txn, timeout_ms) = (self.id(), self.timeout_ms);
+        match self.give_up(|tag| Checkpoint { tag, txn, timeout_ms }).await? {
+            Some(Notice::Begun(heir)) => {
+                Ok(Self::new(self.link.clone(), heir, timeout_ms, Deadline::after(timeout_ms)))
+            }
+            _ => Err(Error::Unknown(txn)),
+        }
+    }
+
+    /// Gives the transaction up, once all calls have returned, for a token that another process of
+    /// this host passes to [`crate::Host::take_over`]. This one may exit. If nobody takes it over,
+    /// it keeps its locks until its deadline. After an error it never commits.
+    pub async fn hand_over(mut self) -> Result<String> {
+        let (txn, secret) = (self.id(), token::new_secret()?);
+        match self.give_up(|tag| HandOver { tag, txn, secret }).await? {
+            Some(Notice::Issued(issued)) => Ok(issued.token),
+            _ => Err(Abort::new(Reason::Failure, "the daemon gave no token for it").into()),
+        }
+    }
+
+    /// Makes the owner's last request. The error is a sure abort, and `None` is no answer.
+    async fn give_up<R: Into<Request>>(
+        &mut self,
+        request: impl FnOnce(u64) -> R,
+    ) -> Result<Option<Notice>> {
+        self.deadline.bound(self.settle().map(Ok)).await?;
         if self.link.is_closed() {
             return Err(Error::Disconnected("the connection closed".into()).before_commit());
         }
         if self.deadline.has_passed() {
             return Err(Deadline::error());
         }
-        self.commit_sent = true;
-        match self.deadline.bound(self.link.ask(|tag| Commit { tag, txn })).await {
-            Ok(Notice::Finished(finished)) => match finished.outcome() {
-                Outcome::Committed => Ok(()),
-                Outcome::Aborted => Err(finished.abort.unwrap_or_default().into()),
-                Outcome::Undecided | Outcome::Forgotten => Err(Error::Unknown(txn)),
-            },
+        self.is_given_up = true;
+        match self.deadline.bound(self.link.ask(request)).await {
+            Ok(Notice::Finished(finished)) if finished.outcome() == Outcome::Aborted => {
+                Err(finished.abort.unwrap_or_default().into())
+            }
             Err(Error::Refused(why)) => {
-                self.commit_sent = false;
+                self.is_given_up = false;
                 Err(Error::veto(why))
             }
-            _ => Err(Error::Unknown(txn)),
+            answer => Ok(answer.ok()),
         }
     }
 
@@ -80,7 +126,7 @@ impl Deref for Transaction {
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        if !self.commit_sent {
+        if !self.is_given_up {
             self.link.send(Cancel { txn: self.id() });
         }
     }

@@ -5,21 +5,24 @@
 //! daemon, because the daemon takes a lost connection for the server's crash.
 
 mod alarm;
+mod door;
 mod handlers;
 mod log;
 mod reconnect;
 mod waits;
 
-use std::{convert::Infallible, path::Path, task::Poll};
+use std::{convert::Infallible, ops::Deref, path::Path, sync::Arc, task::Poll};
 
 use amalgam_wire::{
     CallResult, HostId, Style, TxnId, Vote,
-    local::{Attach, Notice, Ready, Reply, Welcome},
+    local::{Attach, Bequeath, Notice, Ready, Reply, Welcome},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 
-pub(crate) use self::{alarm::Alarm, handlers::Handlers, reconnect::keep_connected};
+pub(crate) use self::{alarm::Alarm, door::Hall, handlers::Handlers, reconnect::keep_connected};
 pub use self::{
+    door::Door,
     log::{Log, Scan},
     waits::{Waiting, Waits},
 };
@@ -30,7 +33,11 @@ use crate::{
 
 /// A server. Its methods run concurrently on the task that called [`serve`], and start in the order
 /// in which the daemon asked for them. Which of them are used depends on its [`Style`].
-pub trait Server: Sync {
+pub trait Server: Send + Sync {
+    /// Whether a two-phase server implements [`Self::bequeath`]. If not, a transaction that has used
+    /// it aborts at its [checkpoint](crate::Transaction::checkpoint).
+    const CAN_BEQUEATH: bool = false;
+
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
 
@@ -57,6 +64,18 @@ pub trait Server: Sync {
     /// them, in another process, must look afresh now.
     fn refresh_waits(&self) -> impl Future<Output = ()> + Send {
         async {}
+    }
+
+    /// In place of [`Self::end`], after a transaction's checkpoint. Its locks go to `heir`, which
+    /// must have them before this first waits, and which will be asked to vote even if it never calls.
+    /// `committed` is false for a reader, which comes here too: see [`Caller::keeps_locks`].
+    fn bequeath(
+        &self,
+        txn: TxnId,
+        committed: bool,
+        _heir: TxnId,
+    ) -> impl Future<Output = ()> + Send {
+        self.end(txn, committed)
     }
 
     /// The server's records take too much room: write a checkpoint, force it, and move the tail.
@@ -118,28 +137,66 @@ pub async fn serve<S: Server, F>(
 where
     F: Future<Output = Result<S>>,
 {
-    let recover = &recover;
-    let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
-        let attach =
-            |tag| Attach { tag, name: name.to_owned(), style: style.into(), ends_can_wait: None };
-        let attached = match socket.run_until(link.ask(attach)).await? {
-            Notice::Attached(attached) => attached,
-            other => return Err(unexpected(other)),
-        };
-        let alarm = Alarm::new();
-        let waits = Waits::new(link.clone(), alarm.clock());
-        let log = Log::new(link.clone(), &attached);
-        let in_doubt = attached.in_doubt;
-        let start = Start { host: welcome.host, log, in_doubt, waits: waits.clone() };
-        let server = socket.run_until(recover(start)).await?;
-        link.send(Ready {});
-        run(&server, link, socket, waits, alarm).await
-    };
-    keep_connected(socket.as_ref(), session).await
+    Door::<Visit<S>>::new().serve(socket, name, style, recover).await
 }
 
-async fn run(
-    server: &impl Server,
+/// What the work behind a [`Server`]'s door is given. It is also a [`Caller`].
+pub struct Visit<S> {
+    /// The server, as it was made for the connection that the transaction has joined.
+    pub server: Arc<S>,
+    txn: Caller,
+}
+
+impl<S> Clone for Visit<S> {
+    fn clone(&self) -> Self {
+        Self { server: self.server.clone(), txn: self.txn.clone() }
+    }
+}
+
+impl<S> Deref for Visit<S> {
+    type Target = Caller;
+
+    fn deref(&self) -> &Caller {
+        &self.txn
+    }
+}
+
+impl<S: Server> Door<Visit<S>> {
+    /// Like [`serve`], and work may also come in by this door.
+    pub async fn serve<F>(
+        &self,
+        socket: impl AsRef<Path>,
+        name: &str,
+        style: Style,
+        recover: impl Fn(Start) -> F,
+    ) -> Result<Infallible>
+    where
+        F: Future<Output = Result<S>>,
+    {
+        let recover = &recover;
+        let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
+            let (name, style, can_bequeath) = (name.into(), style.into(), Some(S::CAN_BEQUEATH));
+            let attach = |tag| Attach { tag, name, style, ends_can_wait: None, can_bequeath };
+            let attached = match socket.run_until(link.ask(attach)).await? {
+                Notice::Attached(attached) => attached,
+                other => return Err(unexpected(other)),
+            };
+            let alarm = Alarm::new();
+            let waits = Waits::new(link.clone(), alarm.clock());
+            let log = Log::new(link.clone(), &attached);
+            let in_doubt = attached.in_doubt;
+            let start = Start { host: welcome.host, log, in_doubt, waits: waits.clone() };
+            let server = Arc::new(socket.run_until(recover(start)).await?);
+            link.send(Ready {});
+            run(&server, self.open(&link), link, socket, waits, alarm).await
+        };
+        keep_connected(socket.as_ref(), session).await
+    }
+}
+
+async fn run<S: Server>(
+    server: &Arc<S>,
+    hall: Hall<Visit<S>>,
     link: Link,
     mut socket: Socket,
     waits: Waits,
@@ -151,18 +208,27 @@ async fn run(
             match notice {
                 Notice::Invoke(invoke) => {
                     let txn = Caller::for_handler(link.clone(), &invoke);
-                    let reply = server.handle(txn.clone(), invoke.payload);
+                    let reply = match invoke.tag {
+                        None => server.handle(txn.clone(), invoke.payload).left_future(),
+                        Some(tag) => {
+                            let visit = Visit { server: server.clone(), txn: txn.clone() };
+                            hall.admit(tag, visit).right_future()
+                        }
+                    };
                     handlers.answer(invoke.call, txn, reply, move || server.offer(invoke.txn));
                 }
                 Notice::Prepare(prepare) => {
-                    let txn = Caller::for_voter(link.clone(), prepare.txn);
+                    let txn = Caller::for_voter(link.clone(), &prepare);
                     handlers.vote(txn.clone(), server.vote(txn));
                 }
                 Notice::End(end) => {
                     handlers.stop(end.txn);
                     handlers.run(server.end(end.txn, end.committed));
                 }
-                Notice::CheckpointWanted(_) => handlers.run(checkpoint(server)),
+                Notice::Bequeath(Bequeath { txn, committed, heir }) => {
+                    handlers.run(server.bequeath(txn, committed, heir));
+                }
+                Notice::CheckpointWanted(_) => handlers.run(checkpoint(&**server)),
                 Notice::Deadlock(notice) => {
                     // An earlier notice may have ended a wait, and the answer must show that.
                     handlers.poll(context);

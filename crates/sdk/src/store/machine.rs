@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     Abort, Lsn, Reason, Style, TxnId, Vote,
-    local::{Attach, Attached, Ballot, Invoke, Notice, Ready, Request, Scan, Scanned},
+    local::{Attach, Attached, Ballot, Bequeath, Invoke, Notice, Ready, Request, Scan, Scanned},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -95,7 +95,8 @@ impl Machine {
     /// An empty store, whose first request attaches as `name`.
     pub fn new(name: &str, durability: Durability) -> Self {
         let (name, style) = (name.to_owned(), Style::TwoPhase.into());
-        let attach = Attach { tag: TAG, name, style, ends_can_wait: Some(true) };
+        let attach =
+            Attach { tag: TAG, name, style, ends_can_wait: Some(true), can_bequeath: Some(true) };
         Self {
             durability,
             phase: Phase::Attaching,
@@ -114,8 +115,9 @@ impl Machine {
             Notice::Attached(attached) => self.attach(attached)?,
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
-            Notice::Prepare(prepare) => self.vote(prepare.txn),
+            Notice::Prepare(prepare) => self.vote(prepare.txn, prepare.keep_locks()),
             Notice::End(end) => self.end(end.txn, end.committed),
+            Notice::Bequeath(bequest) => self.bequeath(bequest),
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),
             Notice::CheckpointWanted(_) => match &mut self.phase {
                 Phase::Recovering(recovery) => recovery.checkpoint_wanted = true,
@@ -292,11 +294,12 @@ impl Machine {
         part.voted = false;
     }
 
-    fn vote(&mut self, txn: TxnId) {
+    fn vote(&mut self, txn: TxnId, keep_locks: bool) {
         let part = self.parts.entry(txn).or_default();
         (part.late, part.voted) = (true, true);
         let vote = part.vote(self.durability);
         match vote {
+            Vote::ReadOnly if keep_locks => {}
             Vote::Abort | Vote::ReadOnly => self.end(txn, false),
             _ => self.writer.write_redo(txn, &mut part.redo, &mut self.requests),
         }
@@ -310,6 +313,12 @@ impl Machine {
         }
         self.writer.retire(&part.redo);
         self.locks.release(txn);
+    }
+
+    fn bequeath(&mut self, &Bequeath { txn, committed, heir }: &Bequeath) {
+        self.parts.entry(heir).or_default();
+        self.locks.bequeath(txn, heir);
+        self.end(txn, committed);
     }
 
     fn give_turn(&mut self) {

@@ -26,6 +26,7 @@ use std::{
 
 use amalgam_wire::local::{Invoke, Notice};
 use bytes::Bytes;
+use futures::FutureExt;
 
 use self::access::Shared;
 pub use self::{
@@ -37,7 +38,7 @@ pub use self::{
 use crate::{
     Caller, Result,
     link::{Link, Socket, lock},
-    server::{Alarm, Handlers, keep_connected},
+    server::{Alarm, Door, Hall, Handlers, keep_connected},
 };
 
 /// `None` deletes.
@@ -66,11 +67,29 @@ pub async fn serve<F>(
 where
     F: Future<Output = Result<Bytes>> + Send,
 {
-    let session = |link, socket, _| run(link, socket, Machine::new(name, durability), &handler);
-    keep_connected(socket.as_ref(), session).await
+    Door::<Access>::new().serve(socket, name, durability, handler).await
+}
+
+impl Door<Access> {
+    /// Like [`serve`], and work may also come in by this door.
+    pub async fn serve<F>(
+        &self,
+        socket: impl AsRef<Path>,
+        name: &str,
+        durability: Durability,
+        handler: impl Fn(Access, Bytes) -> F,
+    ) -> Result<Infallible>
+    where
+        F: Future<Output = Result<Bytes>> + Send,
+    {
+        let session =
+            |link, socket, _| run(self, link, socket, Machine::new(name, durability), &handler);
+        keep_connected(socket.as_ref(), session).await
+    }
 }
 
 async fn run<F>(
+    door: &Door<Access>,
     link: Link,
     mut socket: Socket,
     machine: Machine,
@@ -81,7 +100,8 @@ where
 {
     let alarm = Alarm::new();
     let shared = Arc::new(Mutex::new(Shared::new(machine, alarm.clock())));
-    let mut driver = Driver { link, shared, handlers: Handlers::default(), alarm };
+    let mut driver =
+        Driver { link, door, hall: None, shared, handlers: Handlers::default(), alarm };
     let turn = socket.run(|context, notices| match driver.turn(context, notices, &handler) {
         Ok(()) => Poll::Pending,
         Err(error) => Poll::Ready(error),
@@ -91,6 +111,9 @@ where
 
 struct Driver<'a> {
     link: Link,
+    door: &'a Door<Access>,
+    /// Once the store has recovered.
+    hall: Option<Hall<Access>>,
     shared: Arc<Mutex<Shared>>,
     handlers: Handlers<'a>,
     alarm: Alarm,
@@ -119,6 +142,9 @@ impl<'a> Driver<'a> {
         self.handlers.poll(context);
         let mut shared = lock(&self.shared);
         shared.flush(&self.link);
+        if self.hall.is_none() && shared.machine.is_serving() {
+            self.hall = Some(self.door.open(&self.link));
+        }
         self.alarm.set(shared.machine.wake_at(), context);
         if shared.machine.has_backlog() {
             context.waker().wake_by_ref();
@@ -132,7 +158,10 @@ impl<'a> Driver<'a> {
     {
         let caller = Caller::for_handler(self.link.clone(), &invoke);
         let access = Access::new(caller.clone(), self.shared.clone());
-        let reply = handler(access.clone(), invoke.payload);
+        let reply = match invoke.tag.zip(self.hall.as_ref()) {
+            None => handler(access.clone(), invoke.payload).left_future(),
+            Some((tag, hall)) => hall.admit(tag, access.clone()).right_future(),
+        };
         let voter = access.clone();
         let reply = async move { reply.await.map_err(|error| access.escalate(error)) };
         self.handlers.answer(invoke.call, caller, reply, move || voter.offer());

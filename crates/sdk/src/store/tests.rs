@@ -120,7 +120,7 @@ impl Rig {
     }
 
     fn vote(&mut self, txn: u64) -> Vote {
-        self.tell(Prepare { txn: id(txn) });
+        self.tell(Prepare { txn: id(txn), keep_locks: None });
         self.voted[&id(txn)]
     }
 

@@ -43,6 +43,7 @@ impl Diary {
             name: service.name().into(),
             style: service.style().into(),
             ends_can_wait: None,
+            can_bequeath: None,
         });
     }
 

@@ -174,7 +174,7 @@ impl Server {
             return;
         }
         if let Some(store) = &mut self.store {
-            store.handle(&Prepare { txn }.into(), cx);
+            store.handle(&Prepare { txn, keep_locks: None }.into(), cx);
         }
     }
 
@@ -236,6 +236,7 @@ impl Actor for Server {
                 name: self.service.name().into(),
                 style: style.into(),
                 ends_can_wait: None,
+                can_bequeath: None,
             }),
         }
         self.drive_store(cx);

@@ -1,0 +1,177 @@
+//! The callee's end of a call that travels by a transport of its own.
+
+use std::{
+    convert::Infallible,
+    path::Path,
+    sync::{Arc, Mutex},
+    task::Poll,
+};
+
+use amalgam_wire::{
+    Abort, Reason,
+    local::{Notice, Redeem},
+};
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::{Handlers, keep_connected};
+use crate::{
+    Caller, Error, Result,
+    link::{Link, Socket, lock, unexpected},
+};
+
+/// A way into a server for work that comes with a token instead of a call. Clones are cheap.
+///
+/// `T` is what the work is given, and chooses the `serve` that must be running: a [`Caller`] for a
+/// process that only calls others, [`crate::store::Access`] for a store, or a [`super::Visit`] for a
+/// [`super::Server`].
+pub struct Door<T>(Arc<Mutex<Option<Hall<T>>>>);
+
+/// The work that waits on one connection for its tokens to be checked, by the tag of its Redeem.
+pub(crate) struct Hall<T> {
+    link: Link,
+    waiting: Arc<Mutex<FxHashMap<u64, Work<T>>>>,
+}
+
+type Work<T> = Box<dyn FnOnce(T) -> BoxFuture<'static, Result<Bytes>> + Send>;
+
+impl<T> Door<T> {
+    /// A door with nothing behind it yet.
+    pub fn new() -> Self {
+        Self(Arc::default())
+    }
+
+    /// Whether its server is connected to the daemon and has recovered.
+    pub fn is_open(&self) -> bool {
+        lock(&self.0).as_ref().is_some_and(|hall| !hall.link.is_closed())
+    }
+
+    /// Redeems a token, and runs `work` as a handler of the server: on its task, to its end even if
+    /// this future is dropped, and with the same meaning for its errors.
+    ///
+    /// `work` does not run if the token is no good, which is [`Error::Refused`], or cannot be checked
+    /// now, which is [`Error::Aborted`] or [`Error::Disconnected`].
+    pub async fn enter<R, F>(
+        &self,
+        token: &str,
+        work: impl FnOnce(T) -> F + Send + 'static,
+    ) -> Result<R>
+    where
+        R: Send + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        let hall = lock(&self.0).clone();
+        let hall = hall.ok_or_else(|| Error::Disconnected("the server has not started".into()))?;
+        let (finish, finished) = oneshot::channel();
+        let work = move |given| {
+            let reply = work(given).map(|result| {
+                let reply = result.as_ref().map(|_| Bytes::new()).map_err(Error::clone);
+                _ = finish.send(result);
+                reply
+            });
+            reply.boxed()
+        };
+        let (tag, admitted) = hall.link.expect(None);
+        lock(&hall.waiting).insert(tag, Box::new(work));
+        let _leaving = Leaving { hall: &hall, tag };
+        hall.link.send(Redeem { tag, token: token.to_owned() });
+        match admitted.await? {
+            Notice::Invoke(_) => finished.await.unwrap_or_else(|_| Err(cut_short())),
+            Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Runs `work` behind this door for a transaction that this process is already in, as its owner
+    /// or as another server's handler. No message leaves the host.
+    pub async fn join<R, F>(
+        &self,
+        txn: &Caller,
+        work: impl FnOnce(T) -> F + Send + 'static,
+    ) -> Result<R>
+    where
+        R: Send + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        let enter = |token: String| async move { self.enter(&token, work).await };
+        txn.carry(enter, |_, _| true).await?.map_err(Error::before_commit)
+    }
+
+    /// The server is ready on a new connection.
+    pub(crate) fn open(&self, link: &Link) -> Hall<T> {
+        let hall = Hall { link: link.clone(), waiting: Arc::default() };
+        *lock(&self.0) = Some(hall.clone());
+        hall
+    }
+}
+
+impl Door<Caller> {
+    /// Serves as a stateless server that has no name, through any number of restarts of the daemon.
+    /// Any number of processes on a host may do so.
+    pub async fn serve(&self, socket: impl AsRef<Path>) -> Result<Infallible> {
+        let session = |link: Link, mut socket: Socket, _| async move {
+            let (hall, mut handlers) = (self.open(&link), Handlers::default());
+            let turns = socket.run(|context, notices| {
+                for notice in notices.drain(..) {
+                    let Notice::Invoke(invoke) = notice else {
+                        return Poll::Ready(unexpected(notice));
+                    };
+                    let txn = Caller::for_handler(link.clone(), &invoke);
+                    let reply = hall.admit(invoke.tag(), txn.clone());
+                    handlers.answer(invoke.call, txn, reply, || None);
+                }
+                handlers.poll(context);
+                Poll::Pending
+            });
+            Err(turns.await?)
+        };
+        keep_connected(socket.as_ref(), session).await
+    }
+}
+
+impl<T> Hall<T> {
+    /// The handler for the Invoke that has this tag.
+    pub fn admit(&self, tag: u64, given: T) -> BoxFuture<'static, Result<Bytes>> {
+        let work = lock(&self.waiting).remove(&tag);
+        work.map_or_else(|| ready(Err(cut_short())).boxed(), |work| work(given))
+    }
+}
+
+/// Takes work out of the hall if it was never admitted.
+struct Leaving<'a, T> {
+    hall: &'a Hall<T>,
+    tag: u64,
+}
+
+impl<T> Drop for Leaving<'_, T> {
+    fn drop(&mut self) {
+        lock(&self.hall.waiting).remove(&self.tag);
+    }
+}
+
+fn cut_short() -> Error {
+    Abort::new(Reason::Failure, "a request was cut short").into()
+}
+
+impl<T> Default for Door<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl<T> Clone for Door<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Clone for Hall<T> {
+    fn clone(&self) -> Self {
+        Self { link: self.link.clone(), waiting: self.waiting.clone() }
+    }
+}

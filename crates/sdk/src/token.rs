@@ -1,0 +1,78 @@
+//! The caller's end of a call that travels by a transport of its own.
+
+use std::pin::pin;
+
+use amalgam_wire::{
+    Secret,
+    local::{Issue, Notice, Recall},
+};
+use bytes::Bytes;
+use futures::future::{Either, select};
+
+use crate::{
+    Caller, Error, Result,
+    link::{Link, unexpected},
+};
+
+/// The HTTP header, or gRPC metadata, in which a token goes with a request.
+pub const TOKEN_HEADER: &str = "amalgam-token";
+/// The one in which whoever redeemed the token sends it back with the response.
+pub const RECEIPT_HEADER: &str = "amalgam-receipt";
+
+impl Caller {
+    /// Makes one call over any transport. `send` takes a token to a [`crate::Door`] on any host, and
+    /// `has_receipt` says whether what came back is from behind that door.
+    ///
+    /// What `send` returned is passed on if it has a receipt, or if nobody redeemed the token, and
+    /// then nobody ever will. In any other case the transaction aborts, as it does if this future is
+    /// dropped after the token was redeemed. An abort drops `send`.
+    pub async fn carry<F: Future>(
+        &self,
+        send: impl FnOnce(String) -> F,
+        has_receipt: impl FnOnce(&F::Output, &str) -> bool,
+    ) -> Result<F::Output> {
+        let carried = async {
+            let (permit, secret) = (self.permit().await?, new_secret()?);
+            let (txn, within) = (self.id(), self.within);
+            let (returned_tag, returned) = self.link.expect(Some(permit));
+            let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
+            let issued = self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within });
+            let mut recalling = Recalling { link: &self.link, recall };
+            let token = match issued.await? {
+                Notice::Issued(issued) => issued.token,
+                other => return Err(unexpected(other)),
+            };
+            let (response, returned) = match select(returned, pin!(send(token.clone()))).await {
+                Either::Left((returned, _)) => {
+                    return Self::result_of(returned?).and(Err(Error::veto("it returned early")));
+                }
+                Either::Right(responded) => responded,
+            };
+            recalling.recall.has_receipt = has_receipt(&response, &token);
+            drop(recalling);
+            match Self::result_of(returned.await?) {
+                Ok(_) | Err(Error::Rejected(_)) => Ok(response),
+                Err(error) => Err(error),
+            }
+        };
+        self.within_deadline(carried).await.map_err(Error::before_commit)
+    }
+}
+
+/// Recalls a token however its request ends.
+struct Recalling<'a> {
+    link: &'a Link,
+    recall: Recall,
+}
+
+impl Drop for Recalling<'_> {
+    fn drop(&mut self) {
+        self.link.send(std::mem::take(&mut self.recall));
+    }
+}
+
+pub(crate) fn new_secret() -> Result<Bytes> {
+    let mut secret = Secret::default();
+    getrandom::fill(&mut secret).map_err(|error| Error::Refused(error.to_string()))?;
+    Ok(Bytes::copy_from_slice(&secret))
+}
