@@ -18,6 +18,9 @@ const HELP: &str = "\
 begin                      begin a transaction
 call HOST SERVICE REQUEST  call a service; outside a transaction, in one of its own
 commit, abort              end the transaction
+checkpoint                 commit the work so far, and go on with its locks
+hand-over                  give the transaction up, for a token
+take-over TOKEN            own a transaction that was handed over on this host
 outcome ID                 ask what became of any transaction
 services                   list this host's services
 quit                       leave, and abort what is open
@@ -112,6 +115,15 @@ impl Shell {
             }
             ["commit"] => self.take_open()?.commit().await.map(|()| "committed".to_owned())?,
             ["abort"] => self.take_open().map(|_| "aborted".to_owned())?,
+            ["checkpoint"] => {
+                let heir = self.take_open()?.checkpoint().await?;
+                format!("committed, and going on as {}", self.open.insert(heir).id())
+            }
+            ["hand-over"] => self.take_open()?.hand_over().await?,
+            ["take-over", token] => {
+                ensure!(self.open.is_none(), "commit or abort first");
+                format!("took over {}", self.open.insert(self.host.take_over(token).await?).id())
+            }
             ["outcome", txn] => {
                 format!("{:?}", self.host.outcome(txn.parse()?).await?).to_lowercase()
             }

@@ -214,8 +214,10 @@ impl Host {
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
 
             Request::Deadlock(request) => {
-                if let Some(to_detector::Kind::Report(report)) = &request.kind {
-                    txns.note_waits(report);
+                if let Some(to_detector::Kind::Report(report)) = &request.kind
+                    && let Some(server) = cx.servers.of(session)
+                {
+                    txns.note_waits(server, report);
                 }
                 let view = View { txns, servers: &cx.servers };
                 detector.handle_request(cx.now, session, request, &view, &mut cx.out);
@@ -338,6 +340,10 @@ impl Transactions for View<'_> {
 
     fn callees(&self, txn: TxnId) -> Vec<HostId> {
         self.txns.callees(txn)
+    }
+
+    fn has_joined(&self, txn: TxnId, session: SessionId) -> bool {
+        self.servers.of(session).is_some_and(|server| self.txns.has_joined(txn, server))
     }
 
     fn server_name(&self, session: SessionId) -> Option<&str> {

@@ -47,6 +47,9 @@ pub trait Transactions {
     /// The other hosts to which this one has calls outstanding for the transaction.
     fn callees(&self, txn: TxnId) -> Vec<HostId>;
 
+    /// The session is a server that the transaction has called. Nobody else may say that it waits.
+    fn has_joined(&self, txn: TxnId, session: SessionId) -> bool;
+
     /// The name of the server that a session is, if it is one.
     fn server_name(&self, session: SessionId) -> Option<&str>;
 }
@@ -200,6 +203,10 @@ impl Detector {
             Kind::AskStands(ask) => {
                 let session = queues.contains(ask.queue).then_some(ask.queue.reporter);
                 let session = session.map(|reporter| self.session(reporter));
+                let may_know = |&session: &SessionId| {
+                    ask.edges.iter().all(|edge| txns.has_joined(edge.waiter, session))
+                };
+                let session = session.filter(may_know);
                 self.confirmations.pass_on(from, topic, ask, session, &mut self.post, out);
             }
             Kind::Testimony(testimony) => {

@@ -103,10 +103,7 @@ impl Manager {
         match (self.join(cx, from, &call), call.redeems) {
             (Ok(()), None) => self.invoke(cx, call.txn, caller, &call.service, call.payload),
             (Ok(()), Some(id)) => self.invoke_bearer(cx, call.txn, caller, id),
-            (Err(abort), redeems) => {
-                redeems.into_iter().for_each(|id| self.turn_away(cx, id, abort.clone()));
-                caller.answer(cx, abort.into(), None);
-            }
+            (Err(abort), _) => caller.answer(cx, abort.into(), None),
         }
     }
 
@@ -222,8 +219,10 @@ impl Manager {
                     return self.fail_call(cx, txn, caller, lost_its_part(from));
                 }
                 None => {
-                    let state = Asking::NotYet;
-                    branch.subordinates.push(Subordinate { host: from, stamp, state, incarnation });
+                    let (state, is_late) = (Asking::NotYet, branch.late);
+                    let subordinate =
+                        Subordinate { host: from, stamp, state, incarnation, is_late };
+                    branch.subordinates.push(subordinate);
                 }
             }
         }

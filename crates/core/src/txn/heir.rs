@@ -61,7 +61,12 @@ impl Manager {
         };
         let copy = Branch {
             members: voters().map(|member| Member::new(member.server, member.style)).collect(),
-            subordinates: branch.subordinates.iter().map(unasked).collect(),
+            subordinates: branch
+                .subordinates
+                .iter()
+                .filter(|it| !it.is_late)
+                .map(unasked)
+                .collect(),
             forebear: Some(txn),
             ..Branch::new(heir.txn, stamp, branch.age, role, cx.now, deadline)
         };

@@ -14,14 +14,15 @@ use super::{
     Manager,
     branch::{Asking, Branch, Haste},
 };
-use crate::context::Context;
+use crate::{context::Context, servers::ServerId};
 
 impl Manager {
     /// A server reports the holders of a lock once somebody has waited for it for a while.
-    pub fn note_waits(&mut self, report: &Report) {
+    pub fn note_waits(&mut self, server: ServerId, report: &Report) {
         for change in &report.changes {
             if let Some(Kind::Put(claim)) = &change.kind
                 && claim.standing() == Standing::Holding
+                && self.has_joined(claim.txn, server)
             {
                 self.hurry(claim.txn);
             }

@@ -178,6 +178,13 @@ impl Manager {
         self.select(|branch| branch.members.iter().any(|member| member.server == server))
     }
 
+    /// Whether a server is being called for the transaction, or is still a member of it.
+    pub fn has_joined(&self, txn: TxnId, server: ServerId) -> bool {
+        self.branches.get(&txn).is_some_and(|branch| {
+            branch.is_calling(server) || branch.members.iter().any(|it| it.server == server)
+        })
+    }
+
     /// The transaction was born here, and its owner is still at work.
     pub fn is_active(&self, txn: TxnId) -> bool {
         let active = |branch: &Branch| branch.is_root() && branch.phase == Phase::Working;

@@ -161,13 +161,6 @@ impl Manager {
         }
     }
 
-    /// Tells a bearer that its token cannot be honoured now.
-    pub(super) fn turn_away(&mut self, cx: &mut Context, id: Stamp, abort: Abort) {
-        if let Some(Bearer { session, tag, .. }) = self.bearers.remove(&id) {
-            refuse(cx, session, tag, abort);
-        }
-    }
-
     pub(super) fn watch_issuers(&mut self, cx: &mut Context) {
         let mut is_hopeless = |bearer: &Bearer| {
             cx.now.since(bearer.since) >= ISSUER_PATIENCE

@@ -66,6 +66,7 @@ impl Manager {
             let hearing = incarnation.and_then(|it| self.hearings.open(cx, txn, host, it));
             let witnessed = hearing.is_some();
             branch.hearings.extend(hearing);
+            let heir = heir.filter(|_| !subordinate.is_late);
             cx.send(host, peer::Prepare { txn, branch: stamp, round, witnessed, heir });
         }
         // The root proves itself only once, after the last round.

@@ -3,7 +3,7 @@
 use std::{
     ops::Deref,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -14,7 +14,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step};
 use crate::{
-    Caller, Error, Result,
+    Abort, Caller, Error, Result,
     link::{Link, lock},
     locks::Mode,
     server::Offer,
@@ -54,11 +54,14 @@ struct Handler {
     caller: Caller,
     shared: Arc<Mutex<Shared>>,
     wrote: AtomicBool,
+    /// Why the store would not go on.
+    abort: OnceLock<Box<Abort>>,
 }
 
 impl Access {
     pub(super) fn new(caller: Caller, shared: Arc<Mutex<Shared>>) -> Self {
-        Self(Arc::new(Handler { caller, shared, wrote: AtomicBool::new(false) }))
+        let (wrote, abort) = Default::default();
+        Self(Arc::new(Handler { caller, shared, wrote, abort }))
     }
 
     /// Reads under a shared lock.
@@ -83,10 +86,12 @@ impl Access {
     }
 
     /// A rejection lets the transaction go on, which is safe only if the handler changed nothing.
+    /// And the store's own reason counts, whatever a handler or a web framework has made of it.
     pub(super) fn escalate(&self, error: Error) -> Error {
-        match error {
-            Error::Rejected(why) if self.0.wrote.load(Relaxed) => Error::veto(why),
-            other => other,
+        match (self.0.abort.get(), error) {
+            (Some(abort), _) => Abort::clone(abort).into(),
+            (None, Error::Rejected(why)) if self.0.wrote.load(Relaxed) => Error::veto(why),
+            (None, other) => other,
         }
     }
 
@@ -117,7 +122,10 @@ impl Access {
                 let now = shared.clock.elapsed();
                 let hurdle = match shared.machine.execute(now, self.id(), &operation) {
                     Step::Done(value) => return Ok(value),
-                    Step::Aborted(abort) => return Err(abort.into()),
+                    Step::Aborted(abort) => {
+                        self.0.abort.get_or_init(|| abort.clone().into());
+                        return Err(abort.into());
+                    }
                     Step::Wait(hurdle) => hurdle,
                 };
                 let (waiter, cleared) = oneshot::channel();

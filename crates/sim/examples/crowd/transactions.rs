@@ -72,6 +72,10 @@ impl deadlock::Transactions for View<'_> {
         out.filter(|call| call.op.host != self.host).map(|call| call.op.host.into()).collect()
     }
 
+    fn has_joined(&self, _: TxnId, _: SessionId) -> bool {
+        true
+    }
+
     fn server_name(&self, _: SessionId) -> Option<&str> {
         Some("")
     }

@@ -50,6 +50,10 @@ impl deadlock::Transactions for Branches {
         self.callees.get(&txn).cloned().unwrap_or_default()
     }
 
+    fn has_joined(&self, _: TxnId, _: SessionId) -> bool {
+        true
+    }
+
     fn server_name(&self, session: SessionId) -> Option<&str> {
         SERVERS.get(session.0 as usize).copied()
     }
