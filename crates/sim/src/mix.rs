@@ -65,6 +65,10 @@ pub struct Workload {
     pub fickle: Permille,
     pub short_deadlines: Permille,
     pub questions: Permille,
+    /// Calls that go by token.
+    pub tokens: Permille,
+    /// Stages after which the owner checkpoints or hands over.
+    pub interludes: Permille,
 }
 
 /// What goes wrong.
@@ -168,6 +172,8 @@ impl Workload {
             fickle: dice.sometimes(200),
             short_deadlines: dice.sometimes(400),
             questions: dice.sometimes(1000),
+            tokens: dice.sometimes(600),
+            interludes: dice.sometimes(400),
         }
     }
 }

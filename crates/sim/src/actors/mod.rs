@@ -1,6 +1,7 @@
 //! The processes on a host: owners and servers. They speak the local protocol to their daemon, and
 //! tell the truth what they do and hear.
 
+mod courier;
 mod diary;
 mod owner;
 mod script;
@@ -14,9 +15,11 @@ use amalgam_wire::{
     HostId, Style, TxnId,
     local::{Notice, Request},
 };
+use bytes::Bytes;
 
 pub use self::{
-    owner::Errand,
+    courier::{Address, Order, Post},
+    owner::{Baton, Errand},
     script::{Job, Jobs, LONG_DEADLINE, Script},
 };
 use crate::{dice::Dice, mix::Workload, truth::Truth, world::ProcessId};
@@ -36,6 +39,8 @@ pub enum Service {
     Delayed,
     /// Uses the log directly, and takes no calls.
     Diary,
+    /// Never attaches, so that only tokens lead to it.
+    Gateway,
 }
 
 /// What a process is started as, and started as again after it dies.
@@ -46,6 +51,8 @@ pub enum Role {
     Owner,
     /// Runs one errand, and is done.
     Messenger(Errand),
+    /// Takes one transaction over, and tries to again in every life.
+    Successor(Baton),
 }
 
 /// One life of a process.
@@ -54,6 +61,7 @@ pub trait Actor {
     fn connected(&mut self, cx: &mut Context);
     fn notice(&mut self, notice: Notice, cx: &mut Context);
     fn timer(&mut self, token: u64, cx: &mut Context);
+    fn receive(&mut self, _post: Post, _cx: &mut Context) {}
     /// It has lost its daemon, or is about to die.
     fn disconnected(&mut self, cx: &mut Context);
     /// The transactions whose end it is owed within a bounded time, each with since when.
@@ -84,11 +92,14 @@ pub enum Deed {
     /// It is dropped if the connection ends first.
     Timer(Duration, u64),
     Count(&'static str, u64),
+    Post(Address, Post),
+    /// Starts another process on its machine.
+    Spawn(Role),
     Die,
 }
 
 impl Service {
-    pub const OPTIONAL: [Self; 7] = [
+    pub const OPTIONAL: [Self; 8] = [
         Self::Bills,
         Self::Names,
         Self::Stateless,
@@ -96,6 +107,7 @@ impl Service {
         Self::Standard,
         Self::Delayed,
         Self::Diary,
+        Self::Gateway,
     ];
 
     pub fn name(self) -> &'static str {
@@ -108,6 +120,7 @@ impl Service {
             Self::Standard => "standard",
             Self::Delayed => "delayed",
             Self::Diary => "diary",
+            Self::Gateway => "gateway",
         }
     }
 
@@ -118,7 +131,7 @@ impl Service {
     pub fn style(self) -> Style {
         match self {
             Self::Stock | Self::Bills | Self::Names => Style::TwoPhase,
-            Self::Stateless | Self::Diary => Style::Stateless,
+            Self::Stateless | Self::Diary | Self::Gateway => Style::Stateless,
             Self::Immediate => Style::Immediate,
             Self::Standard => Style::Standard,
             Self::Delayed => Style::Delayed,
@@ -133,6 +146,7 @@ impl Role {
             Self::Server(service) => Box::new(server::Server::new(*service)),
             Self::Owner => Box::new(owner::Owner::new(None)),
             Self::Messenger(errand) => Box::new(owner::Owner::new(Some(errand.clone()))),
+            Self::Successor(baton) => Box::new(owner::Owner::succeeding(baton.clone())),
         }
     }
 
@@ -141,6 +155,7 @@ impl Role {
             Self::Server(service) => service.name(),
             Self::Owner => "owner",
             Self::Messenger(_) => "messenger",
+            Self::Successor(_) => "successor",
         }
     }
 }
@@ -152,6 +167,10 @@ impl Context<'_> {
 
     fn after(&mut self, delay: Duration, token: u64) {
         self.deeds.push(Deed::Timer(delay, token));
+    }
+
+    fn draw_secret(&mut self) -> Bytes {
+        [self.dice.any(), self.dice.any()].iter().flat_map(|half| half.to_le_bytes()).collect()
     }
 
     fn count(&mut self, event: &'static str) {

@@ -5,16 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Outcome, Reason, TxnId,
-    local::{AskOutcome, Begin, Begun, Cancel, Commit, Finished, Known, Notice, Returned},
+    local::{
+        AskOutcome, Begin, Begun, Cancel, Checkpoint, Commit, Finished, HandOver, Known, Notice,
+        Returned, TakeOver,
+    },
 };
 
 use super::{
-    Actor, Context, Deed,
-    script::{Ending, Script, decode},
+    Actor, Context, Deed, Post, Role,
+    courier::{BY_TOKEN, Courier},
+    script::{Ending, Interlude, Script, decode},
 };
 use crate::{dice::ms, truth::require};
 
-/// The timer between transactions. Any other is the tag of a Begin, and ends that transaction.
+/// The timer between transactions. Any other is the courier's, or the tag of a Begin and the end of
+/// that transaction.
 const RESTED: u64 = 0;
 
 /// A transaction that must commit, and transactions whose outcomes must then be known.
@@ -24,7 +29,18 @@ pub struct Errand {
     pub questions: Vec<TxnId>,
 }
 
+/// A transaction that was handed over, and how far it had got.
+#[derive(Clone, Debug)]
+pub struct Baton {
+    token: String,
+    script: Script,
+    next_stage: usize,
+    next_interlude: usize,
+}
+
 pub struct Owner {
+    baton: Option<Baton>,
+    courier: Courier,
     errand: Option<Errand>,
     /// It must have a definite answer to its questions.
     insistent: bool,
@@ -41,14 +57,63 @@ struct Current {
     begun_at: Time,
     begun: Option<Begun>,
     next_stage: usize,
+    next_interlude: usize,
     calls: BTreeSet<u64>,
     commit_asked_at: Option<Time>,
+    is_handing_over: bool,
+}
+
+impl Current {
+    fn new(script: Script, tag: u64, begun_at: Time) -> Self {
+        let (begun, next_stage, next_interlude, calls, commit_asked_at, is_handing_over) =
+            Default::default();
+        Self {
+            script,
+            tag,
+            begun_at,
+            begun,
+            next_stage,
+            next_interlude,
+            calls,
+            commit_asked_at,
+            is_handing_over,
+        }
+    }
 }
 
 impl Owner {
     pub fn new(errand: Option<Errand>) -> Self {
         let (insistent, questions) = (errand.is_some(), BTreeMap::new());
-        Self { errand, insistent, tag: RESTED, current: None, retry: None, questions }
+        let (baton, courier) = Default::default();
+        Self {
+            baton,
+            courier,
+            errand,
+            insistent,
+            tag: RESTED,
+            current: None,
+            retry: None,
+            questions,
+        }
+    }
+
+    pub fn succeeding(baton: Baton) -> Self {
+        Self { baton: Some(baton), ..Self::new(None) }
+    }
+
+    fn take_over(&mut self, baton: Baton, cx: &mut Context) {
+        let (Baton { token, script, next_stage, next_interlude }, tag) = (baton, self.next_tag());
+        cx.send(TakeOver { tag, token });
+        self.current =
+            Some(Current { next_stage, next_interlude, ..Current::new(script, tag, cx.now) });
+    }
+
+    fn hand_over(&mut self, token: String, cx: &mut Context) {
+        let current = self.current.take().expect("it asked to hand over");
+        let Current { script, next_stage, next_interlude, .. } = current;
+        let baton = Baton { token, script, next_stage, next_interlude };
+        cx.deeds.push(Deed::Spawn(Role::Successor(baton)));
+        self.rest(cx);
     }
 
     fn next_tag(&mut self) -> u64 {
@@ -59,21 +124,13 @@ impl Owner {
     fn begin(&mut self, cx: &mut Context) {
         let (script, age) = match (&self.errand, self.retry.take()) {
             (Some(errand), retry) => (errand.script.clone(), retry.map(|(_, age)| age)),
-            _ if !cx.working || self.insistent => return,
+            _ if !cx.working || self.insistent || self.baton.is_some() => return,
             (None, Some((script, age))) => (script, Some(age)),
             (None, None) => (cx.jobs.draw_script(cx.workload, cx.dice), None),
         };
         let tag = self.next_tag();
         cx.send(Begin { tag, timeout_ms: script.timeout.as_millis() as u32, age });
-        self.current = Some(Current {
-            script,
-            tag,
-            begun_at: cx.now,
-            begun: None,
-            next_stage: 0,
-            calls: BTreeSet::new(),
-            commit_asked_at: None,
-        });
+        self.current = Some(Current::new(script, tag, cx.now));
         let begun = cx.truth.begun();
         if !self.insistent && !begun.is_empty() && cx.dice.chance(cx.workload.questions) {
             let txn = begun[begun.len() - cx.dice.spread(1, begun.len() as u32) as usize];
@@ -89,8 +146,17 @@ impl Owner {
 
     fn handle_begun(&mut self, begun: Begun, cx: &mut Context) {
         let current = self.current.as_mut().expect("it asked to begin");
-        cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
-        current.begun = Some(begun);
+        match (current.begun.replace(begun), &self.baton) {
+            (Some(forebear), _) => {
+                require!(cx.truth, begun.age == forebear.age, Conduct, "{begun:?} lost its age");
+                cx.truth.crown(forebear.txn, begun.txn);
+                current.commit_asked_at = None;
+            }
+            (None, Some(baton)) => cx.truth.redeem(&baton.token),
+            (None, None) => {
+                cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
+            }
+        }
         if let Ending::Cancel(delay) | Ending::Die(delay) = current.script.ending {
             cx.after(delay, current.tag);
         }
@@ -103,12 +169,25 @@ impl Owner {
         else {
             return;
         };
-        if let Some(stage) = current.script.stages.get(current.next_stage) {
+        let interlude = current.script.interludes.get(current.next_interlude);
+        if let Some(&(_, interlude)) = interlude.filter(|(done, _)| *done == current.next_stage) {
+            current.next_interlude += 1;
+            self.tag += 1;
+            if interlude == Interlude::HandOver {
+                current.is_handing_over = true;
+                let secret = cx.draw_secret();
+                return cx.send(HandOver { tag: self.tag, txn, secret });
+            }
+            current.commit_asked_at = Some(cx.now);
+            cx.truth.ask_commit(txn);
+            let timeout_ms = current.script.timeout.as_millis() as u32;
+            cx.send(Checkpoint { tag: self.tag, txn, timeout_ms });
+        } else if let Some(stage) = current.script.stages.get(current.next_stage) {
             current.next_stage += 1;
             for &job in stage {
                 self.tag += 1;
                 current.calls.insert(self.tag);
-                cx.send(cx.jobs.call(job, self.tag, txn, None));
+                self.courier.call(job, self.tag, txn, None, cx);
             }
         } else {
             self.tag += 1;
@@ -119,6 +198,7 @@ impl Owner {
     }
 
     fn handle_returned(&mut self, returned: Returned, cx: &mut Context) {
+        let returned = self.courier.complete(returned);
         let Some(current) = &mut self.current else { return };
         let Some(Begun { txn, .. }) = current.begun.filter(|_| current.calls.remove(&returned.tag))
         else {
@@ -147,7 +227,11 @@ impl Owner {
 
     fn handle_finished(&mut self, finished: Finished, cx: &mut Context) {
         let current = self.current.as_ref().expect("it asked to begin or to commit");
+        current.begun.into_iter().for_each(|begun| cx.truth.disown_heir(begun.txn));
         match (current.begun.zip(current.commit_asked_at), finished.outcome()) {
+            _ if current.is_handing_over => {
+                self.hear_abort(&finished.abort.unwrap_or_default(), cx)
+            }
             (None, _) => cx.count("sim_begins_refused"),
             (Some((begun, asked_at)), Outcome::Committed) => {
                 cx.truth.acknowledge(begun.txn);
@@ -202,7 +286,10 @@ impl Owner {
 
 impl Actor for Owner {
     fn connected(&mut self, cx: &mut Context) {
-        self.begin(cx);
+        match self.baton.clone() {
+            Some(baton) => self.take_over(baton, cx),
+            None => self.begin(cx),
+        }
     }
 
     fn notice(&mut self, notice: Notice, cx: &mut Context) {
@@ -211,25 +298,48 @@ impl Actor for Owner {
             Notice::Returned(returned) => self.handle_returned(returned, cx),
             Notice::Finished(finished) => self.handle_finished(finished, cx),
             Notice::Known(known) => self.handle_known(known, cx),
+            Notice::Issued(issued) if issued.tag >= BY_TOKEN => {
+                self.courier.handle_issued(issued, cx)
+            }
+            Notice::Issued(issued) => self.hand_over(issued.token, cx),
+            Notice::Refused(_)
+                if self.current.as_ref().is_some_and(|it| it.begun.is_none())
+                    && self.baton.is_some() =>
+            {
+                cx.count("sim_take_overs_refused");
+                self.current = None;
+            }
             other => require!(cx.truth, false, Conduct, "an owner was told {other:?}"),
         }
     }
 
     fn timer(&mut self, token: u64, cx: &mut Context) {
         match &self.current {
+            _ if token >= BY_TOKEN => self.courier.give_up(token, cx),
             None if token == RESTED => self.begin(cx),
             Some(current) if current.tag == token => match current.script.ending {
                 Ending::Die(_) => cx.deeds.push(Deed::Die),
-                _ if current.commit_asked_at.is_none() => self.cancel(cx),
+                _ if current.commit_asked_at.is_none() && !current.is_handing_over => {
+                    self.cancel(cx)
+                }
                 _ => {}
             },
             _ => {}
         }
     }
 
+    fn receive(&mut self, post: Post, cx: &mut Context) {
+        if let Post::Response { token, body } = post {
+            self.courier.handle_response(token, body, cx);
+        }
+    }
+
     fn disconnected(&mut self, cx: &mut Context) {
-        if let Some(begun) = self.current.take().and_then(|current| current.begun) {
+        // One that has been handed over to nobody lives until its deadline.
+        let current = self.current.take().filter(|current| !current.is_handing_over);
+        if let Some(begun) = current.and_then(|current| current.begun) {
             cx.truth.abandon(begun.txn);
+            cx.truth.disown_heir(begun.txn);
         }
         self.questions.clear();
     }

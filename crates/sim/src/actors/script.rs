@@ -24,6 +24,7 @@ pub type JobId = u32;
 pub struct Job {
     pub host: HostId,
     pub service: Service,
+    pub by_token: bool,
     /// Servers without a store ignore it.
     pub key: u8,
     /// If set, it replaces the value with one of this size.
@@ -55,10 +56,19 @@ pub enum Ending {
     Die(Duration),
 }
 
+/// What an owner does between two stages.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Interlude {
+    Checkpoint,
+    HandOver,
+}
+
 #[derive(Clone, Debug)]
 pub struct Script {
     /// One after the other; the calls of a stage go at once.
     pub stages: Vec<Vec<JobId>>,
+    /// Each comes once so many stages are done.
+    pub interludes: Vec<(usize, Interlude)>,
     pub timeout: Duration,
     pub ending: Ending,
 }
@@ -75,14 +85,23 @@ impl Job {
     /// Reads a cell, or writes it, and does nothing else.
     pub fn plain(host: HostId, service: Service, key: u8, writes: bool) -> Self {
         let (write_bytes, dawdle) = (writes.then_some(4), Duration::ZERO);
-        Self { host, service, key, write_bytes, dawdle, nested: Vec::new(), quirk: None }
+        let by_token = service == Service::Gateway;
+        Self { host, service, by_token, key, write_bytes, dawdle, nested: Vec::new(), quirk: None }
     }
 }
 
 impl Script {
     /// It has all the time that it needs, and commits.
     pub fn plain(stages: Vec<Vec<JobId>>) -> Self {
-        Self { stages, timeout: LONG_DEADLINE, ending: Ending::Commit }
+        Self { stages, interludes: Vec::new(), timeout: LONG_DEADLINE, ending: Ending::Commit }
+    }
+}
+
+impl std::ops::Index<JobId> for Jobs {
+    type Output = Job;
+
+    fn index(&self, id: JobId) -> &Job {
+        &self.all[id as usize]
     }
 }
 
@@ -110,7 +129,7 @@ impl Jobs {
     pub fn draw_script(&mut self, workload: &Workload, dice: &mut Dice) -> Script {
         self.room_bytes = workload.record_bytes_max;
         let stages = dice.between(1, workload.stages_max);
-        let stages = (0..stages).map(|_| self.draw_stage(workload, dice, 1)).collect();
+        let stages: Vec<_> = (0..stages).map(|_| self.draw_stage(workload, dice, 1)).collect();
         let short = dice.chance(workload.short_deadlines);
         let timeout = if short { ms(dice.spread(1, 500)) } else { LONG_DEADLINE };
         let ending = match (dice.chance(workload.fickle), dice.chance(500)) {
@@ -118,7 +137,14 @@ impl Jobs {
             (true, false) => Ending::Cancel(dice.span(us(10), ms(50))),
             (true, true) => Ending::Die(dice.span(us(10), ms(50))),
         };
-        Script { stages, timeout, ending }
+        let mut interludes = Vec::new();
+        for done in 1..=stages.len() {
+            while dice.chance(workload.interludes) {
+                let kinds = [Interlude::Checkpoint, Interlude::Checkpoint, Interlude::HandOver];
+                interludes.push((done, dice.pick(&kinds)));
+            }
+        }
+        Script { stages, interludes, timeout, ending }
     }
 
     fn draw_stage(&mut self, workload: &Workload, dice: &mut Dice, depth: u32) -> Vec<JobId> {
@@ -133,6 +159,7 @@ impl Jobs {
             service => service,
         };
         let mut job = Job::plain(host, service, dice.below(workload.keys.into()) as u8, false);
+        job.by_token |= dice.chance(workload.tokens);
         if dice.chance(workload.writes) {
             let bytes = dice.between(4, workload.value_bytes_max).min(self.room_bytes);
             self.room_bytes -= bytes;

@@ -6,17 +6,18 @@ use amalgam::{server::Offer, store::Hurdle};
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, Style, TxnId, Vote,
-    local::{Attach, Ballot, End, Invoke, Notice, Prepare, Ready, Request, Returned},
+    local::{Attach, Ballot, Bequeath, End, Invoke, Notice, Prepare, Ready, Request, Returned},
 };
 
 use super::{
-    Actor, Context, Deed, Job, Service,
+    Actor, Context, Deed, Job, Post, Service,
+    courier::{BY_TOKEN, Courier, Porter},
     script::{JobId, Quirk, decode, encode},
     store::{Setback, Store},
 };
 use crate::truth::{AccessId, Witness, require};
 
-/// The timer of the lock table. Any other is the number of a call that has dawdled enough.
+/// The timer of the lock table. Any other is the courier's, or the number of a call that has dawdled enough.
 const ALARM: u64 = 0;
 
 pub struct Server {
@@ -29,12 +30,15 @@ pub struct Server {
     /// Its own calls, by tag: the transaction, and the task unless it calls to prepare.
     calls: BTreeMap<u64, (TxnId, Option<u64>)>,
     last_tag: u64,
+    courier: Courier,
+    porter: Porter,
 }
 
 /// A transaction whose end it has yet to hear.
 struct Part {
     since: Time,
     promised: bool,
+    keep_locks: Option<bool>,
     /// What it will do when it is asked to vote.
     quirks: Vec<Quirk>,
 }
@@ -56,10 +60,14 @@ impl Server {
             tasks: BTreeMap::new(),
             calls: BTreeMap::new(),
             last_tag: 1,
+            courier: Courier::default(),
+            porter: Porter::default(),
         }
     }
 
-    fn invoke(&mut self, Invoke { call, txn, payload, .. }: Invoke, cx: &mut Context) {
+    fn invoke(&mut self, mut invoke: Invoke, cx: &mut Context) {
+        self.porter.admit(&mut invoke, cx);
+        let Invoke { call, txn, payload, .. } = invoke;
         let job = cx.jobs.named_by(&payload);
         if self.service.style() != Style::Stateless {
             self.part(txn, cx.now).quirks.extend(job.quirk);
@@ -69,7 +77,12 @@ impl Server {
     }
 
     fn part(&mut self, txn: TxnId, since: Time) -> &mut Part {
-        self.parts.entry(txn).or_insert(Part { since, promised: false, quirks: Vec::new() })
+        self.parts.entry(txn).or_insert(Part {
+            since,
+            promised: false,
+            keep_locks: None,
+            quirks: Vec::new(),
+        })
     }
 
     fn access(&mut self, call: u64, cx: &mut Context) {
@@ -110,10 +123,11 @@ impl Server {
     fn call(&mut self, job: JobId, txn: TxnId, within: Option<u64>, cx: &mut Context) {
         self.last_tag += 1;
         self.calls.insert(self.last_tag, (txn, within));
-        cx.send(cx.jobs.call(job, self.last_tag, txn, within));
+        self.courier.call(job, self.last_tag, txn, within, cx);
     }
 
-    fn handle_returned(&mut self, Returned { tag, result }: Returned, cx: &mut Context) {
+    fn handle_returned(&mut self, returned: Returned, cx: &mut Context) {
+        let Returned { tag, result } = self.courier.complete(returned);
         let Some(purpose @ (txn, within)) = self.calls.remove(&tag) else { return };
         let (accesses, abort) = match result.answer {
             Some(Answer::Reply(reply)) => (decode(&reply).collect(), None),
@@ -143,6 +157,7 @@ impl Server {
         };
         let offer = self.offer(task.txn, cx);
         cx.send(Offer::reply(call, result, offer));
+        self.porter.respond(call, encode(&task.accesses), cx);
     }
 
     /// The store always offers its vote. Other servers do not, so this one mostly does.
@@ -174,7 +189,8 @@ impl Server {
             return;
         }
         if let Some(store) = &mut self.store {
-            store.handle(&Prepare { txn, keep_locks: None }.into(), cx);
+            let keep_locks = self.parts.get(&txn).and_then(|part| part.keep_locks);
+            store.handle(&Prepare { txn, keep_locks }.into(), cx);
         }
     }
 
@@ -189,9 +205,16 @@ impl Server {
             for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
                 let result = Abort::new(Reason::Failure, "it ended during the call").into();
                 cx.send(Offer::reply(call, result, None));
+                self.porter.respond(call, encode(&[]), cx);
             }
             self.calls.retain(|_, (of, _)| *of != txn);
         }
+    }
+
+    fn bequeath(&mut self, Bequeath { txn, committed, heir }: Bequeath, cx: &mut Context) {
+        self.end(End { txn, committed, reason: None }, cx);
+        cx.truth.name_heir(txn, heir);
+        self.part(heir, cx.now);
     }
 
     fn send(&mut self, request: Request, cx: &mut Context) {
@@ -230,6 +253,7 @@ impl Server {
 impl Actor for Server {
     fn connected(&mut self, cx: &mut Context) {
         match self.service.style() {
+            _ if self.service == Service::Gateway => self.is_ready = true,
             Style::TwoPhase => self.store = Some(Store::open(self.service, cx)),
             style => cx.send(Attach {
                 tag: 1,
@@ -243,8 +267,14 @@ impl Actor for Server {
     }
 
     fn notice(&mut self, notice: Notice, cx: &mut Context) {
-        let is_ours =
-            matches!(notice, Notice::Prepare(_) | Notice::Returned(_) | Notice::Refused(_));
+        let is_ours = matches!(
+            notice,
+            Notice::Prepare(_)
+                | Notice::Returned(_)
+                | Notice::Refused(_)
+                | Notice::Issued(_)
+                | Notice::Finished(_)
+        );
         if let Some(store) = self.store.as_mut().filter(|_| !is_ours) {
             store.handle(&notice, cx);
         }
@@ -258,7 +288,14 @@ impl Actor for Server {
             }
             Notice::Invoke(invoke) => self.invoke(invoke, cx),
             Notice::Returned(returned) => self.handle_returned(returned, cx),
-            Notice::Prepare(prepare) => self.prepare(prepare.txn, cx),
+            Notice::Prepare(Prepare { txn, keep_locks }) => {
+                self.parts.entry(txn).and_modify(|part| part.keep_locks = keep_locks);
+                self.prepare(txn, cx);
+            }
+            Notice::Bequeath(bequest) => self.bequeath(bequest, cx),
+            Notice::Issued(issued) => self.courier.handle_issued(issued, cx),
+            Notice::Finished(refusal) if self.porter.turn_away(refusal.tag, cx) => {}
+            Notice::Refused(refusal) if self.porter.turn_away(refusal.tag, cx) => {}
             Notice::End(end) => self.end(end, cx),
             // The daemon has yet to notice that the last holder of the name is dead.
             Notice::Refused(refused) if refused.tag == 1 && !self.is_ready => {
@@ -273,10 +310,23 @@ impl Actor for Server {
     }
 
     fn timer(&mut self, token: u64, cx: &mut Context) {
-        if token != ALARM {
-            self.call_nested(token, cx);
+        match token {
+            ALARM => {}
+            BY_TOKEN.. => self.courier.give_up(token, cx),
+            call => self.call_nested(call, cx),
         }
         self.drive_store(cx);
+    }
+
+    fn receive(&mut self, post: Post, cx: &mut Context) {
+        match post {
+            Post::Request(order) if self.is_ready => {
+                self.last_tag += 1;
+                self.porter.receive(order, self.last_tag, cx);
+            }
+            Post::Request(_) => {}
+            Post::Response { token, body } => self.courier.handle_response(token, body, cx),
+        }
     }
 
     fn disconnected(&mut self, cx: &mut Context) {
@@ -295,6 +345,8 @@ impl Actor for Server {
             Some("is not ready".into())
         } else if let Some(txn) = self.parts.keys().next() {
             Some(format!("awaits the end of {txn}"))
+        } else if !self.porter.is_idle() {
+            Some("waits to hear of a token".into())
         } else if let Some(task) = self.tasks.values().next() {
             Some(format!("works for {}", task.txn))
         } else {

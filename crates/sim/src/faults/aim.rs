@@ -68,7 +68,7 @@ impl Moment {
     fn of(output: &Output, is_caught_up: bool) -> Option<Self> {
         Some(match output {
             Output::Message(_, message) => match message {
-                Message::Call(_) | Message::Return(_) => Self::Called,
+                Message::Call(_) | Message::Return(_) | Message::Redeem(_) => Self::Called,
                 Message::Prepare(_) => Self::VotesAsked,
                 Message::Voted(_) => Self::Voted,
                 Message::Commit(_) | Message::Stored(_) => Self::CommitSent,

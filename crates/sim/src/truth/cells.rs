@@ -111,12 +111,12 @@ impl Truth {
         let mut order = self.real_time_order();
         for Access { txn, cell, saw, .. } in accesses() {
             if let Some(saw) = saw {
-                precede(&mut order, self.cells.accesses[saw as usize].txn, txn);
+                self.precede(&mut order, self.cells.accesses[saw as usize].txn, txn);
             }
             if let Some(&next) = overwriters.get(&(cell, saw)) {
                 let lost = auditors.contains(&txn) && !auditors.contains(&next);
                 require!(self, !lost, Durability, "{cell:?} lacks what {next} committed");
-                precede(&mut order, txn, next);
+                self.precede(&mut order, txn, next);
             }
         }
         if let Some(knot) = kosaraju_scc(&order).into_iter().find(|knot| knot.len() > 1) {
@@ -129,10 +129,13 @@ impl Truth {
         let mut order = Order::default();
         let mut moments = BTreeSet::new();
         for (&txn, attempt) in self.attempts.iter().filter(|(_, attempt)| attempt.is_committed()) {
-            order.add_edge(Vertex::Moment(attempt.begun), Vertex::Txn(txn), ());
-            moments.insert(attempt.begun);
-            if let Some(acknowledged) = attempt.acknowledged {
-                order.add_edge(Vertex::Txn(txn), Vertex::Moment(acknowledged), ());
+            if attempt.forebear.is_none() {
+                order.add_edge(Vertex::Moment(attempt.begun), Vertex::Txn(txn), ());
+                moments.insert(attempt.begun);
+            }
+            let goes_on = attempt.heir.is_some_and(|heir| self.attempts[&heir].is_committed());
+            if let Some(acknowledged) = attempt.acknowledged.filter(|_| !goes_on) {
+                order.add_edge(Vertex::Txn(self.founder(txn)), Vertex::Moment(acknowledged), ());
                 moments.insert(acknowledged);
             }
         }
@@ -141,10 +144,11 @@ impl Truth {
         }
         order
     }
-}
 
-fn precede(order: &mut Order, earlier: TxnId, later: TxnId) {
-    if earlier != later {
-        order.add_edge(Vertex::Txn(earlier), Vertex::Txn(later), ());
+    fn precede(&self, order: &mut Order, earlier: TxnId, later: TxnId) {
+        let (earlier, later) = (self.founder(earlier), self.founder(later));
+        if earlier != later {
+            order.add_edge(Vertex::Txn(earlier), Vertex::Txn(later), ());
+        }
     }
 }

@@ -33,13 +33,13 @@ pub struct Attempt {
     /// The accesses whose results its owner, or a server as it voted, has seen.
     pub(super) accesses: Vec<AccessId>,
     begun_at: Time,
-    timeout: Duration,
+    pub(super) timeout: Duration,
     /// From then until its owner heard "committed".
     latency: Option<Duration>,
     /// It was born on an old copy of a host, in a term that may have closed long before.
-    stillborn: bool,
+    pub(super) stillborn: bool,
     /// When its owner asked to commit, cancelled, or was lost.
-    released_at: Option<Time>,
+    pub(super) released_at: Option<Time>,
     commit_asked: bool,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
@@ -48,6 +48,10 @@ pub struct Attempt {
     fate: Option<(bool, Witness)>,
     /// Who was told that it "aborted or changed nothing".
     denied: Option<HostId>,
+    pub(super) forebear: Option<TxnId>,
+    /// The one that its owner was given.
+    pub(super) heir: Option<TxnId>,
+    pub(super) heir_disowned_at: Option<Time>,
 }
 
 impl Attempt {
@@ -81,7 +85,8 @@ impl Truth {
 
     /// Since when the transaction's end has been up to the hosts alone.
     pub fn released_at(&self, txn: TxnId) -> Option<Time> {
-        self.attempts[&txn].released_at
+        let Attempt { released_at, forebear, .. } = self.attempts[&txn];
+        released_at.or_else(|| self.attempts[&forebear?].heir_disowned_at)
     }
 
     pub fn ask_commit(&mut self, txn: TxnId) {
@@ -200,7 +205,7 @@ impl Truth {
             || self.now.since(start) + ms(5) >= span * 9 / 10
     }
 
-    fn attempt(&mut self, txn: TxnId) -> &mut Attempt {
+    pub(super) fn attempt(&mut self, txn: TxnId) -> &mut Attempt {
         self.attempts.get_mut(&txn).expect("only transactions that owners began go round")
     }
 }

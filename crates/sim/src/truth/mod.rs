@@ -16,9 +16,15 @@ pub(crate) use require;
 mod cells;
 mod diaries;
 mod fates;
+mod heirs;
 mod waits;
 
-use std::{cell::OnceCell, collections::BTreeMap, fmt, time::Duration};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
 use amalgam_core::Time;
 use amalgam_wire::{HostId, TxnId};
@@ -92,6 +98,7 @@ pub struct Truth {
     attempts: BTreeMap<TxnId, Attempt>,
     /// The keys of `attempts`, oldest first.
     begun: Vec<TxnId>,
+    redeemed: BTreeSet<String>,
     cells: cells::Cells,
     waits: waits::Waits,
     diaries: BTreeMap<HostId, diaries::Diary>,
@@ -104,6 +111,12 @@ impl Truth {
 
     pub fn violation(&self) -> Option<&Violation> {
         self.violation.get()
+    }
+
+    /// A token has got a process into a transaction.
+    pub fn redeem(&mut self, token: &str) {
+        let is_new = self.redeemed.insert(token.into());
+        require!(self, is_new, Conduct, "the token {token} was good twice");
     }
 
     fn tick(&mut self) -> Instant {

@@ -5,6 +5,7 @@ mod clock;
 mod daemon;
 mod machine;
 mod network;
+mod post;
 mod process;
 
 use std::{collections::BTreeMap, fmt};
@@ -19,7 +20,7 @@ pub use self::{
     process::Process,
 };
 use crate::{
-    actors::{Deed, Jobs},
+    actors::{Deed, Jobs, Post},
     dice::Dice,
     faults::{Action, Nemesis},
     mix::Mix,
@@ -61,6 +62,7 @@ pub enum Event {
     Disk(MachineId, RunId, u64),
     Dial(ProcessId),
     Stir(ProcessId, SessionId, Stimulus),
+    Post(ProcessId, Post),
     Resume(ProcessId),
     Fault(Action),
 }
@@ -137,6 +139,7 @@ impl World {
             Event::Disk(machine, run, request) => self.finish_disk_work(machine, run, request),
             Event::Dial(process) => self.dial(process),
             Event::Stir(process, session, stimulus) => self.stir(process, session, stimulus),
+            Event::Post(process, post) => self.deliver_post(process, post),
             Event::Resume(process) => self.resume(process),
             Event::Fault(action) => self.act(action),
         }

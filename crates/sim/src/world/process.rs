@@ -10,7 +10,7 @@ use amalgam_wire::{
 
 use super::{Event, MachineId, ProcessId, RunId, World};
 use crate::{
-    actors::{Actor, Context, Deed, Role},
+    actors::{Actor, Context, Deed, Post, Role},
     dice::ms,
     truth::require,
     world::trace,
@@ -41,6 +41,7 @@ struct Socket {
 pub enum Stimulus {
     Notice(Notice),
     Timer(u64),
+    Post(Post),
     Closed,
 }
 
@@ -126,6 +127,12 @@ impl World {
         }
     }
 
+    pub(super) fn deliver_post(&mut self, id: ProcessId, post: Post) {
+        if let Some(session) = self.processes[id].socket.as_ref().map(|socket| socket.session) {
+            self.stir(id, session, Stimulus::Post(post));
+        }
+    }
+
     pub(super) fn resume(&mut self, id: ProcessId) {
         while self.processes[id].paused_until <= self.now()
             && let Some(stimulus) = self.processes[id].inbox.pop_front()
@@ -139,6 +146,10 @@ impl World {
                     self.run_actor(id, |actor, cx| actor.notice(notice, cx));
                 }
                 Stimulus::Timer(token) => self.run_actor(id, |actor, cx| actor.timer(token, cx)),
+                Stimulus::Post(post) => {
+                    self.trace_process(id, "receives", &post);
+                    self.run_actor(id, |actor, cx| actor.receive(post, cx));
+                }
                 Stimulus::Closed => {
                     self.hang_up(id);
                     self.agenda.after(self.dice.about(REDIAL), Event::Dial(id));
@@ -196,6 +207,8 @@ impl World {
             (Deed::Timer(delay, token), Some(session)) => {
                 self.agenda.after(delay, Event::Stir(id, session, Stimulus::Timer(token)));
             }
+            (Deed::Post(to, post), Some(_)) => self.post(to, post),
+            (Deed::Spawn(role), Some(_)) => self.add_process(self.processes[id].machine, role),
             (Deed::Die, Some(_)) => {
                 self.count("sim_owners_died", 1);
                 self.kill_process(id, self.now() + self.mix.workload.rest);

@@ -1,0 +1,41 @@
+//! Checkpoints. If an heir really has its forebear's locks, a line of them that commit is as
+//! isolated as one transaction, so the judge of serializability takes it for one.
+
+use amalgam_wire::TxnId;
+
+use super::{Attempt, Truth};
+
+impl Truth {
+    /// Somebody has heard of an heir. A server may do so before the owner.
+    pub fn name_heir(&mut self, forebear: TxnId, heir: TxnId) {
+        match self.attempts.get(&heir) {
+            Some(known) => {
+                let is_same = known.forebear == Some(forebear);
+                require!(self, is_same, Atomicity, "the id {heir} was issued twice");
+            }
+            None => {
+                let Attempt { timeout, stillborn, released_at, .. } = self.attempts[&forebear];
+                let asked_at = released_at.expect("only a checkpoint has an heir");
+                self.begin(heir, asked_at, timeout, stillborn);
+                self.attempt(heir).forebear = Some(forebear);
+            }
+        }
+    }
+
+    /// The owner hears that its checkpoint has committed.
+    pub fn crown(&mut self, forebear: TxnId, heir: TxnId) {
+        self.acknowledge(forebear);
+        self.name_heir(forebear, heir);
+        self.attempt(forebear).heir = Some(heir);
+    }
+
+    /// If the transaction has an heir, its owner will never hear of it.
+    pub fn disown_heir(&mut self, forebear: TxnId) {
+        self.attempt(forebear).heir_disowned_at = Some(self.now);
+    }
+
+    /// The first of a transaction's line.
+    pub(super) fn founder(&self, txn: TxnId) -> TxnId {
+        self.attempts[&txn].forebear.map_or(txn, |forebear| self.founder(forebear))
+    }
+}

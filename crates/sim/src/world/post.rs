@@ -1,0 +1,66 @@
+//! The applications' own transport. Unless all is well it loses requests and responses, tries again
+//! on other hosts, replays requests much later, and carries forgeries.
+
+use amalgam_wire::Token;
+
+use super::{Event, ProcessId, World, network::Network};
+use crate::{
+    actors::{Address, Order, Post, Role},
+    dice::Permille,
+};
+
+const MISHAPS: Permille = 80;
+
+impl World {
+    pub(super) fn post(&mut self, to: Address, post: Post) {
+        if let (Address::Server(_, service), Post::Request(order)) = (to, &post) {
+            while self.has_mishap() {
+                let elsewhere = Address::Server(self.dice.below(self.mix.hosts()), service);
+                let is_forged = self.dice.chance(300);
+                let copy = if is_forged { self.forge(order) } else { order.clone() };
+                let to = self.dice.pick(&[to, elsewhere]);
+                self.carry_post(to, Post::Request(copy));
+            }
+        }
+        if !self.has_mishap() {
+            self.carry_post(to, post);
+        }
+    }
+
+    fn has_mishap(&mut self) -> bool {
+        self.truth.healthy_since.is_none() && self.dice.chance(MISHAPS)
+    }
+
+    fn forge(&mut self, order: &Order) -> Order {
+        self.count("sim_tokens_forged", 1);
+        let mut token = Token::parse(&order.token).expect("a daemon wrote it");
+        token.secret[self.dice.below(16) as usize] ^= 1 << self.dice.below(8);
+        Order { token: token.to_string(), is_forged: true, ..order.clone() }
+    }
+
+    fn carry_post(&mut self, to: Address, post: Post) {
+        let mut delay = self.network.delay(&mut self.dice);
+        if self.has_mishap() {
+            delay += Network::lateness(&mut self.dice);
+        }
+        if let Some(process) = self.resolve(to) {
+            self.agenda.after(delay, Event::Post(process, post));
+        }
+    }
+
+    /// An old copy of a host gets requests too.
+    fn resolve(&mut self, address: Address) -> Option<ProcessId> {
+        let (host, service) = match address {
+            Address::Process(process) => return Some(process),
+            Address::Server(host, service) => (host, service),
+        };
+        let mut machine = self.current[host as usize];
+        if self.has_mishap() {
+            let older = self.machines[..machine].iter().rposition(|other| other.host == host);
+            machine = older.unwrap_or(machine);
+        }
+        let is_it =
+            |&id: &ProcessId| matches!(self.processes[id].role, Role::Server(it) if it == service);
+        self.machines[machine].processes.iter().copied().find(is_it)
+    }
+}
