@@ -1,0 +1,14 @@
+//! Middleware that carries a transaction over HTTP or gRPC, for axum, tonic, hyper and whatever else
+//! is made of [`tower`] services.
+//!
+//! A client wrapped in [`Carry`] sends a token with each request. A server behind a [`JoinLayer`]
+//! redeems it, and its handler finds the transaction among the request's extensions.
+//! `docs/transports.md` has examples, and says what each kind of failure leads to.
+
+mod carry;
+mod join;
+
+pub use self::{
+    carry::{Carry, cause},
+    join::{Join, JoinLayer},
+};
