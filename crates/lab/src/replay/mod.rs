@@ -12,6 +12,7 @@
 
 mod birthplace;
 mod finals;
+mod informants;
 mod machines;
 mod meter;
 mod options;

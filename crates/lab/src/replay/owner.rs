@@ -76,7 +76,8 @@ impl<'a> Owner<'a> {
             Ok(()) => attempt.outcome = Outcome::Committed,
             Err(Error::Unknown(txn)) => {
                 attempt.outcome = Outcome::Unknown;
-                attempt.resolved = Box::pin(self.worker.resolve(txn)).await;
+                let Worker { informants, run, .. } = self.worker;
+                attempt.resolved = Box::pin(informants.resolve(txn, || run.is_past_hope())).await;
                 attempt.resolved_us = attempt.resolved.map(|_| clock.now_us());
             }
             Err(error) => {

@@ -7,32 +7,25 @@ use std::{
     time::Duration,
 };
 
-use amalgam::Host;
-use amalgam_wire::TxnId;
 use anyhow::{Context, Result};
-use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 use tokio::{
     runtime::{self, Runtime},
-    sync::{OnceCell, mpsc},
-    time::{interval, timeout, timeout_at},
+    sync::mpsc,
+    time::timeout_at,
 };
 
-use super::{Run, birthplace::Birthplace, owner::Owner};
+use super::{Run, birthplace::Birthplace, informants::Informants, owner::Owner};
 use crate::{
     alarm::Alarm,
-    history::{Attempt, Outcome},
+    history::Attempt,
     trace::Transaction,
 };
 
 /// Transactions are handed to the threads ahead of their time, this many at once among them all.
 const BATCH: usize = 512;
 const BATCHES_AHEAD: usize = 64;
-
-/// How often another host is asked about an unknown outcome, and how long each may take to answer.
-const ASK_EVERY: Duration = Duration::from_millis(20);
-const ASK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A thread's connections, made before the run begins.
 pub struct Connected {
@@ -100,15 +93,8 @@ impl Feeder {
 pub struct Worker {
     pub run: Arc<Run>,
     attempts: SyncSender<Attempt>,
-    /// Every host that can be reached from here, for asking about outcomes.
-    witnesses: Vec<Witness>,
+    pub informants: Informants,
     rng: Mutex<SmallRng>,
-}
-
-struct Witness {
-    host: u16,
-    socket: PathBuf,
-    connection: OnceCell<Host>,
 }
 
 impl Connected {
@@ -122,10 +108,9 @@ impl Connected {
         load_ended: &OnceLock<()>,
     ) -> Result<()> {
         let Self { runtime, birthplaces, mut due } = self;
-        let witness = |(host, socket)| Witness { host, socket, connection: OnceCell::new() };
-        let witnesses = sockets.iter().cloned().map(witness).collect();
+        let informants = Informants::new(sockets);
         let rng = Mutex::new(SmallRng::seed_from_u64(run.clock.now_us()));
-        let worker = Arc::new(Worker { run, attempts, witnesses, rng });
+        let worker = Arc::new(Worker { run, attempts, informants, rng });
         // On the runtime's queue, owners run right after the pacer with no look at the sockets between.
         let pacer = runtime.spawn(async move {
             birthplaces.values().cloned().for_each(start_watchdog);
@@ -170,41 +155,5 @@ impl Worker {
     /// A random number from 0 to 1.
     pub fn chance(&self) -> f64 {
         self.rng.lock().unwrap_or_else(PoisonError::into_inner).random()
-    }
-
-    /// Asks other hosts until one knows, or until long after all faults are healed. No question waits for
-    /// an earlier one, since that host may be paused or cut off too.
-    pub async fn resolve(&self, txn: TxnId) -> Option<Outcome> {
-        let is_other = |witness: &&Witness| u32::from(witness.host) != txn.birth;
-        let mut others: Vec<_> = self.witnesses.iter().filter(is_other).collect();
-        if others.is_empty() {
-            others.extend(&self.witnesses);
-        }
-        let (mut ticks, mut questions) = (interval(ASK_EVERY), FuturesUnordered::new());
-        while !self.run.is_past_hope() {
-            tokio::select! {
-                Some(answer) = questions.next() => {
-                    if let Ok(Some(outcome)) = answer {
-                        return Some(outcome);
-                    }
-                }
-                _ = ticks.tick() => {
-                    let witness = others[(self.chance() * others.len() as f64) as usize];
-                    questions.push(timeout(ASK_PATIENCE, witness.ask(txn)));
-                }
-            }
-        }
-        None
-    }
-}
-
-impl Witness {
-    async fn ask(&self, txn: TxnId) -> Option<Outcome> {
-        let host = self.connection.get_or_try_init(|| Host::connect(&self.socket)).await.ok()?;
-        match host.outcome(txn).await.ok()? {
-            amalgam_wire::Outcome::Committed => Some(Outcome::Committed),
-            amalgam_wire::Outcome::Aborted => Some(Outcome::Aborted),
-            amalgam_wire::Outcome::Undecided | amalgam_wire::Outcome::Forgotten => None,
-        }
     }
 }
