@@ -30,11 +30,12 @@ struct Informant {
 }
 
 impl Informants {
-    pub fn new(sockets: &[(u16, PathBuf)]) -> Self {
+    /// `connected` gives the connections that are there already.
+    pub fn new(sockets: &[(u16, PathBuf)], connected: impl Fn(u16) -> Option<Host>) -> Self {
         let new = |(host, socket)| Informant {
             host: HostId::from(host),
             socket,
-            connection: OnceCell::new(),
+            connection: OnceCell::new_with(connected(host)),
         };
         Self(sockets.iter().cloned().map(new).collect())
     }
@@ -44,6 +45,8 @@ impl Informants {
         let others = self.0.iter().filter(|it| it.host != txn.birth || self.0.len() == 1);
         let mut others: Vec<_> = others.collect();
         others.shuffle(&mut SmallRng::seed_from_u64(u64::from(txn.birth) << 32 ^ txn.sequence));
+        // A new connection takes several turns of the recorder, which may be long ones.
+        others.sort_by_key(|it| !it.connection.initialized());
         ask_around(others.into(), |it| it.ask(txn), is_past_hope).await
     }
 }

@@ -108,7 +108,7 @@ impl Connected {
         load_ended: &OnceLock<()>,
     ) -> Result<()> {
         let Self { runtime, birthplaces, mut due } = self;
-        let informants = Informants::new(sockets);
+        let informants = Informants::new(sockets, |host| birthplaces.get(&host)?.shared().ok());
         let rng = Mutex::new(SmallRng::seed_from_u64(run.clock.now_us()));
         let worker = Arc::new(Worker { run, attempts, informants, rng });
         // On the runtime's queue, owners run right after the pacer with no look at the sockets between.
