@@ -12,7 +12,7 @@ use amalgam_wire::{
     peer::{Message, Ping},
 };
 
-use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge};
+use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge, strain::Strain};
 
 /// A peer needs no ping if it has answered in the later half of a wait, and at most this long ago.
 const FRESH_MAX: Duration = Duration::from_millis(150);
@@ -63,6 +63,7 @@ pub(crate) struct Peers {
     suspects: BTreeSet<HostId>,
     round_trip: Hedge,
     pings: Bucket,
+    lull: Duration,
 }
 
 impl Peers {
@@ -74,6 +75,7 @@ impl Peers {
             suspects: BTreeSet::new(),
             round_trip: Hedge::default(),
             pings: Bucket::full(PINGS_PER_SECOND, PINGS_SAVED_MAX),
+            lull: Duration::ZERO,
         }
     }
 
@@ -130,7 +132,7 @@ impl Peers {
 
     /// The health of a host that somebody has been waiting for since then.
     pub fn watch(&mut self, now: Time, host: HostId, since: Time) -> Health {
-        let fresh = FRESH_MAX.min(now.since(since) / 2);
+        let fresh = FRESH_MAX.min(now.since(since) / 2).max(self.lull);
         let peer = &mut self.peers[host as usize];
         peer.wanted_at = now;
         if host != self.this_host && now.since(peer.answered_at) >= fresh {
@@ -147,6 +149,15 @@ impl Peers {
     /// How long an answer may well take, of late.
     pub fn answer_time(&self) -> Duration {
         self.round_trip.delay()
+    }
+
+    pub fn note_strain(&mut self, strain: &Strain) {
+        self.lull = strain.lull(self.answer_time());
+    }
+
+    /// See [`Strain::lull`].
+    pub fn lull(&self) -> Duration {
+        self.lull
     }
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {

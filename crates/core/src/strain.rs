@@ -12,6 +12,12 @@ const LATENESS_MAX: Duration = Duration::from_millis(3);
 const SAMPLE_MAX: Duration = Duration::from_millis(12);
 const SMOOTHING: u32 = 8;
 
+/// A strained host is far behind once its answers take longer than this.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(10);
+const LULL_ROUND_TRIPS: u32 = 8;
+/// Any longer, and the loss of a host would not be dealt with in 5 s.
+const LULL_MAX: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Strain {
     lateness: Duration,
@@ -24,5 +30,12 @@ impl Strain {
 
     pub fn is_high(&self) -> bool {
         self.lateness > LATENESS_MAX
+    }
+
+    /// The least time that a host which is far behind gives anything before it counts as stuck. If
+    /// slowness passed for trouble, looking into it would take all the processor time that there is.
+    pub fn lull(&self, answer_time: Duration) -> Duration {
+        let excess = answer_time.saturating_sub(ANSWER_TIME_MAX);
+        if self.is_high() { LULL_MAX.min(excess * LULL_ROUND_TRIPS) } else { Duration::ZERO }
     }
 }

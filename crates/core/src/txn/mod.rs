@@ -249,6 +249,7 @@ impl Manager {
         if self.watch_at <= cx.now {
             let asked_for = if self.is_busy { self.watch_at } else { cx.now };
             cx.strain.note(cx.now.since(asked_for));
+            cx.peers.note_strain(&cx.strain);
             self.watch(cx);
         }
         self.start_waiting(cx);

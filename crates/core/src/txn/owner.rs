@@ -24,15 +24,17 @@ impl Manager {
         }
     }
 
-    /// Begins those whose turn has come, and refuses those that have waited too long.
+    pub(super) fn expire_lobby(&mut self, cx: &mut Context) {
+        self.lobby.expire(cx.now, |applicant| {
+            cx.out.count("begins_refused");
+            let abort = Abort::new(Reason::Overload, "the hosts are too busy");
+            refuse(cx, applicant.session, applicant.begin.tag, abort);
+        });
+    }
+
+    /// Begins those whose turn has come.
     pub(super) fn start_waiting(&mut self, cx: &mut Context) {
-        if self.window.tick(cx.now) {
-            self.lobby.expire(cx.now, |applicant| {
-                cx.out.count("begins_refused");
-                let abort = Abort::new(Reason::Overload, "the hosts are too busy");
-                refuse(cx, applicant.session, applicant.begin.tag, abort);
-            });
-        }
+        self.window.tick(cx.now, cx.peers.lull());
         while let Some(turn) = self.retries.poll(cx.now) {
             match turn {
                 Turn::Go(session, begin, lane) => {

@@ -43,6 +43,7 @@ impl Manager {
         let looks_at_all = self.watch_settled_at <= now;
         if looks_at_all {
             self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
+            self.expire_lobby(cx);
         }
         let is_due = |branch: &Branch| {
             branch.deadline <= now
@@ -127,6 +128,9 @@ impl Branch {
     /// Whether it is time to ask for the outcome, and if so, whether to ask the guardians too.
     fn inquiry_due(&mut self, cx: &mut Context) -> Option<bool> {
         let is_quiet = cx.peers.watch(cx.now, self.txn.birth, self.since) != Health::Fine;
+        if self.inquiry.unanswered > 0 && cx.now.since(self.inquiry.at) < cx.peers.lull() / 2 {
+            return None;
+        }
         let widely = is_quiet || self.inquiry.unanswered > 0;
         let interval = match self.promised {
             _ if widely => ASK_URGENTLY * cx.peers.slowness() as u32,

@@ -25,7 +25,7 @@ const BEGUN_PER_ENDED_MAX: usize = 4;
 pub(super) struct Window {
     /// `None` while there is no need for a limit.
     size: Option<usize>,
-    epoch_end: Time,
+    epoch_start: Time,
     /// Those that began in this epoch, and in the one before.
     young: [Generation; 2],
     tally: Tally,
@@ -67,22 +67,21 @@ impl Window {
         self.tally.marked += usize::from(is_marked);
     }
 
-    /// Begins a new epoch if one is due, and says whether it did.
-    pub fn tick(&mut self, now: Time) -> bool {
-        let is_due = self.epoch_end <= now;
-        if is_due {
-            self.size = self.next_size();
-            self.epoch_end = now + EPOCH;
+    /// Begins a new epoch if one is due. It lasts for the host's [lull](crate::strain::Strain::lull)
+    /// at least, or every transaction would be old before its first answer.
+    pub fn tick(&mut self, now: Time, lull: Duration) {
+        if now.since(self.epoch_start) >= EPOCH.max(lull) {
+            self.size = self.next_size(lull > EPOCH);
+            self.epoch_start = now;
             self.young[1] = mem::take(&mut self.young[0]);
             self.tally = Tally { running_max: self.running(), ..Tally::default() };
         }
-        is_due
     }
 
-    fn next_size(&self) -> Option<usize> {
+    fn next_size(&self, is_far_behind: bool) -> Option<usize> {
         let Tally { running_max, begun, ended, marked } = self.tally;
         let judged = ended.max(begun / BEGUN_PER_ENDED_MAX).max(1);
-        let slack = MARKED_MAX - marked as f64 / judged as f64;
+        let slack = MARKED_MAX - if is_far_behind { 1.0 } else { marked as f64 / judged as f64 };
         let scale = |size: usize| size as f64 * (1.0 + GAIN * slack);
         if slack < 0.0 {
             // What cannot end within an epoch only stands in queues, with its locks.
