@@ -112,7 +112,7 @@ impl Group {
                 (Fetch { id, server, from: lsns.start, until: lsns.end }.into(), RECORDS_PATIENCE)
             }
         };
-        pull.awaited_until = turn.now + patience * (1 << pull.requests);
+        pull.awaited_until = turn.now + patience.max(turn.answer_time) * (1 << pull.requests);
         pull.requests += 1;
         self.send(holder, request, turn);
     }
