@@ -1,5 +1,6 @@
-//! Where a transaction waits to begin while the [window](super::window) is full. It holds nothing
-//! there, so its wait delays nobody else.
+//! Where a transaction waits to begin while the host or its [window](super::window) is full. It holds
+//! nothing there, so its wait delays nobody else. If it were refused instead, room would go to
+//! whoever happens to ask at the right moment, and an owner could miss it for ever.
 //!
 //! A short wait is first come, first served. Behind a backlog the newest goes first instead: then
 //! most owners see the usual latency, and all new ones do as soon as the overload ends.

@@ -15,10 +15,12 @@ use crate::{SessionId, context::Context, replica::Standing};
 
 /// With this much waiting for the disks, new work would only wait behind it.
 const BACKLOG_BYTES_MAX: usize = 64 << 20;
+/// As many may wait to begin as may be under way, and this many in any case.
+const WAITING_ROOM_MIN: usize = 256;
 
 impl Manager {
     pub fn begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
-        let has_room = self.retries.len() < cx.config.transactions_max;
+        let has_room = self.retries.len() < waiting_room(cx);
         if !(has_room && self.retries.hold(cx.now, session, begin)) {
             self.apply(cx, Applicant { session, begin, since: cx.now, lane: None });
         }
@@ -46,7 +48,7 @@ impl Manager {
                 }
             }
         }
-        while self.window.has_room()
+        while self.has_room(cx)
             && let Some(applicant) = self.lobby.pop(cx.now)
         {
             match self.admit(cx, false) {
@@ -59,15 +61,18 @@ impl Manager {
     fn apply(&mut self, cx: &mut Context, applicant: Applicant) {
         let waiting =
             self.lobby.len() + if applicant.lane.is_some() { 0 } else { self.retries.len() };
-        let unfinished = self.roots + self.failed.len() + waiting;
-        if let Err(abort) = self.admit(cx, unfinished >= cx.config.transactions_max) {
+        if let Err(abort) = self.admit(cx, waiting >= waiting_room(cx)) {
             refuse(cx, applicant.session, applicant.begin.tag, abort);
-        } else if self.lobby.is_empty() && self.window.has_room() {
+        } else if self.lobby.is_empty() && self.has_room(cx) {
             self.start(cx, applicant);
         } else {
             cx.out.count("begins_delayed");
             self.lobby.push(applicant);
         }
+    }
+
+    fn has_room(&self, cx: &Context) -> bool {
+        self.roots + self.failed.len() < cx.config.transactions_max && self.window.has_room()
     }
 
     fn start(&mut self, cx: &mut Context, applicant: Applicant) {
@@ -174,6 +179,10 @@ impl Branch {
             self.role = Role::Root { owner: None, commit: None };
         }
     }
+}
+
+fn waiting_room(cx: &Context) -> usize {
+    cx.config.transactions_max.max(WAITING_ROOM_MIN)
 }
 
 pub(super) fn refuse(cx: &mut Context, session: SessionId, tag: u64, abort: Abort) {
