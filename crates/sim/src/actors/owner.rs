@@ -271,11 +271,7 @@ impl Owner {
 
     fn rest(&mut self, cx: &mut Context) {
         self.current = None;
-        if self.insistent {
-            let rest = cx.dice.about(ms(100));
-            return cx.after(rest, RESTED);
-        }
-        let rest = cx.dice.about(cx.workload.rest);
+        let rest = cx.dice.about(if self.insistent { ms(100) } else { cx.workload.rest });
         // Owners wake on a common beat, so that even a few of them meet.
         let beat_us = cx.workload.rest.as_micros().max(1) as u64;
         let wake = Time((cx.now + rest).0.next_multiple_of(beat_us));
