@@ -97,7 +97,8 @@ impl World {
             }
         }
         let is_sound = |host| self.is_awake(host) && !self.network.harms(now, host);
-        self.truth.judge_cycles(steady_since, is_sound);
+        let is_paused = |process: usize| self.processes[process].paused_until > now;
+        self.truth.judge_cycles(steady_since, is_sound, is_paused);
     }
 
     /// Whether `host` is in touch with a majority of a group, and they with each other.

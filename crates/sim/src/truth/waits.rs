@@ -86,8 +86,15 @@ impl Truth {
     }
 
     /// No cycle may have stood for too long among the hosts that have been `sound` since `since`.
-    pub fn judge_cycles(&self, since: Time, sound: impl Fn(HostId) -> bool) {
-        let old = self.waits.standing.values().flatten().filter(|(edge, (_, stands_since))| {
+    /// A server that is `paused` cannot hear that its waits have ended, even if its daemon is awake.
+    pub fn judge_cycles(
+        &self,
+        since: Time,
+        sound: impl Fn(HostId) -> bool,
+        paused: impl Fn(ProcessId) -> bool,
+    ) {
+        let tables = self.waits.standing.iter().filter(|(process, _)| !paused(**process));
+        let old = tables.flat_map(|(_, edges)| edges).filter(|(edge, (_, stands_since))| {
             self.now.since(since.max(*stands_since)) > CYCLE_LIFE_MAX
                 && sound(edge.host)
                 && sound(edge.waiter.birth)
