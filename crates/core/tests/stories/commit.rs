@@ -213,9 +213,26 @@ fn too_much_work_is_refused_at_begin() {
     let owner = stage.owner(0);
     let txn = stage.begin(owner);
     stage.ask(owner, local::Begin { tag: 2, timeout_ms: 1000, age: None });
+    stage.pass_ms(550);
     assert_eq!(stage.finished(owner), Err(Reason::Overload));
     stage.ask(owner, local::Cancel { txn });
     stage.begin(owner);
+}
+
+#[test]
+fn a_crowd_at_a_full_host_begins_in_turn_and_only_its_excess_is_refused() {
+    let mut stage = Stage::with(4, |config| config.transactions_max = 1);
+    let owner = stage.owner(0);
+    let mut txn = stage.begin(owner);
+    (0..=256).for_each(|tag| stage.ask(owner, local::Begin { tag, timeout_ms: 1000, age: None }));
+    assert_eq!(stage.finished(owner), Err(Reason::Overload));
+    for tag in 0..256 {
+        assert_eq!(stage.next(owner), None);
+        stage.ask(owner, local::Cancel { txn });
+        let begun = hears!(stage, owner, Begun);
+        assert_eq!(begun.tag, tag);
+        txn = begun.txn;
+    }
 }
 
 #[test]

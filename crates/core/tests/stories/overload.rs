@@ -1,11 +1,14 @@
-//! Owners on host 0 whose server's host, 1, is short of processor time.
+//! Owners on host 0 whose server's host, 1, is short of processor time, or all hosts are.
+
+use std::{cell::Cell, rc::Rc};
 
 use amalgam_wire::{
     Outcome, Reason, Vote,
     local::{Begin, Notice},
+    peer::Message,
 };
 
-use crate::stage::{Process, Stage};
+use crate::stage::{Process, Stage, hears};
 
 const CROWD: u64 = 100;
 
@@ -75,4 +78,59 @@ fn who_has_waited_for_half_of_its_time_is_refused() {
     stage.pass_ms(70);
     let (late, refused) = answers(&mut stage, owner);
     assert!(refused > 0 && (early.len() + late.len() + refused) as u64 == CROWD);
+}
+
+/// All hosts have long had a turn only so often, while a call from host 0 waits at host 4.
+fn far_behind(turn_ms: u64) -> (Stage, Process, Process) {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(4, "s"));
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 100_000, age: None });
+    let txn = hears!(stage, owner, Begun).txn;
+    stage.send_call(owner, None, txn, server);
+    hears!(stage, server, Invoke);
+    stage.crawl_ms(20_000, turn_ms);
+    (stage, owner, server)
+}
+
+#[test]
+fn hosts_that_are_far_behind_ask_little_about_each_other() {
+    let (mut stage, ..) = far_behind(200);
+    let sent = Rc::new(Cell::new(0));
+    let count = sent.clone();
+    stage.lose(move |_, _, _| {
+        count.set(count.get() + 1);
+        false
+    });
+    stage.crawl_ms(10_000, 200);
+    // Each of the two may ping once a second, and the callee may inquire as often.
+    assert!(sent.get() <= 2 * 3 * 10, "{} messages", sent.get());
+}
+
+#[test]
+fn a_host_that_is_far_behind_lets_few_begin_until_it_has_caught_up() {
+    let (mut stage, owner, _) = far_behind(200);
+    crowd_in(&mut stage, owner, 60_000);
+    stage.crawl_ms(4000, 200);
+    let (begun, _) = answers(&mut stage, owner);
+    assert!((2..=8).contains(&begun.len()), "{} began", begun.len());
+    stage.pass_ms(2000);
+    assert_eq!((begun.len() + answers(&mut stage, owner).0.len()) as u64, CROWD);
+}
+
+#[test]
+fn hosts_that_are_far_behind_still_get_over_a_lost_birth_host_in_five_seconds() {
+    for phase_ms in (0..1000).step_by(200) {
+        let (mut stage, owner, waiting) = far_behind(200);
+        stage.crawl_ms(phase_ms, 200);
+        let voter = stage.server(4, "voter");
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, voter]);
+        stage.commit(owner, txn);
+        stage.lose(|_, _, message| matches!(message, Message::Commit(_)));
+        stage.vote(voter, Vote::Recoverable);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        stage.crash(0);
+        stage.crawl_ms(5000, 200);
+        assert!(stage.ended(voter) && !stage.ended(waiting));
+    }
 }

@@ -178,19 +178,29 @@ impl Stage {
         self.settle();
     }
 
-    fn settle(&mut self) {
-        loop {
-            let mut outputs = Vec::new();
-            for (from, host) in (0..).zip(&mut self.hosts) {
-                let Some(host) = host else { continue };
-                host.flush(self.now);
-                outputs.extend(std::iter::from_fn(|| host.outbox().poll()).map(|it| (from, it)));
-            }
-            if outputs.is_empty() {
-                return;
-            }
-            outputs.into_iter().for_each(|(from, output)| self.carry_out(from, output));
+    /// Time passes, and the hosts get a turn only so often. An answer or an fsync takes a turn.
+    pub fn crawl_ms(&mut self, ms: u64, turn_ms: u64) {
+        for _ in 0..ms / turn_ms {
+            self.now = self.now + Duration::from_millis(turn_ms);
+            self.turn();
         }
+    }
+
+    fn settle(&mut self) {
+        while self.turn() {}
+    }
+
+    /// Says whether any host had anything to send or to do.
+    fn turn(&mut self) -> bool {
+        let mut outputs = Vec::new();
+        for (from, host) in (0..).zip(&mut self.hosts) {
+            let Some(host) = host else { continue };
+            host.flush(self.now);
+            outputs.extend(std::iter::from_fn(|| host.outbox().poll()).map(|it| (from, it)));
+        }
+        let any = !outputs.is_empty();
+        outputs.into_iter().for_each(|(from, output)| self.carry_out(from, output));
+        any
     }
 
     fn carry_out(&mut self, from: HostId, output: Output) {

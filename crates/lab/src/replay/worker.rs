@@ -17,11 +17,7 @@ use tokio::{
 };
 
 use super::{Run, birthplace::Birthplace, informants::Informants, owner::Owner};
-use crate::{
-    alarm::Alarm,
-    history::Attempt,
-    trace::Transaction,
-};
+use crate::{alarm::Alarm, history::Attempt, trace::Transaction};
 
 /// Transactions are handed to the threads ahead of their time, this many at once among them all.
 const BATCH: usize = 512;
