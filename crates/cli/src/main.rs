@@ -11,6 +11,7 @@ mod findings;
 mod freight;
 mod init;
 mod merge;
+mod orders;
 mod outcome;
 mod replay;
 mod shell;
@@ -38,6 +39,10 @@ const DEFAULT_DIRECTORY: &str = ".amalgam";
 enum Command {
     /// Watch a freight company on five hosts survive a crash and a deadlock
     Demo,
+    /// Take orders through FastAPI, PostgreSQL and Rust while all are killed, and check the books
+    Orders(orders::Args),
+    #[command(hide = true)]
+    OrdersBilling(orders::Billing),
     /// Start a local cluster in the background, with the Tidewater Freight services
     Up(up::Up),
     /// Stop the local cluster; its data stays
@@ -93,6 +98,8 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo => demo::run(),
+        Command::Orders(args) => orders::run(args),
+        Command::OrdersBilling(args) => orders::bill(args),
         Command::Shell(args) => shell::run(args),
         Command::Freight(args) => freight::run(args),
         Command::Up(args) => up::up(args),

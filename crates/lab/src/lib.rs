@@ -10,6 +10,7 @@ pub mod cpu;
 pub mod faults;
 pub mod history;
 pub mod peer;
+pub mod postgres;
 pub mod replay;
 pub mod report;
 pub mod takeover;

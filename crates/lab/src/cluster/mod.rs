@@ -23,7 +23,7 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 pub use process::Exit;
 pub(crate) use process::Process;
-pub(crate) use reaper::Reaper;
+pub use reaper::Reaper;
 pub use spec::{Hosts, Service, Spec};
 
 /// Generous, since it only ends a start that has gone wrong.

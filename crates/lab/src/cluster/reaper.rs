@@ -13,15 +13,18 @@ use std::{
 /// A group with stopped members gets SIGHUP when its parent dies.
 const SCRIPT: &str = "trap '' HUP; read _; kill -s KILL 0";
 
+/// Kills all that it has adopted when it is dropped, or this process dies.
 pub struct Reaper(Child);
 
 impl Reaper {
+    /// Starts the shell.
     pub fn start() -> io::Result<Self> {
         let mut shell = Command::new("sh");
         shell.args(["-c", SCRIPT]).process_group(0).stdin(Stdio::piped());
         shell.stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
     }
 
+    /// Adopts every process that `command` will start.
     pub fn adopt(&self, command: &mut Command) {
         command.process_group(self.0.id() as i32);
     }

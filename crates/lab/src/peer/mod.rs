@@ -7,9 +7,9 @@
 //! Doubts are settled in its favour: it keeps one copy of its data, talks over Unix sockets with
 //! no TLS, never checkpoints or vacuums during a run, and never deletes a decision record.
 
-mod instances;
 mod owner;
 mod session;
+mod setup;
 
 use std::path::Path;
 use std::sync::{Arc, Barrier, OnceLock};
@@ -23,10 +23,10 @@ use tokio::runtime::{Builder, Runtime};
 use crate::alarm::Alarm;
 use crate::cpu::{machine_cpu_seconds, process_cpu_seconds};
 use crate::history::{Attempt, Final, History, Op, OpKind};
+use crate::postgres::Instances;
 use crate::report::Facts;
 use crate::trace::Transaction;
 use crate::workload::Workload;
-use instances::Instances;
 use owner::Owners;
 use session::Session;
 
@@ -74,10 +74,12 @@ pub fn run(
     let threads = ((workload.rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
     let in_flight =
         tuning.in_flight.map_or(IN_FLIGHT_PER_THREAD, |all| usize::from(all).div_ceil(threads));
-    let instances = Instances::start(workload, in_flight * threads, &tuning.settings, data)?;
+    let instances =
+        Instances::start(setup::setup(workload, in_flight * threads, &tuning.settings, data))?;
+    let configs = instances.configs()?;
     let mut history = History::new(workload.header());
     let runtime = new_runtime()?;
-    runtime.block_on(session::create_tables(&instances.configs, &history.header))?;
+    runtime.block_on(session::create_tables(&configs, &history.header))?;
 
     let mut shares = vec![Vec::new(); threads];
     workload.transactions().enumerate().for_each(|(n, it)| shares[n % threads].push(it));
@@ -88,7 +90,7 @@ pub fn run(
     };
     let (attempts, before, after) = thread::scope(|scope| {
         let work = |share| {
-            let open = Owners::open(&instances.configs, &history.header, in_flight);
+            let open = Owners::open(&configs, &history.header, in_flight);
             scope.spawn(|| work(open, &start, share))
         };
         let workers: Vec<_> = shares.into_iter().map(work).collect();
@@ -155,7 +157,7 @@ fn work(
 
 async fn read_finals(instances: &Instances, history: &History) -> Result<Vec<Final>> {
     let mut stored = FxHashMap::default();
-    for (host, config) in (0..).zip(&instances.configs) {
+    for (host, config) in (0..).zip(&instances.configs()?) {
         stored.extend(Session::open(config, &history.header).await?.all_cells(host).await?);
     }
     let ops = history.attempts.iter().flat_map(|attempt| &attempt.ops);

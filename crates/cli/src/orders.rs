@@ -1,0 +1,49 @@
+//! `amalgam orders`: the example with PostgreSQL and Python, and its billing process.
+
+use std::{env, path::PathBuf, process::ExitCode, time::Duration};
+
+use orders::{billing, drill::Drill};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each has a daemon, a shop, an inventory, a billing service and a PostgreSQL server
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(3..=32))]
+    hosts: u32,
+    /// How long to take orders, and to kill
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// How many orders are under way at once
+    #[arg(long, default_value_t = 12)]
+    customers: u64,
+    /// Chooses the orders and the kills
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// A Python that has FastAPI, uvicorn and amalgam [default: install them in target/orders-venv]
+    #[arg(long)]
+    python: Option<PathBuf>,
+}
+
+pub fn run(Args { hosts, seconds, customers, seed, python }: Args) -> anyhow::Result<ExitCode> {
+    let (binary, span) = (env::current_exe()?, Duration::from_secs(seconds));
+    Drill { binary, python, hosts, span, customers, seed }.run()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+#[derive(clap::Args)]
+pub struct Billing {
+    /// The daemon's socket
+    #[arg(long, env = "AMALGAM_SOCKET")]
+    socket: PathBuf,
+    /// Where this runs
+    #[arg(long, env = "AMALGAM_HOST")]
+    host: usize,
+    /// The connection string of each host's database
+    databases: Vec<String>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn bill(Billing { socket, host, databases }: Billing) -> anyhow::Result<ExitCode> {
+    let database =
+        databases.get(host).ok_or_else(|| anyhow::anyhow!("this host has no database"))?;
+    match billing::serve(&socket, database).await? {}
+}

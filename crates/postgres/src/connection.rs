@@ -1,0 +1,192 @@
+//! Connections to PostgreSQL, each checked to lead to the right database.
+
+use std::{
+    collections::HashMap,
+    fmt,
+    sync::{Arc, Mutex},
+    time::{Duration, SystemTime},
+};
+
+use tokio_postgres::{Client, Config, NoTls, Row, Statement, types::ToSql};
+
+use crate::{Task, lock, reasons::describe};
+
+/// For the adapter's own statements, none of which waits for long. After this they are tried anew.
+const PATIENCE: Duration = Duration::from_secs(5);
+const STATEMENTS_MAX: usize = 256;
+
+/// The second column makes a backend that waits for a lock notice when its client has gone.
+const GREETING: &str = "
+    SELECT system_identifier || '/' || current_database() AS origin,
+           set_config('client_connection_check_interval', '250ms', false),
+           pg_is_in_recovery() AS is_standby,
+           current_setting('max_prepared_transactions')::int > 0 AS can_prepare,
+           pid, backend_start
+    FROM pg_control_system(), pg_stat_get_activity(pg_backend_pid())";
+
+pub type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
+
+/// Why PostgreSQL did not do what it was asked.
+pub enum Trouble {
+    Postgres(tokio_postgres::Error),
+    /// It does not answer, or cannot serve for now.
+    Away(&'static str),
+    /// It will not do until somebody mends it.
+    Unfit(String),
+}
+
+impl From<tokio_postgres::Error> for Trouble {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Self::Postgres(error)
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Postgres(error) => f.write_str(&describe(error)),
+            Self::Away(why) => f.write_str(why),
+            Self::Unfit(why) => f.write_str(why),
+        }
+    }
+}
+
+/// Gives up on `work` if PostgreSQL is silent.
+pub async fn promptly<T>(work: impl Future<Output = Result<T, Trouble>>) -> Result<T, Trouble> {
+    tokio::time::timeout(PATIENCE, work).await.unwrap_or(Err(Trouble::Away("it does not answer")))
+}
+
+/// Names a process of PostgreSQL for ever, which a pid alone does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Backend {
+    pub pid: i32,
+    pub started: SystemTime,
+}
+
+/// Where connections go.
+#[derive(Clone)]
+pub struct Address {
+    pub config: Config,
+    /// The instance and database that must be there, if that is known. Any other would seem to have
+    /// finished everything that is prepared in the right one.
+    pub origin: Option<String>,
+}
+
+/// Closes when it is dropped.
+pub struct Connection {
+    pub client: Client,
+    pub backend: Backend,
+    pub origin: String,
+    statements: Mutex<HashMap<String, Statement>>,
+    _socket: Task,
+}
+
+impl Address {
+    pub async fn connect(&self) -> Result<Connection, Trouble> {
+        let (client, socket) = promptly(async { Ok(self.config.connect(NoTls).await?) }).await?;
+        let _socket = Task::spawn(socket);
+        let row = promptly(async { Ok(client.query_typed_one(GREETING, &[]).await?) }).await?;
+        let origin: String = row.get("origin");
+        if row.get("is_standby") {
+            return Err(Trouble::Away("it is a standby"));
+        }
+        if !row.get::<_, bool>("can_prepare") {
+            return Err(Trouble::Unfit(
+                "PostgreSQL has max_prepared_transactions = 0. Run `ALTER SYSTEM SET \
+                 max_prepared_transactions = 100`, or as many as max_connections, and restart it"
+                    .into(),
+            ));
+        }
+        if let Some(known) = self.origin.as_ref().filter(|known| **known != origin) {
+            return Err(Trouble::Unfit(format!(
+                "the service's data is in the database {known}, but this is {origin}. If it was \
+                 moved on purpose, use Database::moved"
+            )));
+        }
+        let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
+        Ok(Connection { client, backend, origin, statements: Mutex::default(), _socket })
+    }
+}
+
+impl Connection {
+    /// Has PostgreSQL parse a statement, the first time that it is used here.
+    pub async fn statement(&self, text: &str) -> Result<Statement, Trouble> {
+        if let Some(known) = lock(&self.statements).get(text) {
+            return Ok(known.clone());
+        }
+        let statement = self.client.prepare(text).await?;
+        if lock(&self.statements).len() >= STATEMENTS_MAX {
+            self.forget_statements();
+        }
+        lock(&self.statements).insert(text.to_owned(), statement.clone());
+        Ok(statement)
+    }
+
+    pub fn forget_statements(&self) {
+        lock(&self.statements).clear();
+    }
+
+    pub async fn query(&self, text: &str, parameters: Parameters<'_>) -> Result<Vec<Row>, Trouble> {
+        Ok(self.client.query(&self.statement(text).await?, parameters).await?)
+    }
+
+    /// Runs statements that take no parameters and are not worth keeping.
+    pub async fn script(&self, text: &str) -> Result<(), Trouble> {
+        promptly(async { Ok(self.client.batch_execute(text).await?) }).await
+    }
+
+    /// Ends a prepared transaction. One that is not there has been ended before, and in the same
+    /// way, since only its one outcome is ever applied.
+    pub async fn finish(&self, gid: &str, committed: bool) -> Result<(), Trouble> {
+        let verb = if committed { "COMMIT" } else { "ROLLBACK" };
+        match self.script(&format!("{verb} PREPARED '{gid}'")).await {
+            Err(Trouble::Postgres(error))
+                if error.code().is_some_and(|it| it.code() == "42704") =>
+            {
+                Ok(())
+            }
+            other => other,
+        }
+    }
+}
+
+/// The adapter's own connection. It is outside the pool, which may be full of waiters.
+pub struct Steward {
+    address: Address,
+    connection: tokio::sync::Mutex<Option<Arc<Connection>>>,
+}
+
+impl Steward {
+    pub fn new(address: Address) -> Self {
+        Self { address, connection: None.into() }
+    }
+
+    pub async fn query(&self, text: &str, parameters: Parameters<'_>) -> Result<Vec<Row>, Trouble> {
+        let connection = self.connection().await?;
+        let rows = promptly(connection.query(text, parameters)).await;
+        if let Err(Trouble::Away(_)) = rows {
+            self.connection.lock().await.take_if(|kept| Arc::ptr_eq(kept, &connection));
+        }
+        rows
+    }
+
+    /// Ends a backend with its transaction. A request to cancel would not do: it is lost if it comes
+    /// before its statement, and hits the next one if it comes after.
+    pub async fn terminate(&self, Backend { pid, started }: Backend) -> Result<(), Trouble> {
+        let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity($1)
+                         WHERE backend_start = $2";
+        self.query(terminate, &[&pid, &started]).await.map(drop)
+    }
+
+    pub async fn connection(&self) -> Result<Arc<Connection>, Trouble> {
+        promptly(async {
+            let mut kept = self.connection.lock().await;
+            let open = match kept.take().filter(|it| !it.client.is_closed()) {
+                Some(open) => open,
+                None => Arc::new(self.address.connect().await?),
+            };
+            Ok(kept.insert(open).clone())
+        })
+        .await
+    }
+}

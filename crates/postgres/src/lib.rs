@@ -1,0 +1,100 @@
+//! PostgreSQL as a participant: a service whose handlers run ordinary SQL, which commits or aborts
+//! with the rest of the transaction. `docs/postgres.md` is the guide.
+//!
+//! Each transaction has a *part* here, with a connection from the pool until it ends.
+//!
+//! | module | |
+//! | --- | --- |
+//! | `sql`, `part` | run a part's statements, prepare it and finish it |
+//! | `promises` | what has been voted for and is not finished, which reads wait for |
+//! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
+//! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
+
+mod adapter;
+mod connection;
+mod janitor;
+mod names;
+mod part;
+mod pool;
+mod promises;
+mod reasons;
+mod recovery;
+mod sql;
+mod watch;
+
+use std::{convert::Infallible, path::Path};
+
+use amalgam::{Bytes, Error, Result, Style, server};
+pub use tokio_postgres::{self, Row};
+
+use self::adapter::Participant;
+pub use self::sql::Sql;
+
+/// A database, and how to use it.
+#[derive(Clone, Debug)]
+pub struct Database {
+    config: tokio_postgres::Config,
+    connections: usize,
+    has_moved: bool,
+}
+
+impl Database {
+    /// From a connection string, such as `host=/run/postgresql user=billing`, or a URL.
+    pub fn new(address: &str) -> Result<Self> {
+        let wrong = |error| Error::Refused(reasons::describe(&error));
+        Ok(Self { config: address.parse().map_err(wrong)?, connections: 16, has_moved: false })
+    }
+
+    /// Lets this many transactions use it at once, instead of 16. The adapter needs one more
+    /// connection for itself.
+    pub fn with_connections(self, connections: usize) -> Self {
+        Self { connections: connections.max(1), ..self }
+    }
+
+    /// Accepts a database other than the one that the service last used, as after `pg_upgrade`.
+    /// This is your word that it has all of the old one's commits, and that nothing was left
+    /// prepared there.
+    pub fn moved(self) -> Self {
+        Self { has_moved: true, ..self }
+    }
+}
+
+/// Serves calls to `name` with `handler`, through any number of restarts of the daemon and of
+/// PostgreSQL. Returns only if the name is taken, or the database is unfit or not the service's.
+///
+/// Handlers run concurrently on the calling task. One whose transaction aborts is dropped.
+pub async fn serve<F>(
+    socket: impl AsRef<Path>,
+    name: &str,
+    database: Database,
+    handler: impl Fn(Sql, Bytes) -> F + Sync,
+) -> Result<Infallible>
+where
+    F: Future<Output = Result<Bytes>> + Send,
+{
+    let (database, handler) = (&database, &handler);
+    let recover = |start| async move {
+        Ok(Participant::new(recovery::recover(start, name, database).await?, handler))
+    };
+    server::serve(socket, name, Style::TwoPhase, recover).await
+}
+
+/// Locks a mutex whose holders do not panic.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}
+
+/// A task that stops when this is dropped.
+struct Task(tokio::task::AbortHandle);
+
+impl Task {
+    fn spawn(work: impl Future<Output: Send> + Send + 'static) -> Self {
+        Self(tokio::spawn(work).abort_handle())
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

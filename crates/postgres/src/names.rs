@@ -1,0 +1,79 @@
+//! What marks prepared transactions and connections as ours.
+
+use amalgam::{HostId, Lsn, TxnId};
+
+/// So that a gid stays within PostgreSQL's 199 bytes.
+const SERVICE_CHARS_MAX: usize = 48;
+
+/// The names that one run of a service gives out.
+pub struct Names {
+    /// Drawn at random once and kept in the service's log, so it stands for cluster, host and name.
+    identity: String,
+    /// The number of a record that this run forced as it began. Later runs have greater ones.
+    run: Lsn,
+    /// For people.
+    place: String,
+}
+
+impl Names {
+    pub fn new(identity: String, run: Lsn, host: HostId, service: &str) -> Self {
+        let plain = service.chars().map(|it| if it.is_ascii_alphanumeric() { it } else { '-' });
+        let place = format!("{}@{host}", plain.take(SERVICE_CHARS_MAX).collect::<String>());
+        Self { identity, run, place }
+    }
+
+    /// The `application_name` of its connections.
+    pub fn application(&self) -> String {
+        format!("amalgam:{}:{}", self.identity, self.run)
+    }
+
+    /// A name for a prepared transaction, which never recurs and needs no quoting.
+    pub fn gid(&self, serial: u64, txn: TxnId) -> String {
+        format!("{}:{serial}:{}:{txn}", self.application(), self.place)
+    }
+
+    /// Whether this run or an earlier one gave the name. A run that was replaced while it stood
+    /// still knows nothing of its successor's transactions, and must leave them alone.
+    pub fn is_ours(&self, name: &str) -> bool {
+        self.run_of(name).is_some_and(|run| run <= self.run)
+    }
+
+    /// Whether an earlier run gave the name.
+    pub fn is_inherited(&self, name: &str) -> bool {
+        self.run_of(name).is_some_and(|run| run < self.run)
+    }
+
+    fn run_of(&self, name: &str) -> Option<Lsn> {
+        let rest =
+            name.strip_prefix("amalgam:")?.strip_prefix(&self.identity)?.strip_prefix(':')?;
+        // Anybody can prepare under any name, and ours are pasted into statements.
+        let is_plain = rest.chars().all(|it| it.is_ascii_alphanumeric() || ":.@-".contains(it));
+        rest.split(':').next().filter(|_| is_plain)?.parse().ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_claims_its_own_and_earlier_names_alone() {
+        let names = |identity: &str, run| Names::new(identity.into(), run, 3, "bill'ing");
+        let gid = names("ab", 7).gid(0, "1.2.3".parse().unwrap());
+        assert_eq!(gid, "amalgam:ab:7:0:bill-ing@3:1.2.3");
+        let claims = |names: Names| (names.is_ours(&gid), names.is_inherited(&gid));
+        assert_eq!(claims(names("ab", 7)), (true, false));
+        assert_eq!(claims(names("ab", 70)), (true, true));
+        assert_eq!(claims(names("ab", 6)), (false, false));
+        assert_eq!(claims(names("a", 7)), (false, false));
+        assert!(!names("ab", 7).is_ours("amalgam:ab:7:'; DROP TABLE accounts; --"));
+    }
+
+    #[test]
+    fn the_longest_gid_fits() {
+        let names = Names::new("f".repeat(32), Lsn::MAX, HostId::MAX, &"é".repeat(64));
+        let txn = TxnId { birth: HostId::MAX, term: u64::MAX, sequence: u64::MAX };
+        assert!(names.gid(u64::MAX, txn).len() < 200);
+        assert!(names.application().len() < 64);
+    }
+}

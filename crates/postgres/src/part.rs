@@ -1,0 +1,208 @@
+//! One transaction's part in the database, from its first statement to its end.
+
+use std::sync::Mutex;
+
+use amalgam::{Abort, Caller, Reason, Vote};
+use tokio::time::Instant;
+use tokio_postgres::{Client, Statement};
+
+use crate::{
+    adapter::Adapter,
+    connection::{Backend, Trouble},
+    lock,
+    pool::Lease,
+};
+
+/// Deferred constraints are checked now, and may meet a lock. The detector does not follow a
+/// transaction that is voting, so such a wait is cut short, as a conflict.
+const PREPARE: &str = "SET LOCAL lock_timeout = '50ms'; PREPARE TRANSACTION";
+
+pub struct Part {
+    pub txn: Caller,
+    /// No other part of this run has the same.
+    pub serial: u64,
+    state: Mutex<State>,
+    /// Its statements take turns at this.
+    lease: tokio::sync::Mutex<Option<Lease>>,
+}
+
+#[derive(Default)]
+struct State {
+    activity: Activity,
+    doom: Option<Abort>,
+    /// It has begun to vote or to end.
+    is_closed: bool,
+    /// A notification is the one effect for which PostgreSQL gives a transaction no id.
+    may_notify: bool,
+    /// From just before PREPARE is sent.
+    gid: Option<String>,
+    is_prepared: bool,
+}
+
+/// What a part is doing. A value that it has left never returns.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Activity {
+    pub has_seat: bool,
+    pub backend: Option<Backend>,
+    pub statements: u64,
+    /// Since when it has been waiting for a seat, or for PostgreSQL to answer.
+    pub busy_since: Option<Instant>,
+}
+
+impl Part {
+    pub fn new(txn: Caller, serial: u64) -> Self {
+        Self { txn, serial, state: Mutex::default(), lease: None.into() }
+    }
+
+    pub fn activity(&self) -> Activity {
+        lock(&self.state).activity
+    }
+
+    /// Fails if one of its statements did, whether or not the handler passed that on.
+    pub fn check(&self) -> Result<(), Abort> {
+        lock(&self.state).doom.clone().map_or(Ok(()), Err)
+    }
+
+    /// Runs one of a handler's statements.
+    pub async fn run<T>(
+        &self,
+        adapter: &Adapter,
+        text: &str,
+        work: impl AsyncFnOnce(&Client, Statement) -> Result<T, tokio_postgres::Error>,
+    ) -> Result<T, Abort> {
+        let caught_up = adapter.promises.catch_up().await;
+        let mut lease = self.lease.lock().await;
+        if lock(&self.state).is_closed {
+            return Err(Abort::new(Reason::Vetoed, "it ran SQL after its vote"));
+        }
+        let notify = |word: &[u8]| word.eq_ignore_ascii_case(b"notify");
+        lock(&self.state).may_notify |= text.as_bytes().windows(6).any(notify);
+        self.attempt(adapter, async {
+            caught_up?;
+            adapter.watch.wake();
+            let Lease { connection, .. } = match &mut *lease {
+                Some(lease) => lease,
+                none => none.insert(self.begin(adapter).await?),
+            };
+            let done = work(&connection.client, connection.statement(text).await?).await;
+            // A change to a table can spoil a statement that was parsed before it.
+            Ok(done.inspect_err(|_| connection.forget_statements())?)
+        })
+        .await
+    }
+
+    /// Whether PostgreSQL has anything to commit for it. A locked row counts.
+    pub async fn has_written(&self, adapter: &Adapter) -> Result<bool, Abort> {
+        let Some(Lease { connection, .. }) = &*self.lease.lock().await else { return Ok(false) };
+        self.attempt(adapter, async {
+            let has_id = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
+            Ok(!connection.query(has_id, &[]).await?.is_empty() || lock(&self.state).may_notify)
+        })
+        .await
+    }
+
+    pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {
+        self.check()?;
+        lock(&self.state).is_closed = true;
+        if lock(&self.state).is_prepared {
+            return Ok(Vote::Recoverable);
+        }
+        // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
+        // would roll back without an error.
+        let has_written = self.has_written(adapter).await?;
+        let mut lease = self.lease.lock().await;
+        let Some(Lease { connection, .. }) = &*lease else {
+            return self.check().map(|()| Vote::ReadOnly);
+        };
+        if !has_written {
+            // Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read.
+            self.attempt(adapter, connection.script("COMMIT")).await?;
+            lock(&self.state).activity.has_seat = false;
+            lease.take().into_iter().for_each(|lease| adapter.pool.give_back(lease));
+            return Ok(Vote::ReadOnly);
+        }
+        let gid = adapter.names.gid(self.serial, self.txn.id());
+        adapter.promises.reserve(&gid);
+        lock(&self.state).gid = Some(gid.clone());
+        self.attempt(adapter, connection.script(&format!("{PREPARE} '{gid}'"))).await?;
+        adapter.promises.make(&gid, self.txn.id());
+        lock(&self.state).is_prepared = true;
+        Ok(Vote::Recoverable)
+    }
+
+    /// Applies the outcome. If anything is amiss the connection is closed, never used again, and
+    /// the janitor sees to what may be prepared.
+    pub async fn end(&self, adapter: &Adapter, committed: bool) {
+        let Activity { backend, busy_since, .. } = {
+            let mut state = lock(&self.state);
+            state.is_closed = true;
+            state.activity
+        };
+        if let (Some(backend), Some(_)) = (backend, busy_since) {
+            // If this fails, the backend ends when it notices that its connection has closed.
+            _ = adapter.steward.terminate(backend).await;
+        }
+        let Some(lease) = self.lease.lock().await.take() else { return };
+        let (gid, is_prepared) = {
+            let state = lock(&self.state);
+            (state.gid.clone(), state.is_prepared)
+        };
+        let connection = &lease.connection;
+        match gid {
+            None if busy_since.is_none() && connection.script("ROLLBACK").await.is_ok() => {
+                adapter.pool.give_back(lease);
+            }
+            None => {}
+            Some(gid) if is_prepared && connection.finish(&gid, committed).await.is_ok() => {
+                adapter.promises.kept(&gid);
+                adapter.pool.give_back(lease);
+            }
+            Some(gid) => {
+                if !is_prepared {
+                    // Whether PREPARE got through shows only once its backend has answered or gone.
+                    _ = connection.script("").await;
+                }
+                adapter.promises.hand_over(&gid, committed);
+            }
+        }
+    }
+
+    async fn begin(&self, adapter: &Adapter) -> Result<Lease, Trouble> {
+        let seat = adapter.pool.seat().await;
+        lock(&self.state).activity.has_seat = true;
+        let lease = adapter.pool.begin(seat).await?;
+        lock(&self.state).activity.backend = Some(lease.connection.backend);
+        Ok(lease)
+    }
+
+    /// Does `work` on the connection. Unless it runs to its end and succeeds, the part is doomed.
+    async fn attempt<T>(
+        &self,
+        adapter: &Adapter,
+        work: impl Future<Output = Result<T, Trouble>>,
+    ) -> Result<T, Abort> {
+        self.check()?;
+        let abandoned = Abandoned(self);
+        {
+            let activity = &mut lock(&self.state).activity;
+            activity.statements += 1;
+            activity.busy_since = Some(Instant::now());
+        }
+        let done = work.await.map_err(|trouble| adapter.explain(self.txn.id(), trouble));
+        std::mem::forget(abandoned);
+        let mut state = lock(&self.state);
+        state.activity.busy_since = None;
+        state.doom = done.as_ref().err().cloned();
+        done
+    }
+}
+
+/// Dooms a part whose statement was dropped: it may be running still, and nobody knows what it did.
+struct Abandoned<'a>(&'a Part);
+
+impl Drop for Abandoned<'_> {
+    fn drop(&mut self) {
+        let abort = Abort::new(Reason::Vetoed, "a handler dropped a statement that had begun");
+        lock(&self.0.state).doom = Some(abort);
+    }
+}

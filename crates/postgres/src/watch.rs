@@ -1,0 +1,227 @@
+//! Shows the deadlock detector who waits for whom: for PostgreSQL's locks, and for the pool.
+//!
+//! The detector may abort on a wait that was reported, and is confirmed later, only if it stood all
+//! the time between. We merely take looks at PostgreSQL. So a wait keeps its name from one look to
+//! the next only if nothing can have happened between them, and each confirmation takes a new look.
+//!
+//! Waits for prepared transactions are left out. Those wait for no lock, so they close no cycle.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::{Duration, SystemTime},
+};
+
+use amalgam::{
+    locks::Blockers,
+    server::{Waiting, Waits},
+};
+use tokio::{
+    sync::{Mutex, Notify},
+    time::Instant,
+};
+
+use crate::{
+    adapter::Adapter,
+    connection::{Backend, Trouble},
+    lock,
+    part::{Activity, Part},
+};
+
+/// A statement that is over sooner costs no look.
+const TICK: Duration = Duration::from_millis(10);
+/// Looks grow rarer as statements grow older, down to this.
+const INTERVAL_MAX: Duration = Duration::from_millis(100);
+
+/// A wait that has only just begun has no `waitstart`.
+const AWAITED: &str = "
+    SELECT a.pid, backend_start, waitstart, concat_ws(' ', locktype, transactionid,
+               relation::regclass, page, tuple, virtualxid, classid, objid, mode)
+    FROM pg_stat_get_activity(NULL) a LEFT JOIN pg_locks l ON l.pid = a.pid AND NOT granted
+    WHERE a.pid = ANY($1) AND backend_start IS NOT NULL AND (granted IS NULL OR waitstart IS NOT NULL)";
+const BLOCKERS: &str = "SELECT pid, pg_blocking_pids(pid) FROM unnest($1::int[]) pid";
+
+pub struct Watch {
+    waits: Waits,
+    work_began: Notify,
+    looks_begun: AtomicU64,
+    reported: Mutex<Reported>,
+}
+
+#[derive(Default)]
+struct Reported {
+    /// The number of the look that all this is from.
+    look: u64,
+    locks: HashMap<Stance, (Waiting, Vec<Stance>)>,
+    /// Parts by their serials. A part takes one seat, once, so a set of holders never returns.
+    seated: BTreeSet<u64>,
+    queued: HashMap<u64, Waiting>,
+}
+
+/// Where a part stands. If that is the same in two looks, and it is idle or waits, then it has
+/// neither taken nor let go of a lock between them.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Stance {
+    serial: u64,
+    activity: Activity,
+    awaited: Option<Awaited>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Awaited {
+    since: SystemTime,
+    lock: String,
+}
+
+type Sighted = (Arc<Part>, Stance);
+
+impl Watch {
+    pub fn new(waits: Waits) -> Self {
+        Self { waits, work_began: Notify::new(), looks_begun: 0.into(), reported: Mutex::default() }
+    }
+
+    pub fn wake(&self) {
+        self.work_began.notify_one();
+    }
+
+    /// Looks while some statement is slow, and once more when none is.
+    pub async fn run(&self, adapter: &Adapter) {
+        let mut last_look = Instant::now();
+        loop {
+            tokio::time::sleep(TICK).await;
+            let ages: Vec<_> = parts(adapter).iter().filter_map(|(_, it)| age(it)).collect();
+            let is_due = match ages.iter().filter(|&&age| age >= TICK).min() {
+                Some(&youngest) => last_look.elapsed() >= INTERVAL_MAX.min(youngest / 4),
+                None => !self.reported.lock().await.is_empty(),
+            };
+            if is_due {
+                self.refresh(adapter).await;
+                last_look = Instant::now();
+            }
+            if ages.is_empty() {
+                self.work_began.notified().await;
+            }
+        }
+    }
+
+    /// Brings the reports up to a look that began after this was called.
+    pub async fn refresh(&self, adapter: &Adapter) {
+        let stale = self.looks_begun.load(SeqCst);
+        let mut reported = self.reported.lock().await;
+        if reported.look <= stale {
+            let look = self.looks_begun.fetch_add(1, SeqCst) + 1;
+            let blocked = find_blocked(adapter).await.unwrap_or_default();
+            reported.show_locks(&self.waits, blocked);
+            reported.show_pool(&self.waits, adapter);
+            reported.look = look;
+        }
+    }
+}
+
+impl Reported {
+    fn is_empty(&self) -> bool {
+        self.locks.is_empty() && self.queued.is_empty()
+    }
+
+    fn show_locks(&mut self, waits: &Waits, blocked: Vec<(Sighted, Vec<Sighted>)>) {
+        let mut former = std::mem::take(&mut self.locks);
+        for ((part, stance), blockers) in blocked {
+            let Some(Awaited { lock, .. }) = &stance.awaited else { continue };
+            let those = |wanted: &dyn Fn(&Stance) -> bool| {
+                let those = blockers.iter().filter(|(_, stance)| wanted(stance));
+                Blockers::All(those.map(|(part, _)| part.txn.id()).collect())
+            };
+            let waiting = match former.remove(&stance) {
+                Some((waiting, known)) => {
+                    // A blocker that has moved is taken out first, so that it gets a new name.
+                    waiting.update(those(&|stance| known.contains(stance)));
+                    waiting.update(those(&|_| true));
+                    waiting
+                }
+                None => waits.begin(&part.txn, lock, those(&|_| true)),
+            };
+            self.locks.insert(stance, (waiting, blockers.into_iter().map(|it| it.1).collect()));
+        }
+    }
+
+    /// A pool whose seats still change hands is not stuck, and not worth a report.
+    fn show_pool(&mut self, waits: &Waits, adapter: &Adapter) {
+        let (holders, others): (Vec<_>, Vec<_>) =
+            parts(adapter).into_iter().partition(|(_, activity)| activity.has_seat);
+        let seated = holders.iter().map(|(part, _)| part.serial).collect();
+        let mut former = std::mem::take(&mut self.queued);
+        if std::mem::replace(&mut self.seated, seated) != self.seated
+            || holders.len() != adapter.pool.size
+        {
+            return;
+        }
+        let holders: Vec<_> = holders.iter().map(|(part, _)| part.txn.id()).collect();
+        for (part, _) in others.iter().filter(|(_, activity)| activity.busy_since.is_some()) {
+            let begin = || waits.begin(&part.txn, "a connection", Blockers::Any(holders.clone()));
+            self.queued.insert(part.serial, former.remove(&part.serial).unwrap_or_else(begin));
+        }
+    }
+}
+
+/// Those that may yet commit. The others let go by themselves.
+fn parts(adapter: &Adapter) -> Vec<(Arc<Part>, Activity)> {
+    let all = lock(&adapter.parts);
+    let seen = all.values().map(|part| (part.clone(), part.activity()));
+    seen.filter(|(part, _)| part.check().is_ok()).collect()
+}
+
+fn age(activity: &Activity) -> Option<Duration> {
+    activity.busy_since.map(|since| since.elapsed())
+}
+
+/// Each part that waits for a lock, with the parts that block it.
+///
+/// `pg_blocking_pids` says neither which wait it speaks of, nor whose transaction a pid was running.
+/// So it is asked between two readings of those, and believed only where they agree.
+async fn find_blocked(adapter: &Adapter) -> Result<Vec<(Sighted, Vec<Sighted>)>, Trouble> {
+    let mut sighted = read_stances(adapter).await?;
+    let waiters = sighted.iter().filter(|(_, (_, stance))| stance.awaited.is_some());
+    let waiters: Vec<i32> = waiters.map(|(&pid, _)| pid).collect();
+    if waiters.is_empty() {
+        return Ok(Vec::new());
+    }
+    let rows = adapter.steward.query(BLOCKERS, &[&waiters]).await?;
+    let after = read_stances(adapter).await?;
+    sighted.retain(|pid, (_, stance)| after.get(pid).is_some_and(|(_, after)| after == stance));
+
+    let blocked = rows.iter().filter_map(|row| {
+        let waiter = sighted.get(&row.get(0))?;
+        // A backend that is at work may let go of a lock and take it again, but not of its own id.
+        let is_for_id = waiter.1.awaited.as_ref()?.lock.starts_with("transactionid");
+        let is_still = |it: &Stance| it.activity.busy_since.is_none() || it.awaited.is_some();
+        let blockers = row.get::<_, Vec<i32>>(1).into_iter().filter_map(|pid| sighted.get(&pid));
+        let blockers: Vec<_> =
+            blockers.filter(|it| is_for_id || is_still(&it.1)).cloned().collect();
+        (!blockers.is_empty()).then(|| (waiter.clone(), blockers))
+    });
+    Ok(blocked.collect())
+}
+
+/// By pid. Leaves out the parts that moved on while PostgreSQL was asked.
+async fn read_stances(adapter: &Adapter) -> Result<HashMap<i32, Sighted>, Trouble> {
+    let by_backend = |(part, it): (Arc<Part>, Activity)| Some((it.backend?, (part, it)));
+    let mut parts: HashMap<_, _> = parts(adapter).into_iter().filter_map(by_backend).collect();
+    if parts.values().all(|(_, activity)| activity.busy_since.is_none()) {
+        return Ok(HashMap::new());
+    }
+    let pids: Vec<i32> = parts.keys().map(|backend| backend.pid).collect();
+    let rows = adapter.steward.query(AWAITED, &[&pids]).await?;
+    let live = lock(&adapter.parts);
+    let sighted = rows.iter().filter_map(|row| {
+        let backend = Backend { pid: row.get(0), started: row.get(1) };
+        let (part, activity) = parts.remove(&backend)?;
+        let awaited = row.get::<_, Option<_>>(2).map(|since| Awaited { since, lock: row.get(3) });
+        let stance = Stance { serial: part.serial, activity, awaited };
+        let is_live = live.get(&part.txn.id()).is_some_and(|it| Arc::ptr_eq(it, &part));
+        (is_live && part.activity() == activity).then_some((backend.pid, (part, stance)))
+    });
+    Ok(sighted.collect())
+}

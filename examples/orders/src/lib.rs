@@ -1,0 +1,11 @@
+//! One order, three kinds of service. `amalgam orders` runs it.
+//!
+//! `shop.py` takes an order over HTTP. In one transaction it takes crates from a warehouse, which
+//! is the inventory of `examples/freight`, and has [`billing`] charge for them in PostgreSQL.
+//! Those two files are the application. The rest is the [`drill`], which starts it on several
+//! hosts, kills its processes at random while customers order, and checks the books.
+
+pub mod billing;
+mod books;
+pub mod drill;
+mod shops;
