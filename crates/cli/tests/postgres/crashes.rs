@@ -1,0 +1,187 @@
+//! Whoever dies, and whenever, PostgreSQL ends up with the outcome and nothing prepared.
+
+use std::time::{Duration, Instant};
+
+use amalgam::{Error, Outcome, Reason, Transaction};
+use amalgam_lab::faults::Fault;
+
+use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, sql};
+
+async fn bump_both(fleet: &Fleet) -> Transaction {
+    let txn = fleet.begin().await;
+    for bank in BANKS {
+        sql(&txn, bank, &bump(0)).await.unwrap();
+    }
+    txn
+}
+
+#[tokio::test]
+async fn any_may_die_at_any_step() {
+    let mut fleet = Fleet::start(2).await;
+    let mut commits = 0;
+    for step in ["Prepare", "Write", "Ballot", "End"] {
+        for victims in ["service", "daemon", "postgres", "service daemon postgres"] {
+            let txn = bump_both(&fleet).await;
+            let held = fleet.wire(1).hold(step);
+            let commit = tokio::spawn(txn.commit());
+            let held = held.await;
+            if victims.contains("service") {
+                fleet.stop_service(1).await;
+            }
+            let kill = || fleet.cluster.apply(Fault::KillManager, &[1]).unwrap();
+            let killed = victims.contains("daemon").then(kill);
+            if victims.contains("postgres") {
+                fleet.databases.kill(index(1));
+            }
+            match victims {
+                "postgres" => held.deliver(),
+                _ => drop(held),
+            }
+            let committed = match commit.await.unwrap() {
+                Ok(()) => true,
+                Err(error) => {
+                    assert_eq!(error.reason(), Some(Reason::Failure), "{step}, {victims}: {error}");
+                    false
+                }
+            };
+            assert_eq!(committed, step == "End" || (victims == "postgres" && step != "Prepare"));
+            commits += u64::from(committed);
+
+            killed.into_iter().for_each(|killed| fleet.cluster.heal(killed).unwrap());
+            fleet.start_service(1);
+            fleet.databases.revive(index(1)).unwrap();
+            let cells = [fleet.read(1, 0).await, fleet.read(2, 0).await];
+            assert_eq!(cells, [commits; 2], "{step}, {victims}");
+            fleet.settle().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_successor_leaves_what_is_in_doubt_until_it_is_decided() {
+    let mut fleet = Fleet::start(2).await;
+    for commits in [false, true] {
+        let txn = fleet.begin().await;
+        sql(&txn, 1, &bump(0)).await.unwrap();
+        sql(&txn, 2, &bump(0)).await.unwrap();
+        let (late, commit) = (fleet.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
+        let late = late.await;
+        let status = async |fleet: &Fleet| fleet.hosts[1].status().await.unwrap();
+        eventually(async || !status(&fleet).await.in_doubt.is_empty()).await;
+        fleet.stop_service(1).await;
+        eventually(async || status(&fleet).await.servers.len() == 1).await;
+        fleet.start_service(1);
+        eventually(async || status(&fleet).await.servers.len() == 2).await;
+        assert_eq!(fleet.prepared(1).await.len(), 1);
+
+        if commits {
+            late.deliver()
+        } else {
+            drop(late)
+        }
+        assert_eq!(commit.await.unwrap().is_ok(), commits);
+        assert_eq!(fleet.read(1, 0).await, u64::from(commits));
+        fleet.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn a_commit_reaches_a_database_that_was_away_until_all_had_forgotten() {
+    let mut fleet = Fleet::start(2).await;
+    let txn = bump_both(&fleet).await;
+    let (id, end) = (txn.id(), fleet.wire(1).hold("End"));
+    txn.commit().await.unwrap();
+    let end = end.await;
+    fleet.databases.kill(index(1));
+    end.deliver();
+    let error = sql(&*fleet.begin().await, 1, &get(0)).await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Failure), "calls fail at once meanwhile");
+    eventually(async || fleet.hosts[1].outcome(id).await == Ok(Outcome::Forgotten)).await;
+
+    fleet.stop_service(1).await;
+    fleet.cluster.heal(fleet.cluster.apply(Fault::Wipe, &[1]).unwrap()).unwrap();
+    fleet.databases.revive(index(1)).unwrap();
+    assert_eq!(fleet.prepared(1).await.len(), 1);
+    fleet.start_service(1);
+    assert_eq!(fleet.read(1, 0).await, 1);
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn a_restart_in_mid_transaction_loses_all_of_it() {
+    let fleet = Fleet::start(2).await;
+    for goes_on in [false, true] {
+        let txn = bump_both(&fleet).await;
+        fleet.databases.kill(index(1));
+        fleet.databases.revive(index(1)).unwrap();
+        let error = match goes_on {
+            true => sql(&txn, 1, &bump(1)).await.unwrap_err(),
+            false => txn.commit().await.unwrap_err(),
+        };
+        assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
+        fleet.settle().await;
+    }
+    assert_eq!([fleet.read(1, 0).await, fleet.read(1, 1).await, fleet.read(2, 0).await], [0; 3]);
+}
+
+#[tokio::test]
+async fn a_predecessors_stragglers_are_undone_and_nobody_elses() {
+    let mut fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    let former = sql(&txn, 1, "SHOW application_name").await.unwrap();
+    fleet.stop_service(1).await;
+    fleet.start_service(1);
+    fleet.read(1, 0).await;
+
+    let (identity, _run) = former.rsplit_once(':').unwrap();
+    let others = ["amalgam:0:0:0:db@1:0.1.1".into(), format!("{identity}:999999:0"), "mine".into()];
+    let session = fleet.bypass(1).await;
+    for (cell, gid) in (0..).zip(others.iter().chain([&format!("{former}:0")])) {
+        let prepare = format!("BEGIN; {}; PREPARE TRANSACTION '{gid}'", bump(cell));
+        session.batch_execute(&prepare).await.unwrap();
+    }
+    let paused = format!("SET application_name = '{former}'; BEGIN; {}", bump(4));
+    _ = session.batch_execute(&paused).await;
+
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &format!("{}\n{}", bump(3), bump(4))).await.unwrap();
+    txn.commit().await.unwrap();
+    assert_eq!([fleet.read(1, 3).await, fleet.read(1, 4).await], [1, 1]);
+    assert_eq!(fleet.prepared(1).await, others);
+}
+
+#[tokio::test]
+async fn an_abort_that_overtakes_prepare_leaves_nothing() {
+    let fleet = Fleet::start(1).await;
+    let slow = "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN PERFORM pg_sleep(1000); RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER slow AFTER UPDATE ON cells INITIALLY DEFERRED
+                FOR EACH ROW WHEN (NEW.n = 5) EXECUTE FUNCTION slow()";
+    fleet.bypass(1).await.batch_execute(slow).await.unwrap();
+    let txn = fleet.begin().await;
+    sql(&txn, 1, "UPDATE cells SET n = 5").await.unwrap();
+    assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Timeout));
+    bump_both(&fleet).await.commit().await.unwrap();
+    assert_eq!(fleet.read(1, 0).await, 1);
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn prepared_rows_are_freed_while_the_birth_host_stays_dead() {
+    let fleet = Fleet::start(2).await;
+    let session = fleet.bypass(1).await;
+    let txn = bump_both(&fleet).await;
+    let (late, commit) = (fleet.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
+    let late = late.await;
+    eventually(async || !fleet.hosts[1].status().await.unwrap().in_doubt.is_empty()).await;
+    assert_eq!(fleet.prepared(1).await.len(), 1);
+
+    let died = Instant::now();
+    let _for_good = fleet.cluster.apply(Fault::Kill, &[0]).unwrap();
+    late.deliver();
+    session.batch_execute(&bump(0)).await.unwrap();
+    println!("the rows were free after {:?}", died.elapsed());
+    assert!(died.elapsed() < Duration::from_secs(5));
+    assert!(matches!(commit.await.unwrap(), Err(Error::Unknown(_))));
+    assert_eq!([fleet.read(1, 0).await, fleet.read(2, 0).await], [1, 0]);
+}

@@ -1,0 +1,21 @@
+//! `amalgam orders`, which also runs the code of the guide.
+
+use std::process::Command;
+
+use crate::fleet::BINARY;
+
+#[test]
+fn the_books_balance_under_random_kills() {
+    let output = Command::new(BINARY).args(["orders", "--seconds", "10"]).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success() && said.contains("The books balance"), "{said}");
+}
+
+#[test]
+fn the_guide_shows_the_code_that_runs() {
+    let billing = include_str!("../../../../examples/orders/src/billing.rs");
+    let blocks = include_str!("../../../../docs/postgres.md").split("```rust\n").skip(1);
+    let shown: Vec<_> = blocks.filter_map(|block| block.split("```").next()).collect();
+    assert!(!shown.is_empty());
+    shown.iter().for_each(|code| assert!(billing.contains(code), "billing.rs lacks:\n{code}"));
+}

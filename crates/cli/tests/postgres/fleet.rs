@@ -1,0 +1,193 @@
+//! Four hosts. Hosts 1 and 2 each have a PostgreSQL server behind the service "db", and host 3 has
+//! a native inventory.
+
+use std::time::{Duration, Instant};
+
+use amalgam::{Bytes, Caller, Error, Host, HostId, Result, Transaction};
+use amalgam_lab::{
+    cluster::{LocalCluster, Spec},
+    postgres::{Instances, Setup},
+};
+use amalgam_postgres::{
+    Database, Sql,
+    tokio_postgres::{self, Client, NoTls},
+};
+use tempfile::TempDir;
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
+
+use crate::tripwire::Tripwire;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_amalgam");
+pub const BANKS: [HostId; 2] = [1, 2];
+/// Only ends a test that has hung.
+pub const LIMIT: Duration = Duration::from_secs(60);
+
+const SCHEMA: &str = "CREATE TABLE cells (id int PRIMARY KEY, n bigint CHECK (n >= 0));
+                      INSERT INTO cells SELECT generate_series(0, 9), 0";
+
+pub struct Fleet {
+    pub cluster: LocalCluster,
+    pub databases: Instances,
+    pub hosts: Vec<Host>,
+    /// Between each service and its daemon.
+    wires: [Tripwire; 2],
+    services: [Option<JoinHandle<Error>>; 2],
+    connections: usize,
+    _directory: TempDir,
+}
+
+pub fn index(bank: HostId) -> usize {
+    bank as usize - 1
+}
+
+impl Fleet {
+    pub async fn start(connections: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut spec = Spec::new(BINARY, directory.path().join("cluster"), 4);
+        // A host that is merely starved must not count as down.
+        spec.settings.patience_ms = Some(2000);
+        // So that votes are often followed by a checkpoint, and outcomes are soon forgotten.
+        spec.settings.checkpoint_bytes = Some(1);
+        spec.settings.outcome_retention_s = Some(5);
+        let cluster = LocalCluster::start(spec.service("inventory", ["freight", "inventory"]));
+        let (cluster, databases) = (cluster.unwrap(), Instances::start(Setup::new(2)).unwrap());
+        let mut hosts = Vec::new();
+        for host in cluster.hosts() {
+            let host = Host::connect(cluster.socket(host)).await.unwrap();
+            hosts.push(host.with_patience(LIMIT).with_timeout(LIMIT));
+        }
+        let path = |bank: HostId| directory.path().join(bank.to_string());
+        let wires = BANKS.map(|bank| Tripwire::new(path(bank), cluster.socket(bank)));
+        let (services, _directory) = ([None, None], directory);
+        let mut fleet =
+            Self { cluster, databases, hosts, wires, services, connections, _directory };
+        for bank in BANKS {
+            fleet.bypass(bank).await.batch_execute(SCHEMA).await.unwrap();
+            fleet.start_service(bank);
+        }
+        fleet.settle().await;
+        fleet
+    }
+
+    pub fn wire(&self, bank: HostId) -> &Tripwire {
+        &self.wires[index(bank)]
+    }
+
+    pub fn database(&self, bank: HostId) -> Database {
+        let database = Database::new(&self.databases.address(index(bank))).unwrap();
+        database.with_connections(self.connections)
+    }
+
+    /// Runs "db" on a host until it fails.
+    pub fn serve(&self, host: HostId, database: Database) -> JoinHandle<Error> {
+        let socket = self.wire(host).socket.clone();
+        tokio::spawn(async move {
+            amalgam_postgres::serve(socket, "db", database, obey).await.unwrap_err()
+        })
+    }
+
+    pub fn start_service(&mut self, bank: HostId) {
+        if self.services[index(bank)].is_none() {
+            self.services[index(bank)] = Some(self.serve(bank, self.database(bank)));
+        }
+    }
+
+    /// Closes its connections wherever they are, as its death would.
+    pub async fn stop_service(&mut self, bank: HostId) {
+        let service = self.services[index(bank)].take().unwrap();
+        service.abort();
+        assert!(service.await.unwrap_err().is_cancelled());
+    }
+
+    /// A session that does not go through the adapter.
+    pub async fn bypass(&self, bank: HostId) -> Client {
+        let address = self.databases.address(index(bank));
+        let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client
+    }
+
+    /// The first column of every row, as such a session sees it.
+    pub async fn peek(&self, bank: HostId, query: &str) -> Vec<String> {
+        let rows = self.bypass(bank).await.query(query, &[]).await.unwrap();
+        rows.iter().map(|row| row.get(0)).collect()
+    }
+
+    pub async fn prepared(&self, bank: HostId) -> Vec<String> {
+        self.peek(bank, "SELECT gid FROM pg_prepared_xacts ORDER BY gid").await
+    }
+
+    pub async fn wait_until_blocked(&self, bank: HostId, sessions: usize) {
+        let blocked = "SELECT mode FROM pg_locks WHERE NOT granted";
+        eventually(async || self.peek(bank, blocked).await.len() == sessions).await;
+    }
+
+    pub async fn begin(&self) -> Transaction {
+        self.hosts[0].begin().await.unwrap()
+    }
+
+    /// A cell, in a transaction of its own.
+    pub async fn read(&self, bank: HostId, cell: u32) -> u64 {
+        let read = |txn| async move { sql(&txn, bank, &get(cell)).await };
+        self.hosts[3].transact(read).await.unwrap().parse().unwrap()
+    }
+
+    /// Waits until all hosts are at rest, both services answer, and nothing is left prepared.
+    pub async fn settle(&self) {
+        for (id, host) in (0..).zip(&self.hosts) {
+            let serves = |servers: &[String]| servers.len() == 1 + usize::from(BANKS.contains(&id));
+            let rests =
+                |it: amalgam::Status| it.open && it.transactions == 0 && serves(&it.servers);
+            eventually(async || host.status().await.is_ok_and(rests)).await;
+        }
+        for bank in BANKS {
+            self.read(bank, 0).await;
+            eventually(async || self.prepared(bank).await.is_empty()).await;
+        }
+        self.cluster.check().unwrap();
+    }
+}
+
+/// Runs each line as a statement, and replies with the last text that one returned. A line may also
+/// be `reject`, or start with `ignoring` its error or `dropping` it while it runs.
+async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
+    let mut reply = String::new();
+    for line in str::from_utf8(&request).unwrap().lines() {
+        match line.split_once(' ').unwrap_or((line, "")) {
+            ("reject", _) => return Err(Error::rejected("as you wish")),
+            ("ignoring", rest) => _ = txn.execute(rest, &[]).await,
+            ("dropping", rest) => {
+                _ = timeout(Duration::from_millis(50), txn.execute(rest, &[])).await
+            }
+            _ => {
+                let rows = txn.query(line, &[]).await?;
+                reply = rows.first().and_then(|row| row.try_get(0).ok()).unwrap_or(reply);
+            }
+        }
+    }
+    Ok(reply.into())
+}
+
+pub async fn sql(txn: &Caller, bank: HostId, lines: &str) -> Result<String> {
+    let reply = txn.call(bank, "db", lines.to_owned()).await?;
+    Ok(String::from_utf8(reply.into()).unwrap())
+}
+
+pub fn get(cell: u32) -> String {
+    format!("SELECT n::text FROM cells WHERE id = {cell}")
+}
+
+pub fn bump(cell: u32) -> String {
+    format!("UPDATE cells SET n = n + 1 WHERE id = {cell}")
+}
+
+pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !holds().await {
+        assert!(start.elapsed() < LIMIT, "it never happened");
+        sleep(Duration::from_millis(2)).await;
+    }
+}

@@ -1,0 +1,10 @@
+//! PostgreSQL as a participant: real servers, on a real cluster.
+
+mod crashes;
+mod example;
+mod fleet;
+mod statements;
+#[allow(dead_code)]
+#[path = "../sdk/tripwire.rs"]
+mod tripwire;
+mod waits;

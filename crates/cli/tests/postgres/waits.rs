@@ -1,0 +1,169 @@
+//! Cycles that PostgreSQL cannot see, and waits that only look like one.
+
+use std::time::{Duration, Instant};
+
+use amalgam::{Abort, Caller, Error, HostId, Reason, Result};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::{BANKS, Fleet, bump, sql};
+
+/// A host and a request. Host 3 is the inventory.
+type Step<'a> = (HostId, &'a str);
+const TEA: Step = (3, "add tea 1");
+
+async fn take(txn: &Caller, (host, request): Step<'_>) -> Result<()> {
+    txn.call(host, if host == 3 { "inventory" } else { "db" }, request.to_owned()).await.map(drop)
+}
+
+/// Each member takes its first step, and then all take their second. Exactly one must be told of a
+/// deadlock, within 3 s, and the others commit.
+async fn break_cycle(fleet: &Fleet, members: &[[Step<'_>; 2]]) -> (Abort, Duration) {
+    let mut txns = Vec::new();
+    for ([first, _], host) in members.iter().zip(&fleet.hosts) {
+        txns.push(host.begin().await.unwrap());
+        take(txns.last().unwrap(), *first).await.unwrap();
+    }
+    let closed = Instant::now();
+    let ends = txns.into_iter().zip(members).map(|(txn, [_, second])| async move {
+        let victim = take(&txn, *second).await.err().map(|error| (error, closed.elapsed()));
+        assert_eq!(txn.commit().await.is_ok(), victim.is_none());
+        victim
+    });
+    let victims: Vec<_> = join_all(ends).await.into_iter().flatten().collect();
+    let [(Error::Aborted(abort), took)] = &victims[..] else { panic!("{victims:?}") };
+    assert_eq!(abort.reason(), Reason::Deadlock, "{abort}");
+    assert!(*took < Duration::from_secs(3), "{took:?}");
+    (abort.clone(), *took)
+}
+
+#[tokio::test]
+async fn a_cycle_across_two_instances_costs_one_victim() {
+    let (fleet, row) = (Fleet::start(2).await, &*bump(0));
+    let mut times = Vec::new();
+    for _ in 0..41 {
+        let (abort, took) =
+            break_cycle(&fleet, &[[(1, row), (2, row)], [(2, row), (1, row)]]).await;
+        assert_eq!(abort.cycle.iter().map(|wait| wait.host).sum::<u32>(), 1 + 2);
+        times.push(took);
+    }
+    times.sort();
+    println!("broken in {:?} at the median, {:?} at most", times[20], times[40]);
+    assert_eq!([fleet.read(1, 0).await, fleet.read(2, 0).await], [41, 41]);
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn so_does_one_through_any_kind_of_lock_and_a_native_service() {
+    let (fleet, row) = (Fleet::start(4).await, &*bump(0));
+    for lock in [
+        row,
+        "LOCK cells",
+        "SELECT pg_advisory_xact_lock(7)",
+        "INSERT INTO cells SELECT max(id) + 1, 0 FROM cells ON CONFLICT DO NOTHING",
+    ] {
+        let ring = [[(1, lock), TEA], [TEA, (2, row)], [(2, row), (1, lock)]];
+        assert_eq!(break_cycle(&fleet, &ring).await.0.cycle.len(), 3, "{lock}");
+    }
+    let (first, second) = ((1, row), (1, &*bump(1)));
+    let (abort, _) = break_cycle(&fleet, &[[first, second], [second, first]]).await;
+    assert_eq!(abort.cycle.len(), 2, "the detector is quicker than PostgreSQL's own");
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn a_pool_is_stuck_only_if_all_its_holders_are() {
+    let (fleet, seat) = (Fleet::start(2).await, (1, "SELECT 1"));
+    let (stuck, idle, waiter) = (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+    take(&stuck, seat).await.unwrap();
+    take(&idle, seat).await.unwrap();
+    take(&waiter, TEA).await.unwrap();
+    let finish = async |txn: amalgam::Transaction, step| {
+        take(&txn, step).await?;
+        txn.commit().await
+    };
+    let leave = async {
+        sleep(Duration::from_millis(700)).await;
+        idle.commit().await
+    };
+    tokio::try_join!(finish(stuck, TEA), finish(waiter, seat), leave).unwrap();
+
+    let (abort, _) = break_cycle(&fleet, &[[seat, TEA], [seat, TEA], [TEA, seat]]).await;
+    assert!(abort.cycle.iter().any(|wait| wait.key == "a connection"), "{abort:?}");
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn a_cycle_that_postgres_breaks_is_a_deadlock_too() {
+    let fleet = Fleet::start(2).await;
+    let (txn, stranger) = (fleet.begin().await, fleet.bypass(1).await);
+    let patient = format!("BEGIN; SET deadlock_timeout = '1min'; {}", bump(1));
+    stranger.batch_execute(&patient).await.unwrap();
+    sql(&txn, 1, &bump(0)).await.unwrap();
+    let close = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sql(&txn, 1, &bump(1)).await.unwrap_err()
+    };
+    let row = bump(0);
+    let (survived, error) = tokio::join!(stranger.batch_execute(&row), close);
+    survived.unwrap();
+    assert_eq!(error.reason(), Some(Reason::Deadlock), "{error}");
+}
+
+/// The detector still has the report of a wait that has just ended, in a statement that goes on.
+#[tokio::test]
+async fn a_wait_that_ended_since_the_last_look_makes_no_victim() {
+    let fleet = Fleet::start(2).await;
+    let session = fleet.bypass(1).await;
+    let give_up = "EXCEPTION WHEN query_canceled THEN PERFORM pg_sleep(0.3)";
+    let impatient = format!("DO $$ BEGIN {}; {give_up}; END $$", bump(0));
+    for _ in 0..4 {
+        let (first, second) = (fleet.begin().await, fleet.begin().await);
+        take(&first, TEA).await.unwrap();
+        sql(&second, 1, &bump(0)).await.unwrap();
+        let first = async {
+            sql(&first, 1, &impatient).await?;
+            first.commit().await
+        };
+        let second = async {
+            fleet.wait_until_blocked(1, 1).await;
+            sleep(Duration::from_millis(450)).await;
+            let cancel = "SELECT pg_cancel_backend(pid) FROM pg_locks WHERE NOT granted";
+            while !session.query(cancel, &[]).await.unwrap().is_empty() {
+                fleet.wait_until_blocked(1, 0).await;
+            }
+            take(&second, TEA).await?;
+            second.commit().await
+        };
+        tokio::try_join!(first, second).unwrap();
+    }
+}
+
+/// Locks are taken in one order, so there is no cycle. Owners that give up in mid-statement hand
+/// their connections to others, who must not be hit.
+#[tokio::test]
+async fn hot_rows_a_small_pool_and_quitters_make_no_victim() {
+    let fleet = Fleet::start(3).await;
+    let work = format!("{}\nSELECT pg_sleep(0.01)", bump(0));
+    let owner = async |who: u64| {
+        let mut commits = 0;
+        for round in 0..15 {
+            let txn = fleet.hosts[who as usize % 4].begin().await.unwrap();
+            let both = async {
+                sql(&txn, 1, &work).await?;
+                sql(&txn, 2, &work).await
+            };
+            let patience = if who < 3 { round * 12 } else { 60_000 };
+            match timeout(Duration::from_millis(patience), both).await {
+                Ok(done) => _ = (done.unwrap(), txn.commit().await.unwrap(), commits += 1),
+                Err(_) => assert!(who < 3),
+            }
+        }
+        commits
+    };
+    let commits: u64 = join_all((0..9).map(owner)).await.into_iter().sum();
+    for bank in BANKS {
+        assert_eq!(fleet.read(bank, 0).await, commits);
+    }
+    fleet.settle().await;
+}
