@@ -8,7 +8,11 @@ use std::{
     },
 };
 
-use amalgam::{Bytes, Caller, Error, HostId, Result, TxnId, Vote, server::Server};
+use amalgam::{
+    Bytes, Caller, HostId, Result, TxnId, Vote,
+    server::{Server, Visit},
+};
+use futures::future::BoxFuture;
 
 use crate::{
     Sql, Task, connection::Steward, janitor, lock, names::Names, part::Part, pool::Pool,
@@ -27,15 +31,18 @@ pub struct Adapter {
     pub parts: Mutex<HashMap<TxnId, Arc<Part>>>,
 }
 
-pub struct Participant<H> {
+pub type Handler = Arc<dyn Fn(Sql, Bytes) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>;
+
+/// The server behind a [`crate::Door`]. A visit to it turns into an [`Sql`].
+pub struct Postgres {
     adapter: Arc<Adapter>,
-    handler: H,
+    handler: Handler,
     serials: AtomicU64,
     _tasks: [Task; 2],
 }
 
-impl<H> Participant<H> {
-    pub fn new(adapter: Adapter, handler: H) -> Self {
+impl Postgres {
+    pub(crate) fn new(adapter: Adapter, handler: Handler) -> Self {
         let adapter = Arc::new(adapter);
         let (swept, watched) = (adapter.clone(), adapter.clone());
         let _tasks = [
@@ -51,20 +58,25 @@ impl<H> Participant<H> {
     }
 }
 
-impl<H, F> Server for Participant<H>
-where
-    H: Fn(Sql, Bytes) -> F + Sync,
-    F: Future<Output = Result<Bytes>> + Send,
-{
+impl From<Visit<Postgres>> for Sql {
+    fn from(visit: Visit<Postgres>) -> Self {
+        Self::new(Caller::clone(&visit), visit.server.adapter.clone(), visit.server.join(&visit))
+    }
+}
+
+impl Server for Postgres {
     async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
-        let (adapter, part) = (&self.adapter, self.join(&txn));
-        let reply = (self.handler)(Sql::new(txn, adapter.clone(), part.clone()), request).await;
+        let part = self.join(&txn);
+        let reply =
+            (self.handler)(Sql::new(txn, self.adapter.clone(), part.clone()), request).await;
         part.check()?;
-        match reply {
-            // A rejection lets the transaction go on, which could commit half a call.
-            Err(Error::Rejected(why)) if part.has_written(adapter).await? => Err(Error::veto(why)),
-            other => other,
-        }
+        reply
+    }
+
+    async fn may_reject(&self, txn: TxnId) -> bool {
+        let Some(part) = lock(&self.adapter.parts).get(&txn).cloned() else { return true };
+        let has_written = part.has_written(&self.adapter).await;
+        has_written.map_err(|abort| part.txn.quit(abort)) == Ok(false)
     }
 
     async fn vote(&self, txn: Caller) -> Vote {

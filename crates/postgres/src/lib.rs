@@ -22,13 +22,13 @@ mod recovery;
 mod sql;
 mod watch;
 
-use std::{convert::Infallible, path::Path};
+use std::{convert::Infallible, path::Path, sync::Arc};
 
 use amalgam::{Bytes, Error, Result, Style, server};
 pub use tokio_postgres::{self, Row};
 
-use self::adapter::Participant;
-pub use self::sql::Sql;
+use self::adapter::Handler;
+pub use self::{adapter::Postgres, sql::Sql};
 
 /// A database, and how to use it.
 #[derive(Clone, Debug)]
@@ -67,16 +67,34 @@ pub async fn serve<F>(
     socket: impl AsRef<Path>,
     name: &str,
     database: Database,
-    handler: impl Fn(Sql, Bytes) -> F + Sync,
+    handler: impl Fn(Sql, Bytes) -> F + Send + Sync + 'static,
 ) -> Result<Infallible>
 where
-    F: Future<Output = Result<Bytes>> + Send,
+    F: Future<Output = Result<Bytes>> + Send + 'static,
 {
+    serve_with(&Door::new(), socket, name, database, handler).await
+}
+
+/// The way in for work that comes with a token, as over HTTP or gRPC.
+pub type Door = amalgam::Door<server::Visit<Postgres>>;
+
+/// Like [`serve`], and work may also come in by `door`.
+pub async fn serve_with<F>(
+    door: &Door,
+    socket: impl AsRef<Path>,
+    name: &str,
+    database: Database,
+    handler: impl Fn(Sql, Bytes) -> F + Send + Sync + 'static,
+) -> Result<Infallible>
+where
+    F: Future<Output = Result<Bytes>> + Send + 'static,
+{
+    let handler: Handler = Arc::new(move |txn, request| Box::pin(handler(txn, request)));
     let (database, handler) = (&database, &handler);
     let recover = |start| async move {
-        Ok(Participant::new(recovery::recover(start, name, database).await?, handler))
+        Ok(Postgres::new(recovery::recover(start, name, database).await?, handler.clone()))
     };
-    server::serve(socket, name, Style::TwoPhase, recover).await
+    door.serve(socket, name, Style::TwoPhase, recover).await
 }
 
 /// Locks a mutex whose holders do not panic.

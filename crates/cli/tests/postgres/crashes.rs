@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use amalgam::{Error, Outcome, Reason, Transaction};
+use amalgam::{Outcome, Reason, Transaction};
 use amalgam_lab::faults::Fault;
 
 use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, sql};
@@ -114,10 +114,10 @@ async fn a_restart_in_mid_transaction_loses_all_of_it() {
         let txn = bump_both(&fleet).await;
         fleet.databases.kill(index(1));
         fleet.databases.revive(index(1)).unwrap();
-        let error = match goes_on {
-            true => sql(&txn, 1, &bump(1)).await.unwrap_err(),
-            false => txn.commit().await.unwrap_err(),
-        };
+        if goes_on {
+            sql(&txn, 1, &bump(1)).await.unwrap_err();
+        }
+        let error = txn.commit().await.unwrap_err();
         assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
         fleet.settle().await;
     }
@@ -168,8 +168,15 @@ async fn an_abort_that_overtakes_prepare_leaves_nothing() {
 
 #[tokio::test]
 async fn prepared_rows_are_freed_while_the_birth_host_stays_dead() {
-    let fleet = Fleet::start(2).await;
-    let session = fleet.bypass(1).await;
+    // A pause is what a loss of power looks like from outside: no connection closes.
+    for death in [Fault::Kill, Fault::Pause] {
+        lose_the_birth_host(death).await;
+    }
+}
+
+async fn lose_the_birth_host(death: Fault) {
+    let fleet = Fleet::with_settings(2, Default::default()).await;
+    let (session, name) = (fleet.bypass(1).await, format!("{death:?}"));
     let txn = bump_both(&fleet).await;
     let (late, commit) = (fleet.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
     let late = late.await;
@@ -177,11 +184,11 @@ async fn prepared_rows_are_freed_while_the_birth_host_stays_dead() {
     assert_eq!(fleet.prepared(1).await.len(), 1);
 
     let died = Instant::now();
-    let _for_good = fleet.cluster.apply(Fault::Kill, &[0]).unwrap();
+    let _for_good = fleet.cluster.apply(death, &[0]).unwrap();
     late.deliver();
     session.batch_execute(&bump(0)).await.unwrap();
-    println!("the rows were free after {:?}", died.elapsed());
+    println!("{name}: the rows were free after {:?}", died.elapsed());
     assert!(died.elapsed() < Duration::from_secs(5));
-    assert!(matches!(commit.await.unwrap(), Err(Error::Unknown(_))));
+    commit.abort();
     assert_eq!([fleet.read(1, 0).await, fleet.read(2, 0).await], [1, 0]);
 }

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use amalgam::{Bytes, Caller, Error, Host, HostId, Result, Transaction};
+use amalgam_daemon::Settings;
 use amalgam_lab::{
     cluster::{LocalCluster, Spec},
     postgres::{Instances, Setup},
@@ -45,13 +46,20 @@ pub fn index(bank: HostId) -> usize {
 
 impl Fleet {
     pub async fn start(connections: usize) -> Self {
+        let settings = Settings {
+            // A host that is merely starved must not count as down.
+            patience_ms: Some(2000),
+            // So that votes are often followed by a checkpoint, and outcomes are soon forgotten.
+            checkpoint_bytes: Some(1),
+            outcome_retention_s: Some(5),
+            ..Settings::default()
+        };
+        Self::with_settings(connections, settings).await
+    }
+
+    pub async fn with_settings(connections: usize, settings: Settings) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let mut spec = Spec::new(BINARY, directory.path().join("cluster"), 4);
-        // A host that is merely starved must not count as down.
-        spec.settings.patience_ms = Some(2000);
-        // So that votes are often followed by a checkpoint, and outcomes are soon forgotten.
-        spec.settings.checkpoint_bytes = Some(1);
-        spec.settings.outcome_retention_s = Some(5);
+        let spec = Spec { settings, ..Spec::new(BINARY, directory.path().join("cluster"), 4) };
         let cluster = LocalCluster::start(spec.service("inventory", ["freight", "inventory"]));
         let (cluster, databases) = (cluster.unwrap(), Instances::start(Setup::new(2)).unwrap());
         let mut hosts = Vec::new();
@@ -65,6 +73,9 @@ impl Fleet {
         let mut fleet =
             Self { cluster, databases, hosts, wires, services, connections, _directory };
         for bank in BANKS {
+            let role = "CREATE ROLE clerk LOGIN; GRANT SET ON PARAMETER deadlock_timeout TO clerk;
+                        GRANT ALL ON SCHEMA public TO clerk";
+            connect(&fleet.databases.address(index(bank))).await.batch_execute(role).await.unwrap();
             fleet.bypass(bank).await.batch_execute(SCHEMA).await.unwrap();
             fleet.start_service(bank);
         }
@@ -76,8 +87,13 @@ impl Fleet {
         &self.wires[index(bank)]
     }
 
+    /// As a user without privileges.
+    fn address(&self, bank: HostId) -> String {
+        self.databases.address(index(bank)) + " user=clerk dbname=postgres"
+    }
+
     pub fn database(&self, bank: HostId) -> Database {
-        let database = Database::new(&self.databases.address(index(bank))).unwrap();
+        let database = Database::new(&self.address(bank)).unwrap();
         database.with_connections(self.connections)
     }
 
@@ -104,10 +120,7 @@ impl Fleet {
 
     /// A session that does not go through the adapter.
     pub async fn bypass(&self, bank: HostId) -> Client {
-        let address = self.databases.address(index(bank));
-        let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
-        tokio::spawn(connection);
-        client
+        connect(&self.address(bank)).await
     }
 
     /// The first column of every row, as such a session sees it.
@@ -151,9 +164,15 @@ impl Fleet {
     }
 }
 
+async fn connect(address: &str) -> Client {
+    let (client, connection) = tokio_postgres::connect(address, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
 /// Runs each line as a statement, and replies with the last text that one returned. A line may also
 /// be `reject`, or start with `ignoring` its error or `dropping` it while it runs.
-async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
+pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
     let mut reply = String::new();
     for line in str::from_utf8(&request).unwrap().lines() {
         match line.split_once(' ').unwrap_or((line, "")) {

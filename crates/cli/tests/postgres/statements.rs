@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use amalgam::{Error, Reason};
 use amalgam_lab::postgres::{Instances, Setup};
-use amalgam_postgres::Database;
+use amalgam_postgres::{Database, Door, Sql, serve_with};
 use tokio::time::timeout;
 
-use crate::fleet::{BANKS, Fleet, bump, eventually, get, sql};
+use crate::fleet::{BANKS, Fleet, bump, eventually, get, obey, sql};
 
 #[tokio::test]
 async fn two_databases_and_a_store_commit_or_abort_together() {
@@ -133,4 +133,29 @@ async fn an_unfit_or_strange_database_is_refused_with_advice() {
     let _service = fleet.serve(1, fleet.database(2).moved());
     fleet.bypass(2).await.batch_execute(&bump(0)).await.unwrap();
     eventually(async || fleet.read(1, 0).await == 1).await;
+}
+
+#[tokio::test]
+async fn work_that_comes_by_a_token_keeps_the_same_rules() {
+    let (fleet, door) = (Fleet::start(2).await, Door::new());
+    let (socket, database, behind) = (fleet.cluster.socket(0), fleet.database(1), door.clone());
+    tokio::spawn(async move { serve_with(&behind, socket, "web", database, obey).await });
+    eventually(async || door.is_open()).await;
+    for (lines, commits) in [(bump(0), true), (format!("{}\nreject", bump(0)), false)] {
+        let txn = fleet.begin().await;
+        _ = door.join(&txn, |visit| obey(Sql::from(visit), lines.into())).await;
+        assert_eq!(txn.commit().await.is_ok(), commits);
+    }
+    eventually(async || fleet.prepared(1).await.is_empty()).await;
+    assert_eq!(fleet.read(1, 0).await, 1);
+}
+
+#[tokio::test]
+async fn a_transaction_checkpoint_is_refused() {
+    let fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &bump(0)).await.unwrap();
+    let error = txn.checkpoint().await.err().unwrap();
+    assert!(error.to_string().contains("checkpoint"), "{error}");
+    assert_eq!(fleet.read(1, 0).await, 0);
 }

@@ -27,7 +27,7 @@ pub use self::{
     waits::{Waiting, Waits},
 };
 use crate::{
-    Caller, Result,
+    Caller, Error, Result,
     link::{Link, Socket, unexpected},
 };
 
@@ -40,6 +40,12 @@ pub trait Server: Send + Sync {
 
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// Asked when a handler, or work behind a door, has rejected its call. If it may have changed
+    /// something first, say no: the transaction is then vetoed, so that half a call never commits.
+    fn may_reject(&self, _txn: TxnId) -> impl Future<Output = bool> + Send {
+        async { true }
+    }
 
     /// Votes, for a two-phase server, which must override this. It may call other servers first.
     /// If it is itself called after that, it is asked again.
@@ -215,6 +221,7 @@ async fn run<S: Server>(
                             hall.admit(tag, visit).right_future()
                         }
                     };
+                    let reply = escalate(&**server, invoke.txn, reply);
                     handlers.answer(invoke.call, txn, reply, move || server.offer(invoke.txn));
                 }
                 Notice::Prepare(prepare) => {
@@ -246,6 +253,17 @@ async fn run<S: Server>(
         Poll::Pending
     });
     Err(turns.await?)
+}
+
+async fn escalate(
+    server: &impl Server,
+    txn: TxnId,
+    reply: impl Future<Output = Result<Bytes>>,
+) -> Result<Bytes> {
+    match reply.await {
+        Err(Error::Rejected(why)) if !server.may_reject(txn).await => Err(Error::veto(why)),
+        other => other,
+    }
 }
 
 async fn checkpoint(server: &impl Server) {
