@@ -63,7 +63,7 @@ second jammed there too, with about 140, and the tunnels were full.
 
 No answer was wrong, but the checker found **2,551 late decisions**. In those that we read, the recorder had dropped a
 daemon that was silent for half a second, and then got no outcome from the neighbouring host for 209 s, until the load had
-ended. We do not know whether the outcome was undecided or the answers were too slow for the recorder. This is open.
+ended. We do not know whether the outcome was undecided or the answers were too slow for the recorder. It was [most likely the recorder](far-behind.md).
 
 It did show that `merge` can take a large run, now that it sorts once and not once for each machine: 20.8 million
 attempts, most of them short, in 103 s and 12.6 GiB on 8 cores. We expect 23 GB for 18 million commits.

@@ -31,7 +31,7 @@ Every such wait now follows a measured round trip: the detector's own, and for r
 The second lost on real processes: in a jam every sweep read the whole graph, and the detectors sent more than before.
 
 ## Runs
-**The late decisions are not cured.** Each line's runs were side by side, each on two cores that it shared with other work
+**The late decisions were not cured** by this, [but later](far-behind.md). Each line's runs were side by side, each on two cores that it shared with other work
 (load averages of 80 to 245), so all daemons together had about one core, and the runs vary more than the versions do.
 
 | late decisions (late cycles); depositions | before | after |
