@@ -9,6 +9,7 @@
 mod commit;
 mod deadlock;
 mod gate;
+mod handover;
 mod witness;
 
 use std::{fmt::Debug, hash::Hash};
