@@ -9,9 +9,10 @@ use amalgam_wire::{
 use rustc_hash::FxHashSet;
 
 use crate::{
-    Config, Fatal, Outbox, Output, SessionId, Time,
+    Config, Fatal, Outbox, Output, Placement, SessionId, State, Time,
     context::{Context, Violation},
     deadlock::{Detector, Transactions},
+    gossip::Gossip,
     log::{DiskReply, Storage},
     peers::Peers,
     replica::{Event, Replicas, Standing},
@@ -32,6 +33,8 @@ pub enum Input {
     LinkLost(HostId),
     /// The disk answers.
     Disk(DiskReply),
+    /// The cluster's map has changed. One with fewer hosts than the last is ignored.
+    Map(Placement),
 }
 
 /// A host's recovery manager. One turn of its driver is any number of [`Host::handle`], then
@@ -41,6 +44,7 @@ pub struct Host {
     txns: Manager,
     streams: Streams,
     detector: Detector,
+    gossip: Gossip,
     /// Those that have said hello.
     sessions: FxHashSet<SessionId>,
     was_short_of_space: bool,
@@ -52,6 +56,11 @@ impl Host {
         Replicas::init(config, storage)
     }
 
+    /// Prepares an empty disk for a host that is added to a running cluster. Only ever once for a host.
+    pub fn join(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
+        Replicas::join(config, storage)
+    }
+
     /// Starts from whatever the disk holds. `seed` differs from run to run.
     pub fn recover(
         config: Config,
@@ -59,7 +68,11 @@ impl Host {
         now: Time,
         seed: u64,
     ) -> Result<Self, Fatal> {
+        if config.placement.state(config.host) == Some(State::Removed) {
+            return Err(Fatal::Removed);
+        }
         Ok(Self {
+            gossip: Gossip::new(now, seed),
             txns: Manager::default(),
             streams: Streams::default(),
             detector: Detector::new(&config, seed),
@@ -82,7 +95,10 @@ impl Host {
     pub fn handle(&mut self, now: Time, input: Input) {
         let cx = &mut self.cx;
         cx.now = now;
-        let is_peer = |host| host != cx.config.host && host < cx.config.placement.hosts();
+        let is_peer = |host| {
+            let state = cx.config.placement.state(host);
+            host != cx.config.host && state.is_some_and(|state| state != State::Removed)
+        };
         match input {
             Input::Request(session, request) => {
                 if let Err(Violation(why)) = self.handle_request(session, request) {
@@ -103,8 +119,30 @@ impl Host {
             }
             Input::Message(..) | Input::LinkLost(_) => {}
             Input::Disk(reply) => cx.replicas.handle_disk(now, reply, &mut cx.out),
+            Input::Map(map) => self.handle_map(map),
         }
         self.settle();
+    }
+
+    /// Begins to move a guardian of a group that this host leads, to the best host if none is named.
+    pub fn move_guardian(
+        &mut self,
+        now: Time,
+        group: HostId,
+        from: HostId,
+        to: Option<HostId>,
+    ) -> Result<(), String> {
+        self.cx.replicas.move_guardian(now, group, from, to, &mut self.cx.out)
+    }
+
+    /// The last resort: see [`Replicas::refound`].
+    pub fn refound(
+        &mut self,
+        now: Time,
+        group: HostId,
+        members: Vec<HostId>,
+    ) -> Result<String, String> {
+        self.cx.replicas.refound(now, group, members, &mut self.cx.out)
     }
 
     /// Fires timers, and sends and writes what this turn has gathered.
@@ -121,6 +159,9 @@ impl Host {
                 break;
             }
         }
+        let replicas = &self.cx.replicas;
+        let is_stalled = replicas.standing() != Standing::Open || !replicas.is_caught_up();
+        self.gossip.flush(&mut self.cx, self.txns.is_unanswered(now) || is_stalled);
         self.cx.peers.flush(now, &mut self.cx.out);
         self.cx.servers.flush(now, &mut self.cx.out);
         let is_short = self.cx.replicas.is_short_of_space();
@@ -138,7 +179,7 @@ impl Host {
     pub fn wake_at(&self) -> Option<Time> {
         let Self { cx, txns, detector, .. } = self;
         let times = [txns.wake_at(), detector.wake_at(), cx.replicas.wake_at(), cx.peers.wake_at()];
-        times.into_iter().flatten().chain(cx.servers.wake_at()).min()
+        times.into_iter().flatten().chain(cx.servers.wake_at()).chain([self.gossip.wake_at()]).min()
     }
 
     /// What an operator sees.
@@ -150,7 +191,7 @@ impl Host {
             tag: 0,
             open: standing == Standing::Open,
             standing: standing.to_string(),
-            replicas: cx.config.placement.guardians(cx.config.host).len() as u32 + 1,
+            replicas: cx.replicas.guardians(cx.config.host).len() as u32 + 1,
             servers: servers.map(|server| server.name.clone()).collect(),
             transactions: self.txns.len() as u64,
             in_doubt: self.txns.in_doubt(cx).take(IN_DOUBT_SHOWN_MAX).collect(),
@@ -173,6 +214,18 @@ impl Host {
     /// The replicas that this host keeps.
     pub fn replicas(&self) -> &Replicas {
         &self.cx.replicas
+    }
+
+    fn handle_map(&mut self, map: Placement) {
+        let cx = &mut self.cx;
+        if map.state(cx.config.host) == Some(State::Removed) {
+            cx.out.push(Output::Stop(Fatal::Removed));
+        } else if map.hosts() >= cx.config.placement.hosts() {
+            cx.peers.grow_to(map.hosts());
+            self.detector.grow_to(map.hosts());
+            cx.replicas.handle_map(cx.now, map.clone(), &mut cx.out);
+            cx.config.placement = map;
+        }
     }
 
     fn handle_request(&mut self, session: SessionId, request: Request) -> Result<(), Violation> {
@@ -251,11 +304,13 @@ impl Host {
 
             Message::Inquire(inquire) => txns.handle_inquire(cx, from, inquire),
             Message::Verdicts(verdicts) => txns.handle_verdicts(cx, from, verdicts),
-            Message::MayForget(ask) => txns.handle_may_forget(cx, from, ask.below),
-            Message::NoDoubts(answer) => txns.handle_no_doubts(cx, from, answer.below),
+            Message::MayForget(ask) => txns.handle_may_forget(cx, from, ask),
+            Message::NoDoubts(answer) => txns.handle_no_doubts(cx, from, answer),
 
             Message::Ping(_) => cx.send(from, Pong {}),
             Message::Pong(_) => {}
+            Message::Digest(digest) if digest.rosters == cx.replicas.digest() => {}
+            Message::Digest(_) => cx.replicas.send_rosters(from, &mut cx.out),
             Message::Replica(message) => {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }

@@ -6,6 +6,7 @@ mod bucket;
 mod config;
 mod context;
 pub mod deadlock;
+mod gossip;
 mod hedge;
 mod host;
 pub mod ledger;

@@ -41,6 +41,9 @@ pub enum Fatal {
     /// A newer copy of this host has passed the gate.
     #[error("this host has been replaced by a newer copy")]
     Replaced,
+    /// The operator has taken this host out of the cluster, for good.
+    #[error("this host has been removed from the cluster")]
+    Removed,
 }
 
 /// Collects outputs, and counts what happens.
@@ -73,7 +76,7 @@ impl Outbox {
                 "messages_witnesses"
             }
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
-            Message::Ping(_) | Message::Pong(_) => "messages_pings",
+            Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
             Message::Replica(_) => "messages_replicas",
             Message::Deadlock(_) => "messages_detectors",
             _ => "messages_commit",

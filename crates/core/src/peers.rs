@@ -79,6 +79,10 @@ impl Peers {
         }
     }
 
+    pub fn grow_to(&mut self, hosts: u32) {
+        self.peers.resize(hosts as usize, Peer::default());
+    }
+
     /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) {
         let peer = &mut self.peers[host as usize];

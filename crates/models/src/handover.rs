@@ -316,7 +316,7 @@ impl Model for Handovers {
             }),
             Property::always(WITNESSED, |model: &Self, it: &State| {
                 let may_open = it.hosts[WARD].has_passed && !it.hosts[WARD].is_pending;
-!(may_open && model.old_copy_is_vouched_for(it))
+                !(may_open && model.old_copy_is_vouched_for(it))
             }),
             Property::sometimes(
                 "all of the last roster pass after a fault",
@@ -333,7 +333,7 @@ impl Model for Handovers {
     }
 }
 
-const FAULTS: [Faults; 3] = [Faults::OldCopy, Faults::Lost(4), Faults::InTurn(3)];
+const FAULTS: [Faults; 3] = [Faults::OldCopy, Faults::Lost(4), Faults::InTurn(2)];
 
 #[test]
 fn members_change_and_no_stale_set_acts() {

@@ -90,6 +90,8 @@ pub struct Weather {
     pub wild_clocks: bool,
     /// Disks are wiped with no regard for how many others of a group are, so it may stall.
     pub reckless: bool,
+    /// Groups may change their members.
+    pub changes_fleet: bool,
 }
 
 impl Mix {
@@ -101,8 +103,14 @@ impl Mix {
             _ => dice.between(4, 7),
         };
         let hosts = hosts.unwrap_or(drawn);
-        let config = draw_config(dice, hosts);
-        let weather = Weather::draw(dice, &config);
+        let mut config = draw_config(dice, hosts);
+        let mut weather = Weather::draw(dice, &config);
+        if !weather.kinds.is_empty()
+            && !config.placement.guardians(0).is_empty()
+            && dice.chance(300)
+        {
+            unsettle(dice, &mut config, &mut weather);
+        }
         let workload = Workload::draw(dice, &config, &weather);
         Self { config, speeds: Speeds::draw(dice), workload, weather }
     }
@@ -110,6 +118,25 @@ impl Mix {
     pub fn hosts(&self) -> u32 {
         self.config.placement.hosts()
     }
+}
+
+/// Brings in the operator, and often a period of grace that faults outlast.
+fn unsettle(dice: &mut Dice, config: &mut Config, weather: &mut Weather) {
+    weather.changes_fleet = true;
+    let eagerness = dice.pick(&[1, 1, 3]);
+    for kind in Kind::OF_THE_FLEET.into_iter().filter(|_| dice.chance(600)) {
+        weather.kinds.extend(std::iter::repeat_n(kind, eagerness));
+    }
+    if dice.chance(600) {
+        config.grace = dice.span(ms(200), ms(3000));
+    }
+    let mut sites = config.placement.sites().to_vec();
+    let last = sites.len() - 1;
+    sites[last].edge = dice.chance(150);
+    if dice.chance(150) {
+        sites[last].domain = 0;
+    }
+    config.placement = Placement::of(sites);
 }
 
 fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
@@ -212,6 +239,7 @@ impl Weather {
             aimed: dice.pick(&[0, 500, 900]),
             wild_clocks: dice.chance(300),
             reckless: reckless && replicated,
+            changes_fleet: false,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Config, Host, Time};
+use amalgam_core::{Host, Time};
 use amalgam_wire::HostId;
 
 use crate::{
@@ -38,7 +38,7 @@ impl World {
                 Some(format!("is not open: {}", status.standing))
             } else if !daemon.host.replicas().is_caught_up() {
                 Some("has not caught up".into())
-            } else if machine.disk.used_bytes() > self.disk_bytes_max(&daemon.host, host) {
+            } else if machine.disk.used_bytes() > self.disk_bytes_max(&daemon.host) {
                 Some(format!("keeps {} bytes on its disk", machine.disk.used_bytes()))
             } else {
                 daemon.host.leftovers().pop().map(|leftover| format!("holds {leftover}"))
@@ -47,21 +47,23 @@ impl World {
         let process_unrest = |(id, process): (usize, &Process)| {
             let host = self.machines[process.machine].host;
             let unrest = match &process.actor {
-                _ if self.current[host as usize] != process.machine => None,
+                _ if self.current[host as usize] != process.machine || self.is_removed(host) => {
+                    None
+                }
                 Some(actor) if process.is_connected() => actor.unfinished(),
                 _ => Some("is not connected".into()),
             };
             Some(format!("{}#{id} on host {host} {}", process.role.name(), unrest?))
         };
-        (0..self.mix.hosts())
+        self.hosts()
             .find_map(|host| Some(format!("host {host} {}", host_unrest(host)?)))
             .or_else(|| self.processes.iter().enumerate().find_map(process_unrest))
+            .or_else(|| self.fleet_unrest())
     }
 
     /// A disk may hold a few times what its servers' records take, but no more however old it is.
-    fn disk_bytes_max(&self, daemon: &Host, host: HostId) -> u64 {
-        let Config { placement, segment_bytes, .. } = &self.mix.config;
-        let groups = placement.wards(host).chain([host]);
+    fn disk_bytes_max(&self, daemon: &Host) -> u64 {
+        let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
         let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
         let live = ledgers.map(|ledger| {
             let streams = ledger.streams().values();
@@ -69,7 +71,7 @@ impl World {
             // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
             records + 32 * ledger.decisions().milestones().len() as u64
         });
-        3 * live.sum::<u64>() + 16 * u64::from(*segment_bytes)
+        3 * live.sum::<u64>() + 16 * u64::from(self.mix.config.segment_bytes)
     }
 
     pub fn judge_timeliness(&self) {
@@ -103,7 +105,7 @@ impl World {
 
     /// Whether `host` is in touch with a majority of a group, and they with each other.
     fn reaches_majority(&self, host: HostId, ward: HostId) -> bool {
-        let group = [self.mix.config.placement.guardians(ward), &[ward]].concat();
+        let group = self.members(ward);
         // In a group of three, the gate needs the word of both others.
         let is_sound = |host| self.machine_of(host).soundness == Soundness::Sound;
         let may_vote = |&replica: &HostId| {

@@ -5,6 +5,7 @@
 //!    majority in reach is owed its decisions, and the end of its deadlocks, in time.
 //! 3. **Peace.** All is mended, and everything must come to rest. In a few runs a *rush* follows:
 //!    a crowd meets hosts that are short of processor time, and all must come to rest again.
+//!    In a few others a group loses its majority for good, and takes the last resort.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ const RECOVERY_TIME_MAX: Duration = ms(5000);
 /// After everybody is back, hosts may for this long still believe that somebody is not.
 const GRUDGE: Duration = ms(1000);
 const RUSHES: Permille = 40;
+const LAST_RESORTS: Permille = 150;
 const CROWD: u32 = 32;
 /// No workload uses it.
 const AUDIT_KEY: u8 = u8::MAX;
@@ -99,13 +101,20 @@ impl World {
             self.rush();
         }
         self.run_until(self.now() + GRUDGE);
+        let is_whole = !self.nemesis.may_stall && self.hosts().count() == self.mix.hosts() as usize;
+        if self.mix.weather.changes_fleet && is_whole && self.dice.chance(LAST_RESORTS) {
+            self.announce("last resort");
+            self.lose_a_majority();
+            self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+            self.run_until(self.now() + GRUDGE);
+        }
 
         self.announce("audit");
         let before = self.truth.begun().len();
         if !self.nemesis.may_stall {
             self.truth.healthy_since.get_or_insert(self.now());
         }
-        for host in 0..self.mix.hosts() {
+        for host in Vec::from_iter(self.hosts()) {
             let errand = self.audit_errand(host);
             self.add_process(self.current[host as usize], Role::Messenger(errand));
         }
@@ -116,13 +125,15 @@ impl World {
     /// Owners arrive at one host faster than it serves them. Some are impatient, and some die.
     fn rush(&mut self) {
         self.announce("rush");
-        let (machine, stock) = (self.dice.pick(&self.current), self.mix.workload.services[0]);
+        let hosts = Vec::from_iter(self.hosts());
+        let (machine, stock) =
+            (self.current[self.dice.pick(&hosts) as usize], self.mix.workload.services[0]);
         let turn = self.mix.speeds.turn;
         self.mix.speeds.turn = self.dice.span(ms(4), ms(10));
         self.truth.healthy_since = None;
         let first = self.processes.len();
         for _ in 0..CROWD {
-            let host = self.dice.below(self.mix.hosts());
+            let host = self.dice.pick(&hosts);
             let mut script = self.jobs.errand([Job::plain(host, stock, 0, self.dice.chance(500))]);
             script.timeout = self.dice.pick(&[ms(400), script.timeout]);
             self.add_process(machine, Role::Messenger(Errand { script, questions: Vec::new() }));
@@ -140,7 +151,7 @@ impl World {
     /// Reads all that the next host stores, and writes here and there.
     fn audit_errand(&mut self, host: HostId) -> Errand {
         let (hosts, workload) = (self.mix.hosts(), &self.mix.workload);
-        let next = (host + 1) % hosts;
+        let next = self.hosts().find(|&next| next > host).or(self.hosts().next()).unwrap_or(host);
         let cells = workload.services.iter().filter(|service| service.has_store());
         let reads = cells.flat_map(|&service| {
             (0..workload.keys).map(move |key| Job::plain(next, service, key, false))

@@ -79,6 +79,11 @@ impl Detector {
         }
     }
 
+    /// The cluster has this many hosts now.
+    pub fn grow_to(&mut self, hosts: u32) {
+        self.post.hosts = hosts;
+    }
+
     /// Takes a local process's report, answer or question.
     pub fn handle_request(
         &mut self,

@@ -28,7 +28,7 @@ pub(super) struct Post {
     pub budget: Budget,
     pub round_trip: RoundTrip,
     host: HostId,
-    hosts: u32,
+    pub hosts: u32,
     local: VecDeque<Letter>,
     remote: BTreeMap<HostId, Vec<Letter>>,
     /// For the hosts that have just written.

@@ -3,11 +3,12 @@
 //! A pass picks a horizon, saves the snapshots that lie below it, copies forward the live records
 //! that do, a chunk at a time, and releases the segments. It asks nothing of any server or peer.
 
-use amalgam_wire::{Lsn, record::Data};
+use amalgam_wire::{HostId, Lsn, record::Data};
 
 use super::{
     Turn,
     disk::{Disk, Reader},
+    find,
     group::Group,
 };
 use crate::Time;
@@ -29,7 +30,8 @@ struct Pass {
 }
 
 struct Cursor {
-    group: usize,
+    /// None once its replica is dropped.
+    group: Option<HostId>,
     server: String,
     from: Lsn,
 }
@@ -37,7 +39,7 @@ struct Cursor {
 impl Cleaner {
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
         if self.0.is_none() {
-            self.0 = horizon(groups, turn.disk).map(|horizon| Pass::begin(horizon, groups, turn));
+            self.0 = horizon(groups, turn).map(|horizon| Pass::begin(horizon, groups, turn));
         }
         if self.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
             return;
@@ -48,6 +50,7 @@ impl Cleaner {
             // These frames also record how far each ledger has come, so that recovery does not stop
             // at an earlier one, which needed records that are gone.
             groups.iter_mut().for_each(|group| group.store.write_promises(turn.disk));
+            turn.directory.write_all(turn.disk);
             turn.disk.log.release_below(pass.horizon);
             turn.out.count("cleanings");
             self.0 = None;
@@ -56,12 +59,18 @@ impl Cleaner {
 
     pub fn handle_read(&mut self, mut records: Vec<Data>, groups: &mut [Group], turn: &mut Turn) {
         let Some(pass) = &mut self.0 else { return };
-        let Some(cursor) = pass.cursors.last() else { return };
-        let store = &mut groups[cursor.group].store;
+        pass.is_reading = false;
+        let group = pass.cursors.last().and_then(|cursor| find(groups, cursor.group?));
+        let Some(Group { store, .. }) = group else { return };
         records.retain(|data| store.index.contains(data));
         turn.out.add("records_moved", records.len() as u64);
         store.write_copies(turn.now, records, turn.disk);
-        pass.is_reading = false;
+    }
+
+    pub fn skip(&mut self, dropped: HostId) {
+        for cursor in self.0.iter_mut().flat_map(|pass| &mut pass.cursors) {
+            cursor.group.take_if(|group| *group == dropped);
+        }
     }
 
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
@@ -70,10 +79,12 @@ impl Cleaner {
 }
 
 /// The segment below which it is worth cleaning, if any.
-fn horizon(groups: &[Group], disk: &Disk) -> Option<u64> {
+fn horizon(groups: &[Group], turn: &Turn) -> Option<u64> {
+    let disk = &turn.disk;
     let (oldest, newest) = disk.log.segments().into_inner();
     let segment_bytes = disk.limits.frame_bytes as u64;
-    let live: u64 = groups.iter().map(|group| group.store.live_bytes()).sum();
+    let live = groups.iter().map(|group| group.store.live_bytes()).sum::<u64>()
+        + turn.directory.live_bytes();
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
     if disk.log.is_short_of_space() {
         // Large records leave up to a quarter of each segment unused, which no cleaning wins back.
@@ -88,22 +99,29 @@ fn horizon(groups: &[Group], disk: &Disk) -> Option<u64> {
 impl Pass {
     fn begin(horizon: u64, groups: &mut [Group], turn: &mut Turn) -> Self {
         let mut cursors = Vec::new();
-        for (group, Group { store, .. }) in groups.iter_mut().enumerate() {
+        for Group { store, .. } in groups {
             // First, so that no entry below the horizon is applied behind a cursor's back.
             store.save_beyond(horizon, turn.disk);
             let servers = store.index.servers().cloned();
-            cursors.extend(servers.map(|server| Cursor { group, server, from: 0 }));
+            cursors.extend(servers.map(|server| Cursor {
+                group: Some(store.group),
+                server,
+                from: 0,
+            }));
         }
         Self { horizon, cursors, is_reading: false }
     }
 
     /// Starts to read the next records that lie below the horizon, if it finds some soon.
-    fn search(&mut self, groups: &[Group], disk: &mut Disk) {
+    fn search(&mut self, groups: &mut [Group], disk: &mut Disk) {
         let mut budget = SEARCH_RECORDS_MAX;
         while let Some(cursor) = self.cursors.last_mut().filter(|_| budget > 0) {
-            let index = &groups[cursor.group].store.index;
-            let seen: Vec<_> =
-                index.find(&cursor.server, cursor.from..Lsn::MAX).take(budget).collect();
+            let index =
+                cursor.group.and_then(|group| find(groups, group)).map(|it| &it.store.index);
+            let left = index
+                .into_iter()
+                .flat_map(|index| index.find(&cursor.server, cursor.from..Lsn::MAX));
+            let seen: Vec<_> = left.take(budget).collect();
             let Some(&(last_seen, _)) = seen.last() else {
                 self.cursors.pop();
                 continue;

@@ -204,6 +204,6 @@ fn records_in(frame: Bytes) -> Option<Vec<Data>> {
             });
             Some(data.collect())
         }
-        Content::Promises(_) | Content::Part(_) => None,
+        _ => None,
     }
 }

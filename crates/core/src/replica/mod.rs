@@ -3,12 +3,16 @@
 //! A record's way: the `writer` gathers it into a batch, the host's own `group` replicates that
 //! as one entry of its `consensus` log, and each replica's `store` writes the entry to its
 //! `disk` and, once it is committed, applies it to the ledger. The `cleaner` wins back space.
+//!
+//! The `directory` says who is in which group, and `rosters` makes and drops replicas to match.
 
 mod cleaner;
 mod consensus;
+mod directory;
 mod disk;
 mod group;
 mod parts;
+mod rosters;
 mod store;
 mod writer;
 
@@ -18,12 +22,14 @@ use amalgam_wire::{
     HostId, Lsn,
     peer::Stored,
     record::{Data, Record},
-    replica::{GroupMessage, Herald},
+    replica::{GroupMessage, Herald, Roster},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+pub use self::rosters::Report;
 use self::{
     cleaner::Cleaner,
+    directory::Directory,
     disk::{Disk, Done, Reader},
     group::Group,
     writer::Writer,
@@ -34,7 +40,8 @@ use crate::{
     log::{DiskReply, Storage},
 };
 
-/// A replica's place in its group: the ward first, then its guardians in the order of placement.
+/// A replica's place in its group: the ward or its heir first, then the guardians. One past the last
+/// stands for an apprentice.
 type Seat = usize;
 
 const WARD: Seat = 0;
@@ -102,6 +109,8 @@ pub struct Replicas {
     writer: Writer,
     cleaner: Cleaner,
     shared: Shared,
+    /// After a start, the groups whose rosters may be ahead of the replicas on the disk.
+    unchecked: Vec<HostId>,
 }
 
 /// What all the groups use.
@@ -109,6 +118,8 @@ struct Shared {
     disk: Disk,
     rng: SmallRng,
     events: VecDeque<Event>,
+    directory: Directory,
+    handed_over: Vec<Roster>,
     answer_time: Duration,
 }
 
@@ -120,13 +131,16 @@ struct Turn<'a> {
     disk: &'a mut Disk,
     rng: &'a mut SmallRng,
     events: &'a mut VecDeque<Event>,
+    directory: &'a Directory,
+    /// Rosters that a replica has just found committed.
+    handed_over: &'a mut Vec<Roster>,
     out: &'a mut Outbox,
 }
 
 impl Shared {
     fn turn<'a>(&'a mut self, now: Time, out: &'a mut Outbox) -> Turn<'a> {
-        let Self { disk, rng, events, answer_time } = self;
-        Turn { now, answer_time: *answer_time, disk, rng, events, out }
+        let Self { disk, rng, events, directory, handed_over, answer_time } = self;
+        Turn { now, answer_time: *answer_time, disk, rng, events, directory, handed_over, out }
     }
 }
 
@@ -140,6 +154,11 @@ impl Replicas {
         store::init(config, storage)
     }
 
+    /// Creates the replica that founds the group of a host which is added later. Only ever once.
+    pub fn join(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
+        store::join(config, storage)
+    }
+
     /// Starts from whatever the disk holds. `seed` differs from run to run.
     pub fn recover(
         config: &Config,
@@ -147,13 +166,25 @@ impl Replicas {
         now: Time,
         seed: u64,
     ) -> Result<Self, Fatal> {
-        let (disk, stores) = store::recover(config, storage)?;
+        let (disk, directory, stores) = store::recover(config, storage)?;
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
-            groups: stores.into_iter().map(|store| Group::new(store, &disk)).collect(),
+            groups: stores.into_iter().map(|store| Group::new(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             cleaner: Cleaner::default(),
-            shared: Shared { disk, rng, events: VecDeque::new(), answer_time: Duration::ZERO },
+            unchecked: directory
+                .changed()
+                .map(|it| it.group)
+                .chain(config.placement.wards(config.host))
+                .collect(),
+            shared: Shared {
+                disk,
+                rng,
+                directory,
+                handed_over: Vec::new(),
+                events: VecDeque::new(),
+                answer_time: Duration::ZERO,
+            },
         })
     }
 
@@ -221,10 +252,19 @@ impl Replicas {
         self.groups[OWN].store.promises.incarnations[WARD]
     }
 
-    /// The latest incarnation of `ward` that this host knows, if it guards it and has passed the gate.
-    pub fn incarnation_of(&self, ward: HostId) -> Option<u64> {
+    /// The epoch of this host's group, unless it may have ended.
+    pub fn steady_epoch(&self) -> Option<u64> {
+        let own = &self.groups[OWN];
+        own.is_caught_up(&self.shared.disk).then_some(own.roster().epoch)
+    }
+
+    /// The latest incarnation of `ward` that this host knows, if it guards it in this epoch, has
+    /// passed the gate, and holds no handover.
+    pub fn incarnation_of(&self, ward: HostId, epoch: u64) -> Option<u64> {
         let group = self.groups[OWN + 1..].iter().find(|group| group.store.group == ward)?;
-        group.is_caught_up(&self.shared.disk).then(|| group.store.promises.incarnations[WARD])
+        let is_guardian = group.roster().epoch == epoch && !group.is_apprentice();
+        (is_guardian && group.is_caught_up(&self.shared.disk))
+            .then(|| group.store.promises.incarnations[WARD])
     }
 
     /// Whether this host can commit.
@@ -235,7 +275,9 @@ impl Replicas {
     /// Every replica here has passed its gate, and what it copied is durable. Until then this disk
     /// may be the one bad disk that each of its groups survives.
     pub fn is_caught_up(&self) -> bool {
-        self.groups.iter().all(|group| group.is_caught_up(&self.shared.disk))
+        let is_good =
+            |group: &Group| group.is_apprentice() || group.is_caught_up(&self.shared.disk);
+        self.unchecked.is_empty() && self.groups.iter().all(is_good)
     }
 
     /// The disk has refused more room.
@@ -256,10 +298,14 @@ impl Replicas {
         message: GroupMessage,
         out: &mut Outbox,
     ) {
-        let Some(group) = find(&mut self.groups, message.group) else { return };
-        let turn = &mut self.shared.turn(now, out);
-        group.handle_message(from, message, turn);
-        self.writer.observe(&self.groups[OWN], turn);
+        self.follow_rosters(now, out);
+        if self.screen(now, from, &message, out)
+            && let Some(group) = find(&mut self.groups, message.group)
+        {
+            group.handle_message(from, message, &mut self.shared.turn(now, out));
+        }
+        self.follow_rosters(now, out);
+        self.writer.observe(&self.groups[OWN], &mut self.shared.turn(now, out));
     }
 
     /// The link to a peer broke or was refused; messages may be lost.
@@ -277,6 +323,7 @@ impl Replicas {
     /// Fires timers, and sends and writes what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         self.drain_disk(now, out);
+        self.dismiss_apprentices(now, out);
         let turn = &mut self.shared.turn(now, out);
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
@@ -294,6 +341,8 @@ impl Replicas {
     pub fn wake_at(&self) -> Option<Time> {
         let disk = &self.shared.disk;
         let groups = self.groups.iter().map(|group| group.wake_at(disk));
+        let groups =
+            groups.chain(self.groups.iter().map(|it| it.dismissal_at(self.shared.directory.grace)));
         let others = [self.writer.wake_at(), self.cleaner.wake_at(disk), disk.log.wake_at()];
         groups.chain(others).flatten().min()
     }
@@ -320,5 +369,6 @@ impl Replicas {
                 }
             }
         }
+        self.follow_rosters(now, out);
     }
 }

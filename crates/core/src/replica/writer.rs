@@ -57,6 +57,10 @@ impl Writer {
         Self { run, batch_bytes_max, ..Self::default() }
     }
 
+    pub fn has_opened(&self) -> bool {
+        self.inherited.is_some()
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.gathered_bytes + self.sealed_bytes
     }
@@ -179,6 +183,9 @@ impl Writer {
 
     /// Up to about a segment is in flight, which bounds what every replica holds in memory.
     fn propose(&mut self, group: &mut Group, turn: &mut Turn) {
+        if !group.takes_entries(turn.now) {
+            return;
+        }
         let mut in_flight = group.store.unapplied_bytes();
         let waiting = self.sealed.range(self.proposed..).take_while(|batch| {
             let has_room = in_flight < turn.disk.limits.frame_bytes && !turn.disk.is_overloaded();

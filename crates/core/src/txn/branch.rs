@@ -142,6 +142,8 @@ pub(super) struct Subordinate {
     pub state: Asking,
     /// Set if it would like its guardians to be asked about it.
     pub incarnation: Option<u64>,
+    /// Of its group, as it last said.
+    pub epoch: Option<u64>,
     /// It joined while votes were collected, so it has no locks for an heir.
     pub is_late: bool,
 }

@@ -211,9 +211,11 @@ impl Manager {
         if let Some(Answer::Aborted(abort)) = returned.result.answer {
             return self.fail_call(cx, txn, caller, abort);
         }
-        if let Some(Joined { branch: stamp, incarnation }) = returned.joined {
+        if let Some(Joined { branch: stamp, incarnation, epoch }) = returned.joined {
             match branch.subordinate(from) {
-                Some(known) if known.stamp == stamp => known.incarnation = incarnation,
+                Some(known) if known.stamp == stamp => {
+                    (known.incarnation, known.epoch) = (incarnation, epoch)
+                }
                 Some(_) => {
                     cx.out.count("branches_lost_between_calls");
                     return self.fail_call(cx, txn, caller, lost_its_part(from));
@@ -221,7 +223,7 @@ impl Manager {
                 None => {
                     let (state, is_late) = (Asking::NotYet, branch.late);
                     let subordinate =
-                        Subordinate { host: from, stamp, state, incarnation, is_late };
+                        Subordinate { host: from, stamp, state, incarnation, epoch, is_late };
                     branch.subordinates.push(subordinate);
                 }
             }

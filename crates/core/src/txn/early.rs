@@ -41,6 +41,7 @@ impl Manager {
         let joined = (branch.superior() == Some(host)).then(|| Joined {
             branch: branch.stamp,
             incarnation: needs_witness.then(|| cx.replicas.incarnation()),
+            epoch: cx.replicas.steady_epoch().filter(|&epoch| needs_witness && epoch > 0),
         });
         caller.answer(cx, result, joined);
         if forces {

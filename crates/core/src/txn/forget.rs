@@ -3,17 +3,22 @@
 //! A prepared branch that hears "forgotten" aborts, so a commit may be forgotten only when no host
 //! can be in doubt about it. Instead of an acknowledgement for each transaction, the birth host
 //! asks every host, a few times a day. While one stays away, the set grows by a bit for each id.
+//!
+//! The heir of a removed host asks the same about all of that host's ids, and then dissolves its group.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId, Stamp,
-    peer::MayForget,
+    peer::{MayForget, NoDoubts},
     record::{Forget, Milestone},
 };
 
 use super::{Manager, Proved, branch::Branch};
-use crate::{Time, context::Context};
+use crate::{Placement, State, Time, context::Context};
 
 /// Milestones in one period of retention.
 const MILESTONES: u32 = 8;
@@ -24,7 +29,10 @@ const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Forgetter {
     milestone_at: Option<Time>,
-    canvass: Option<Canvass>,
+    /// By estate, and under none for this host's own ids.
+    canvasses: BTreeMap<Option<HostId>, Canvass>,
+    /// When this host was first seen to lead each estate.
+    heir_since: BTreeMap<HostId, Time>,
 }
 
 struct Canvass {
@@ -32,6 +40,19 @@ struct Canvass {
     next_host: HostId,
     ask_at: Time,
     awaited: BTreeSet<HostId>,
+    /// Hosts from this one on were added later.
+    hosts: u32,
+}
+
+impl Canvass {
+    fn new(below: Stamp, now: Time) -> Self {
+        Self { below, next_host: 0, ask_at: now, awaited: BTreeSet::new(), hosts: 0 }
+    }
+
+    fn follow(&mut self, map: &Placement) {
+        self.awaited.extend(std::mem::replace(&mut self.hosts, map.hosts())..map.hosts());
+        self.awaited.retain(|&host| map.state(host) != Some(State::Removed));
+    }
 }
 
 impl Forgetter {
@@ -42,10 +63,11 @@ impl Forgetter {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        let canvass = self.canvass.as_ref();
-        let asking =
-            canvass.filter(|it| it.awaited.last().is_some_and(|&last| last >= it.next_host));
-        asking.map(|canvass| canvass.ask_at).into_iter().chain(self.milestone_at).min()
+        let asking = self
+            .canvasses
+            .values()
+            .filter(|it| it.awaited.last().is_some_and(|&last| last >= it.next_host));
+        asking.map(|canvass| canvass.ask_at).chain(self.milestone_at).min()
     }
 }
 
@@ -54,15 +76,16 @@ impl Manager {
         if self.forgetter.milestone_at.is_some_and(|at| at <= cx.now) {
             self.forgetter.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
             self.write_milestone(cx);
-            self.start_canvass(cx);
+            self.start_canvasses(cx);
         }
-        if let Some(canvass) = &mut self.forgetter.canvass
-            && canvass.ask_at <= cx.now
-        {
+        for (&estate, canvass) in &mut self.forgetter.canvasses {
+            if cx.now < canvass.ask_at {
+                continue;
+            }
             canvass.ask_at = cx.now + CANVASS_INTERVAL;
             for &host in canvass.awaited.range(canvass.next_host..).take(CANVASS_HOSTS as usize) {
                 canvass.next_host = host + 1;
-                cx.send(host, MayForget { below: canvass.below });
+                cx.send(host, MayForget { below: canvass.below, estate });
             }
         }
     }
@@ -77,41 +100,66 @@ impl Manager {
         }
     }
 
-    /// Asks again those that have not answered, or else everybody about the newest old milestone.
-    fn start_canvass(&mut self, cx: &Context) {
-        if let Some(canvass) = &mut self.forgetter.canvass {
-            canvass.next_host = 0;
-            return;
-        }
-        let is_old = |it: &&Milestone| cx.now.since(Time(it.at_us)) >= cx.config.outcome_retention;
+    /// Asks again those that have not answered, or else everybody about what is old enough.
+    fn start_canvasses(&mut self, cx: &mut Context) {
+        let Forgetter { canvasses, heir_since, .. } = &mut self.forgetter;
+        let is_old = |at: Time| cx.now.since(at) >= cx.config.outcome_retention;
         // One from the future was written by a wrong clock, and is older than any that follows it.
         let past = milestones(cx).iter().filter(|it| Time(it.at_us) <= cx.now);
-        self.forgetter.canvass = past.take_while(is_old).last().map(|old| Canvass {
-            below: old.below,
-            next_host: 0,
-            ask_at: cx.now,
-            awaited: (0..cx.config.placement.hosts()).collect(),
-        });
+        if let Some(old) = past.take_while(|it| is_old(Time(it.at_us))).last() {
+            canvasses.entry(None).or_insert(Canvass::new(old.below, cx.now));
+        }
+        let estates = Vec::from_iter(cx.replicas.estates());
+        canvasses.retain(|estate, _| estate.is_none_or(|estate| estates.contains(&estate)));
+        for estate in estates {
+            if is_old(*heir_since.entry(estate).or_insert(cx.now)) {
+                let all = Stamp { term: u64::MAX, sequence: u64::MAX };
+                canvasses.entry(Some(estate)).or_insert(Canvass::new(all, cx.now));
+            }
+        }
+        for estate in Vec::from_iter(canvasses.keys().copied()) {
+            self.forgetter.canvasses.entry(estate).and_modify(|canvass| canvass.next_host = 0);
+            self.conclude_canvass(cx, estate);
+        }
     }
 
     /// Agrees, unless in doubt, once the ends that this host has written can no longer be lost.
-    pub fn handle_may_forget(&mut self, cx: &mut Context, birth: HostId, below: Stamp) {
+    pub fn handle_may_forget(&mut self, cx: &mut Context, from: HostId, ask: MayForget) {
+        let MayForget { below, estate } = ask;
+        let birth = estate.unwrap_or(from);
         let is_old = |branch: &Branch| branch.txn.birth == birth && branch.txn.stamp() < below;
         if self.admit(cx, false).is_ok() && !self.branches.values().any(is_old) {
-            self.forces.push(cx.replicas.force(), Proved::EndsAreForced { birth, below });
+            let answer = NoDoubts { below, estate, hosts: cx.config.placement.hosts() };
+            self.forces.push(cx.replicas.force(), Proved::EndsAreForced(from, answer));
         }
     }
 
-    pub fn handle_no_doubts(&mut self, cx: &mut Context, from: HostId, below: Stamp) {
-        let Some(canvass) = self.forgetter.canvass.as_mut().filter(|it| it.below == below) else {
+    pub fn handle_no_doubts(&mut self, cx: &mut Context, from: HostId, answer: NoDoubts) {
+        if let Some(canvass) = self.forgetter.canvasses.get_mut(&answer.estate)
+            && canvass.below == answer.below
+            && answer.hosts <= cx.config.placement.hosts()
+            && canvass.awaited.remove(&from)
+            && canvass.awaited.is_empty()
+        {
+            self.conclude_canvass(cx, answer.estate);
+        }
+    }
+
+    /// Forgets, if every host of the present map has agreed.
+    fn conclude_canvass(&mut self, cx: &mut Context, estate: Option<HostId>) {
+        let Some(canvass) = self.forgetter.canvasses.get_mut(&estate) else { return };
+        canvass.follow(&cx.config.placement);
+        if !canvass.awaited.is_empty() {
             return;
-        };
-        canvass.awaited.remove(&from);
-        if canvass.awaited.is_empty() {
-            self.forgetter.canvass = None;
-            cx.replicas.write(Forget { below }.into());
+        }
+        if let Some(estate) = estate {
+            cx.replicas.dissolve(cx.now, estate, &mut cx.out);
+            cx.out.count("dissolutions");
+        } else {
+            cx.replicas.write(Forget { below: canvass.below }.into());
             cx.out.count("forgettings");
         }
+        self.forgetter.canvasses.remove(&estate);
     }
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Questions {
     /// What this turn has gathered for each host.
     inquiries: BTreeMap<HostId, Vec<TxnId>>,
     verdicts: BTreeMap<HostId, Vec<Verdict>>,
+    /// Guardians have been asked, and may not be the present ones.
+    unanswered_until: Time,
 }
 
 impl Questions {
@@ -43,8 +45,13 @@ impl Questions {
 
     /// Asks the birth host, and if `widely`, its guardians too.
     pub fn ask(&mut self, cx: &Context, txn: TxnId, widely: bool) {
-        let guardians = if widely { cx.config.placement.guardians(txn.birth) } else { &[] };
-        for &host in guardians.iter().chain([&txn.birth]) {
+        let guardians = if widely { cx.replicas.guardians(txn.birth) } else { &[] };
+        if widely {
+            self.unanswered_until = cx.now + QUESTION_LIFE;
+        }
+        // Anybody who knows that a group is dissolved can answer for it.
+        let birth = if cx.replicas.is_dissolved(txn.birth) { cx.config.host } else { txn.birth };
+        for &host in guardians.iter().chain([&birth]) {
             self.inquiries.entry(host).or_default().push(txn);
         }
     }
@@ -96,9 +103,21 @@ impl Manager {
         }
     }
 
+    /// Whether a later roster might help some question.
+    pub fn is_unanswered(&self, now: Time) -> bool {
+        now < self.questions.unanswered_until
+    }
+
     pub fn handle_inquire(&mut self, cx: &mut Context, from: HostId, inquire: Inquire) {
+        // The asker may know only members that have left, or few that remain.
+        for born_together in inquire.txns.chunk_by(|one, next| one.birth == next.birth) {
+            let birth = born_together[0].birth;
+            if from != cx.config.host && birth != cx.config.host {
+                cx.replicas.compare_epochs(from, birth, 0, &mut cx.out);
+            }
+        }
         for txn in inquire.txns {
-            let is_guardian = cx.config.placement.guardians(txn.birth).contains(&cx.config.host);
+            let is_guardian = cx.replicas.guardians(txn.birth).contains(&cx.config.host);
             if let Some(outcome) = self.outcome(cx, txn) {
                 self.questions.tell(cx, txn, Asker::Peer(from), outcome);
             } else if txn.birth == cx.config.host {
@@ -116,7 +135,8 @@ impl Manager {
     pub fn handle_verdicts(&mut self, cx: &mut Context, from: HostId, verdicts: Verdicts) {
         for verdict in verdicts.verdicts {
             let (txn, outcome) = (verdict.txn, verdict.outcome());
-            if from == txn.birth || cx.config.placement.guardians(txn.birth).contains(&from) {
+            let is_member = from == txn.birth || cx.replicas.guardians(txn.birth).contains(&from);
+            if is_member || from == cx.config.host {
                 self.questions.tell_all(cx, txn, outcome);
                 self.obey(cx, txn, outcome);
             }
@@ -145,6 +165,9 @@ impl Manager {
 
     /// What this host can say by itself.
     fn outcome(&self, cx: &Context, txn: TxnId) -> Option<Outcome> {
+        if cx.replicas.is_dissolved(txn.birth) {
+            return Some(Outcome::Forgotten);
+        }
         let logged = cx.replicas.ledger(txn.birth)?.outcome(txn);
         if logged != Outcome::Undecided {
             return Some(logged);

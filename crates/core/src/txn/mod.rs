@@ -29,7 +29,9 @@ mod watch;
 mod window;
 mod witness;
 
-use amalgam_wire::{Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, record::Ended};
+use amalgam_wire::{
+    Abort, HostId, Reason, Stamp, Style, TxnId, local::InDoubt, peer::NoDoubts, record::Ended,
+};
 use rustc_hash::FxHashMap;
 
 use self::{
@@ -88,8 +90,8 @@ pub(crate) struct Manager {
 enum Proved {
     Vote { txn: TxnId, branch: Stamp },
     Decision(TxnId),
-    EndsAreForced { birth: HostId, below: Stamp },
-    NoDoubts { birth: HostId, below: Stamp },
+    EndsAreForced(HostId, NoDoubts),
+    NoDoubts(HostId, NoDoubts),
 }
 
 impl Manager {
@@ -131,12 +133,10 @@ impl Manager {
         match proved {
             Proved::Vote { txn, branch } => self.handle_proof(cx, txn, branch),
             Proved::Decision(txn) => self.handle_decision(cx, txn),
-            Proved::EndsAreForced { birth, below } => {
-                self.confirmations.push(cx.replicas.confirm(), Proved::NoDoubts { birth, below });
+            Proved::EndsAreForced(asker, answer) => {
+                self.confirmations.push(cx.replicas.confirm(), Proved::NoDoubts(asker, answer));
             }
-            Proved::NoDoubts { birth, below } => {
-                cx.send(birth, amalgam_wire::peer::NoDoubts { below });
-            }
+            Proved::NoDoubts(asker, answer) => cx.send(asker, answer),
         }
     }
 

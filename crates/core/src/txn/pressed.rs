@@ -33,14 +33,16 @@ impl Manager {
         let Stored { txn, incarnations } = stored;
         let has_voted = |branch: &&mut Branch| matches!(branch.phase, Phase::Voted(_));
         let Some(branch) = self.branches.get_mut(&txn).filter(has_voted) else { return };
-        let guardians = cx.config.placement.guardians(txn.birth);
+        let guardians = cx.replicas.guardians(txn.birth);
         if from != txn.birth && !guardians.contains(&from) {
             return;
         }
         branch.heralds.retain(|(herald, _)| *herald != from);
         let alike = 1 + branch.heralds.iter().filter(|(_, known)| *known == incarnations).count();
+        // A term lies within one epoch, so these are all of one roster, whichever this host knows.
+        let seats = incarnations.len().max(guardians.len() + 1);
         branch.heralds.push((from, incarnations));
-        if 2 * alike > guardians.len() + 1 {
+        if 2 * alike > seats {
             cx.out.count("commits_heralded");
             self.commit_branch(cx, txn, false);
         }

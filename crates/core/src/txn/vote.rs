@@ -29,14 +29,16 @@ impl Manager {
         let is_it = |branch: &&Branch| {
             branch.stamp == prepare.branch && branch.superior() == Some(from) && !branch.doomed
         };
+        // Its own word makes the witnesses a majority, which no handover can have missed.
+        let is_witnessed = prepare.witnessed && cx.replicas.steady_epoch() == Some(prepare.epoch());
         match self.branches.get(&txn).filter(is_it).map(|branch| (branch.phase, branch.forebear)) {
             Some((Phase::Working, forebear)) => {
                 forebear.into_iter().for_each(|forebear| self.settle_forebear(cx, forebear));
                 prepare.heir.into_iter().for_each(|heir| self.beget(cx, txn, heir));
-                self.start_round(cx, txn, prepare.round, prepare.witnessed);
+                self.start_round(cx, txn, prepare.round, is_witnessed);
             }
             Some((Phase::Voted(round), _)) if round < prepare.round => {
-                self.start_round(cx, txn, prepare.round, prepare.witnessed);
+                self.start_round(cx, txn, prepare.round, is_witnessed);
             }
             Some(_) => {}
             None => {
@@ -61,13 +63,13 @@ impl Manager {
         let heir = branch.heir.as_ref().filter(|_| round == 1).map(|heir| heir.named);
         for subordinate in &mut branch.subordinates {
             subordinate.state = Asking::Asked;
-            let Subordinate { host, stamp, .. } = *subordinate;
+            let Subordinate { host, stamp, epoch, .. } = *subordinate;
             let incarnation = subordinate.incarnation.take();
-            let hearing = incarnation.and_then(|it| self.hearings.open(cx, txn, host, it));
+            let hearing = incarnation.and_then(|it| self.hearings.open(cx, txn, host, it, epoch));
             let witnessed = hearing.is_some();
             branch.hearings.extend(hearing);
             let heir = heir.filter(|_| !subordinate.is_late);
-            cx.send(host, peer::Prepare { txn, branch: stamp, round, witnessed, heir });
+            cx.send(host, peer::Prepare { txn, branch: stamp, round, witnessed, epoch, heir });
         }
         // The root proves itself only once, after the last round.
         let owed = matches!(branch.phase, Phase::Voting(last) if last.needs_proof);

@@ -5,6 +5,9 @@
 //! that is a round trip more. So its superior asks them instead, at the same time as it asks for
 //! the vote. A successor passes the gate only once enough guardians know it that one of any
 //! majority does. If none of those knows one now, when every lock has been taken, there was none.
+//!
+//! That holds within one epoch. So the witnesses are the guardians of the subordinate's own epoch,
+//! and neither they nor it may hold a handover: a later epoch would have had to reach one of them.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -27,6 +30,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Hearing {
     ward: HostId,
     incarnation: u64,
+    epoch: Option<u64>,
     since: Time,
     repeat_at: Time,
     /// The guardians that have yet to answer, those that were asked first.
@@ -54,8 +58,17 @@ impl Hearings {
         txn: TxnId,
         ward: HostId,
         incarnation: u64,
+        epoch: Option<u64>,
     ) -> Option<Hearing> {
-        let mut silent = cx.config.placement.guardians(ward).to_vec();
+        if epoch.unwrap_or(0) != cx.replicas.epoch(ward) {
+            cx.out.count("witnesses_unknown");
+            cx.replicas.compare_epochs(ward, ward, epoch.unwrap_or(0), &mut cx.out);
+            return None;
+        }
+        let mut silent = cx.replicas.guardians(ward).to_vec();
+        if silent.iter().any(|&host| host >= cx.config.placement.hosts()) {
+            return None;
+        }
         silent.sort_by_key(|&host| {
             (host != cx.config.host, cx.peers.is_stranger(host), cx.peers.is_suspect(host))
         });
@@ -70,16 +83,29 @@ impl Hearings {
         }
         silent[..missing]
             .iter()
-            .for_each(|&host| cx.send(host, Witness { txn, ward, incarnation }));
+            .for_each(|&host| cx.send(host, Witness { txn, ward, incarnation, epoch }));
         self.due.push_back((cx.now + self.hedge.delay(), txn));
-        Some(Hearing { ward, incarnation, since: cx.now, repeat_at: cx.now, silent, missing })
+        Some(Hearing {
+            ward,
+            incarnation,
+            epoch,
+            since: cx.now,
+            repeat_at: cx.now,
+            silent,
+            missing,
+        })
     }
 }
 
 impl Manager {
     pub fn handle_witness(&self, cx: &mut Context, from: HostId, witness: Witness) {
-        let Witness { txn, ward, incarnation } = witness;
-        let Some(latest) = cx.replicas.incarnation_of(ward) else { return };
+        let Witness { txn, ward, incarnation, .. } = witness;
+        cx.replicas.compare_epochs(from, ward, witness.epoch(), &mut cx.out);
+        if cx.replicas.epoch(ward) > witness.epoch() {
+            cx.out.count("witnesses_moved_on");
+            return cx.send(from, Replaced { txn, ward });
+        }
+        let Some(latest) = cx.replicas.incarnation_of(ward, witness.epoch()) else { return };
         if latest <= incarnation {
             cx.send(from, Witnessed { txn, ward, incarnation });
         } else {
@@ -141,7 +167,7 @@ impl Manager {
 impl Branch {
     fn ask_all_witnesses(&mut self, cx: &mut Context) -> Option<HostId> {
         for hearing in &mut self.hearings {
-            let Hearing { ward, incarnation, ref silent, missing, .. } = *hearing;
+            let Hearing { ward, incarnation, epoch, ref silent, missing, .. } = *hearing;
             let (down, up): (Vec<_>, Vec<_>) = silent
                 .iter()
                 .partition(|&&host| cx.peers.watch(cx.now, host, self.since) == Health::Down);
@@ -150,7 +176,7 @@ impl Branch {
             }
             if hearing.repeat_at <= cx.now {
                 hearing.repeat_at = cx.now + REPEAT_INTERVAL;
-                let witness = Witness { txn: self.txn, ward, incarnation };
+                let witness = Witness { txn: self.txn, ward, incarnation, epoch };
                 up.into_iter().for_each(|host| cx.send(host, witness));
             }
         }

@@ -39,8 +39,15 @@ impl World {
     /// Makes a host forget what it has acknowledged, if its groups can bear that now.
     pub(super) fn spoil_disk(&mut self, kind: Kind, id: MachineId, until: Time) {
         let host = self.machines[id].host;
+        // Until its group exists, an added host's disk is the only one.
+        if self.is_founding(host) {
+            return trace!(self, id, "FAULT withheld");
+        }
         let bearable = self.are_partners_sound(host);
-        if !(bearable || self.mix.weather.reckless) || self.current[host as usize] != id {
+        if !(bearable || self.mix.weather.reckless)
+            || self.current[host as usize] != id
+            || self.is_removed(host)
+        {
             return trace!(self, id, "FAULT withheld");
         }
         self.nemesis.may_stall |= !bearable;
@@ -53,7 +60,16 @@ impl World {
         if self.machines[id].soundness == Soundness::Rebuilding {
             self.count("sim_disks_spoilt_while_rebuilding", 1);
         }
+        self.swap_disk(id, disk, until);
+    }
+
+    pub(super) fn wipe(&mut self, id: MachineId) {
+        self.swap_disk(id, MemoryStorage::new(), self.now());
+    }
+
+    fn swap_disk(&mut self, id: MachineId, disk: MemoryStorage, until: Time) {
         self.cut_power(id, until);
+        self.age_map(id);
         self.machines[id].disk = disk;
         self.machines[id].soundness = Soundness::Spoilt;
         self.mend_disk(id);
@@ -61,9 +77,11 @@ impl World {
 
     /// Whether all other hosts that share a group with this one hold what they have acknowledged.
     /// An old copy is a bad disk while it runs: two of them may be a majority that has seen nothing.
-    fn are_partners_sound(&self, host: HostId) -> bool {
+    pub(super) fn are_partners_sound(&self, host: HostId) -> bool {
         let placement = &self.mix.config.placement;
-        let groups = placement.wards(host).chain([host]);
+        // Where guardians move, anybody may have shared one.
+        let anybody = self.hosts().filter(|_| self.mix.weather.changes_fleet);
+        let groups = placement.wards(host).chain([host]).chain(anybody);
         let mut partners = groups.flat_map(|ward| [placement.guardians(ward), &[ward]].concat());
         let is_sound = |other| {
             self.machine_of(other).soundness == Soundness::Sound
@@ -72,7 +90,11 @@ impl World {
                     .iter()
                     .any(|old| old.host == other && old.daemon.is_some())
         };
-        partners.all(|other| other == host || is_sound(other))
+        partners.all(|other| {
+            other == host
+                || self.is_removed(other) && self.machine_of(other).daemon.is_none()
+                || is_sound(other)
+        })
     }
 
     fn backup_of(&mut self, id: MachineId) -> MemoryStorage {

@@ -2,13 +2,14 @@
 
 mod aim;
 mod disks;
+mod fleet;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use amalgam_core::{Time, log::MemoryStorage};
+use amalgam_core::{State, Time, log::MemoryStorage};
 use amalgam_wire::HostId;
 
-use self::aim::Trap;
+use self::{aim::Trap, fleet::Fleet};
 use crate::{
     dice::{ms, us},
     world::{Cut, Event, MachineId, Manner, Noise, ProcessId, Soundness, World, trace},
@@ -39,6 +40,11 @@ pub enum Kind {
     Rollback,
     /// Starts an empty machine in the place of one that later wakes up, or starts again.
     Replace,
+    /// The operator drains the host, and mostly takes that back.
+    Drain,
+    MoveGuardian,
+    AddHost,
+    RemoveHost,
 }
 
 impl Kind {
@@ -63,6 +69,9 @@ impl Kind {
         Self::Replace,
     ];
 
+    pub const OF_THE_FLEET: [Self; 4] =
+        [Self::Drain, Self::MoveGuardian, Self::AddHost, Self::RemoveHost];
+
     /// Those that plainly leave a host either in reach or out of it, for as long as they last.
     const STANDING: [Self; 6] = [
         Self::KillDaemon,
@@ -82,6 +91,10 @@ pub enum Action {
     KillProcess(ProcessId),
     StartDaemon(MachineId),
     MendDisk(MachineId),
+    DeliverMap(MachineId),
+    Resume(HostId),
+    Employ(HostId),
+    Scrap(MachineId),
 }
 
 /// The state of the troublemaker.
@@ -98,6 +111,7 @@ pub struct Nemesis {
     /// Faults last until the horizon, and are not mended sooner.
     standing: bool,
     traps: Vec<Trap>,
+    fleet: Fleet,
     backups: Vec<(HostId, MemoryStorage)>,
 }
 
@@ -157,6 +171,10 @@ impl World {
             }
             Action::StartDaemon(machine) => self.start_daemon(machine),
             Action::MendDisk(machine) => self.mend_disk(machine),
+            Action::DeliverMap(machine) => self.deliver_map(machine),
+            Action::Resume(host) => self.set_state(host, State::Active),
+            Action::Employ(host) => self.employ(host),
+            Action::Scrap(machine) => self.cut_power(machine, Time(u64::MAX)),
         }
     }
 
@@ -201,6 +219,9 @@ impl World {
             Kind::FailDisk => self.fail_disk(id, until),
             Kind::FlipBit | Kind::Wipe | Kind::Rollback | Kind::Replace => {
                 self.spoil_disk(kind, id, until);
+            }
+            Kind::Drain | Kind::MoveGuardian | Kind::AddHost | Kind::RemoveHost => {
+                self.change_fleet(kind, id, until)
             }
         }
     }

@@ -57,6 +57,8 @@ pub enum Judge {
     Rest,
     /// A host neither stops, spins nor refuses a request without cause.
     Conduct,
+    /// A group has one roster in each epoch, which keeps to the failure domains.
+    Rosters,
     /// Nothing panics.
     Panic,
 }

@@ -4,7 +4,12 @@
 use std::collections::BTreeMap;
 
 use amalgam_core::{Host, Input, Output, SessionId, Time, log::DiskRequest};
-use amalgam_wire::{Answer, HostId, local::Notice, peer::Message};
+use amalgam_wire::{
+    Answer, HostId,
+    local::Notice,
+    peer::Message,
+    replica::{Body, GroupMessage},
+};
 
 use super::{
     Event, MachineId, ProcessId, RunId, World,
@@ -51,6 +56,25 @@ impl World {
             daemon.inbox.push(input);
             self.schedule_turn(id, self.now());
         }
+    }
+
+    pub fn tell_daemon(&mut self, id: MachineId, input: Input) {
+        if let Some(daemon) = &self.machines[id].daemon {
+            self.give(id, daemon.run, input);
+        }
+    }
+
+    /// An operator's command, if the daemon is there to take it.
+    pub fn command<T>(
+        &mut self,
+        id: MachineId,
+        act: impl FnOnce(&mut Host, Time) -> T,
+    ) -> Option<T> {
+        let (now, machine) = (self.now(), &mut self.machines[id]);
+        let daemon = machine.daemon.as_mut().filter(|it| it.paused_until <= now)?;
+        let result = act(&mut daemon.host, machine.clock.read(now));
+        self.schedule_turn(id, now);
+        Some(result)
     }
 
     pub(super) fn schedule_turn(&mut self, id: MachineId, due: Time) {
@@ -133,6 +157,10 @@ impl World {
                 self.truth.doom(it.txn);
                 self.truth.judge_victim(&it.abort.cycle);
             }
+            Output::Message(
+                _,
+                Message::Replica(GroupMessage { body: Some(Body::Roster(it)), .. }),
+            ) => self.judge_roster(it),
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
             }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Config, Fatal, Host, Input, Time, log::MemoryStorage, replica::Standing};
+use amalgam_core::{
+    Config, Fatal, Host, Input, Placement, Time, log::MemoryStorage, replica::Standing,
+};
 use amalgam_wire::HostId;
 
 use super::{Event, MachineId, ProcessId, RunId, World, clock::Clock, daemon::Daemon};
@@ -14,6 +16,8 @@ const EPOCH: Time = Time(1 << 50);
 pub struct Machine {
     pub host: HostId,
     pub disk: MemoryStorage,
+    /// The version of the cluster's map that has reached it.
+    pub map: Placement,
     pub soundness: Soundness,
     /// It has started from a spoilt disk, and so may not know all of its host's incarnations.
     has_forgotten: bool,
@@ -32,7 +36,7 @@ pub struct Machine {
     /// Another copy of the host has opened since the runs below this one began.
     pub(super) displaced_below: RunId,
     /// The last term in which it opened.
-    opened_in: u64,
+    pub opened_in: u64,
 }
 
 /// Whether a disk holds all that its host has acknowledged.
@@ -45,10 +49,12 @@ pub enum Soundness {
 }
 
 impl World {
-    pub(super) fn found_host(&mut self, host: HostId) {
+    pub fn found_host(&mut self, host: HostId, is_late: bool) {
         let mut disk = MemoryStorage::new();
-        Host::init(&self.config_of(host), &mut disk).expect("a new disk has no faults");
-        self.current.push(host as MachineId);
+        let prepare = if is_late { Host::join } else { Host::init };
+        prepare(&Config { host, ..self.mix.config.clone() }, &mut disk)
+            .expect("a new disk has no faults");
+        self.current.push(self.machines.len());
         let servers = self.mix.workload.services.iter().map(|&service| Role::Server(service));
         self.add_machine(host, disk, servers.collect());
     }
@@ -60,6 +66,7 @@ impl World {
         self.machines.push(Machine {
             host,
             disk,
+            map: self.mix.config.placement.clone(),
             soundness: Soundness::Sound,
             has_forgotten: false,
             disk_harmed: false,
@@ -79,8 +86,12 @@ impl World {
 
     pub fn start_daemon(&mut self, id: MachineId) {
         let (now, run) = (self.now(), self.next_id());
-        let config = self.config_of(self.machines[id].host);
         let machine = &mut self.machines[id];
+        let config = Config {
+            host: machine.host,
+            placement: machine.map.clone(),
+            ..self.mix.config.clone()
+        };
         if machine.daemon.is_some() || now < machine.down_until {
             return;
         }
@@ -126,10 +137,14 @@ impl World {
                     && self.machines.iter().any(|it| it.host == machine.host && it.clock_has_leapt),
                 "sim_stops_for_ghosts",
             ),
+            Fatal::Removed => (self.is_removed(machine.host), "sim_stops_of_removed_hosts"),
             Fatal::Unusable(_) => (false, "sim_stops_for_unusable_disk"),
         };
         require!(self.truth, justified, Conduct, "host {} stopped: {fatal}", machine.host);
         self.count(event, 1);
+        if matches!(fatal, Fatal::Removed) {
+            return self.act(Action::Scrap(id));
+        }
         self.nemesis.struck_at = self.now();
         self.kill_daemon(id);
         if self.dice.chance(300) {
@@ -171,13 +186,13 @@ impl World {
 
     /// Notes when a disk has been rebuilt, and when a copy of a host takes over from the others.
     pub(super) fn note_progress(&mut self, id: MachineId) {
-        let machine = &mut self.machines[id];
+        let machine = &self.machines[id];
         let Some(daemon) = &machine.daemon else { return };
         let (host, run, replicas) = (machine.host, daemon.run, daemon.host.replicas());
         let term = replicas.ledger(host).map_or(0, |ledger| ledger.term());
         let has_opened = term > machine.opened_in && replicas.standing() == Standing::Open;
-        if machine.soundness == Soundness::Rebuilding && replicas.is_caught_up() {
-            machine.soundness = Soundness::Sound;
+        if machine.soundness == Soundness::Rebuilding && self.is_up_to_date(id) {
+            self.machines[id].soundness = Soundness::Sound;
             self.count("sim_disks_rebuilt", 1);
         }
         if has_opened {
@@ -201,9 +216,5 @@ impl World {
         self.machines[id].clock_has_leapt = true;
         self.truth.clock_leapt_at = Some(self.now());
         self.schedule_turn(id, self.now());
-    }
-
-    fn config_of(&self, host: HostId) -> Config {
-        Config { host, ..self.mix.config.clone() }
     }
 }

@@ -111,7 +111,7 @@ impl World {
             last_id: 0,
             deeds: Vec::new(),
         };
-        (0..world.mix.hosts()).for_each(|host| world.found_host(host));
+        (0..world.mix.hosts()).for_each(|host| world.found_host(host, false));
         world
     }
 

@@ -135,6 +135,9 @@ impl Election {
 
 impl Group {
     pub fn doubt(&mut self, turn: &mut Turn) {
+        // Nothing happens in a new group until its founder has passed the gate, and written.
+        let may_take_over =
+            self.seat != WARD && !self.is_apprentice() && self.node.last().index > 0;
         let (now, election) = (turn.now, &mut self.election);
         if self.leader.is_some() {
             if election.content_until <= now {
@@ -144,7 +147,7 @@ impl Group {
             }
         } else if let Some(doubt) = &mut election.doubt {
             doubt.until = now + DOUBT;
-        } else if self.seat != WARD {
+        } else if may_take_over {
             let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE);
             let probe_at = now.max(election.content_until);
             election.campaign_at = if is_gone { now } else { probe_at + election.patience() };

@@ -12,7 +12,7 @@
 use amalgam_wire::replica::{Body, CaughtUp, Holding, Knock, Outdated, Position};
 use rand::Rng;
 
-use super::{Group, backoff};
+use super::{Group, backoff, post::Word};
 use crate::{
     Fatal, Output, Time,
     replica::{
@@ -30,6 +30,8 @@ const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
 
 pub struct Gate {
     has_incarnation: bool,
+    /// This run has been in service, so a later incarnation is a successor's.
+    is_again: bool,
     /// Where each log ended at some moment after its holder had noted this incarnation.
     answers: Vec<Option<Position>>,
     /// None while everybody has answered.
@@ -40,16 +42,26 @@ pub struct Gate {
 impl Gate {
     pub fn new(seats: usize) -> Self {
         let knock_at = Some(Time::default());
-        Self { has_incarnation: false, answers: vec![None; seats], knock_at, knocks: 0 }
+        Self {
+            has_incarnation: false,
+            is_again: false,
+            answers: vec![None; seats],
+            knock_at,
+            knocks: 0,
+        }
+    }
+
+    /// For another epoch, under the same incarnation.
+    pub fn again(seats: usize) -> Self {
+        Self { has_incarnation: true, is_again: true, ..Self::new(seats) }
+    }
+
+    pub fn is_again(&self) -> bool {
+        self.is_again
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         self.knock_at
-    }
-
-    /// Any one answer will do, so the one that is easiest to match is kept.
-    pub fn note_answer(&mut self, from: Seat, last: Position) {
-        self.answers[from] = Some(self.answers[from].map_or(last, |earlier| earlier.min(last)));
     }
 
     pub fn ask_again(&mut self, seat: Seat, now: Time) {
@@ -73,7 +85,11 @@ impl Group {
         self.learn(told, turn);
         let own = self.store.promises.incarnations[self.seat];
         if told[self.seat] > own {
-            match self.gate {
+            match &self.gate {
+                // It may be a forgotten run's. The next start can outbid that, if it finds this replica.
+                Some(gate) if gate.is_again => {
+                    self.post.hold(self.post.promises_frame, Word::Stop(Fatal::Replaced), turn);
+                }
                 Some(_) => self.incarnate_above(told[self.seat], turn),
                 None => turn.out.push(Output::Stop(Fatal::Replaced)),
             }
@@ -102,15 +118,29 @@ impl Group {
     /// The word of a half rebuilt replica is worth nothing, so it does not give it.
     pub(super) fn tell_holding(&mut self, to: Seat, turn: &mut Turn) {
         if !self.store.promises.rebuilding {
-            self.send(to, Holding { last: self.node.last() }, turn);
+            let founding = self.store.promises.founding.then_some(true);
+            self.send(to, Holding { last: self.node.last(), founding }, turn);
         }
     }
 
-    pub(super) fn handle_holding(&mut self, from: Seat, last: Position, turn: &mut Turn) {
-        match &mut self.gate {
-            Some(gate) => gate.note_answer(from, last),
-            None if last > self.node.last() => self.start_pull(from, turn),
-            None => {}
+    pub(super) fn handle_holding(&mut self, from: Seat, holding: Holding, turn: &mut Turn) {
+        if holding.founding() && std::mem::take(&mut self.store.promises.rebuilding) {
+            // There has been nothing to forget.
+            self.write_promises(turn);
+            turn.out.count("groups_founded");
+        }
+        self.note_answer(from, holding.last);
+        if self.gate.is_none() && holding.last > self.node.last() {
+            self.start_pull(from, turn);
+        }
+    }
+
+    /// Any one answer will do, so the one that is easiest to match is kept. But whoever passes must
+    /// have all that earlier epochs committed.
+    pub(super) fn note_answer(&mut self, from: Seat, last: Position) {
+        let has_earlier_epochs = last.index >= self.roster().after.index;
+        if let Some(gate) = self.gate.as_mut().filter(|_| has_earlier_epochs) {
+            gate.answers[from] = Some(gate.answers[from].map_or(last, |earlier| earlier.min(last)));
         }
     }
 
@@ -134,10 +164,12 @@ impl Group {
         (self.gate, self.pull) = (None, None);
         // Every answer has raised the term to its own, and an earlier run may have voted in it.
         self.node.spend_vote();
-        if std::mem::take(&mut self.store.promises.rebuilding) {
+        let was_rebuilding = std::mem::take(&mut self.store.promises.rebuilding);
+        self.store.promises.amnesic |= was_rebuilding && self.store.has_handover();
+        if std::mem::take(&mut self.store.promises.founding) || was_rebuilding {
             self.write_promises(turn);
-            turn.out.count("rebuilds");
         }
+        turn.out.add("rebuilds", was_rebuilding.into());
         self.passed_with = self.store.written;
         turn.out.count("gates_passed");
         self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));

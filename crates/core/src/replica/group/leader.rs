@@ -2,10 +2,13 @@
 //! somebody wants proof that it is in charge, and a single follower that has owed it something for
 //! a while. A poll is answered without the disk, so it tells a slow follower from a dead one.
 
+use std::time::Duration;
+
 use amalgam_wire::replica::{Appended, InCharge, Poll, Polled};
 
 use super::{
     Group, RETRY, backoff,
+    mover::Move,
     thrift::{Progress, Thrift},
 };
 use crate::{
@@ -25,6 +28,7 @@ pub struct Leader {
     /// By seat; the leader's own is unused.
     followers: Vec<Follower>,
     pub thrift: Thrift,
+    pub moving: Option<Move>,
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +39,8 @@ struct Follower {
     retry_at: Option<Time>,
     /// Retries since it was last heard.
     silences: u32,
+    /// The sum of their waits since it last said anything. A pause of the leader adds nothing.
+    absence: Duration,
     /// It has been retried, and its answer is the cue to send entries again.
     needs_repair: bool,
     /// It has probed, and is answered when a majority has answered this round.
@@ -43,7 +49,12 @@ struct Follower {
 
 impl Leader {
     pub fn new(seats: usize) -> Self {
-        Self { round: 0, followers: vec![Follower::default(); seats], thrift: Thrift::default() }
+        Self {
+            round: 0,
+            followers: vec![Follower::default(); seats],
+            thrift: Thrift::default(),
+            moving: None,
+        }
     }
 
     pub fn forget(&mut self, seat: Seat) {
@@ -56,6 +67,7 @@ impl Leader {
             .iter()
             .filter_map(|follower| follower.retry_at)
             .chain(self.thrift.wake_at())
+            .chain(self.moving.as_ref().map(Move::wake_at))
             .min()
     }
 }
@@ -116,6 +128,7 @@ impl Group {
                 follower.silences = follower.silences.saturating_add(1);
                 follower.retry_at =
                     Some(turn.now + backoff(follower.silences).max(turn.answer_time));
+                follower.absence += backoff(follower.silences - 1).max(turn.answer_time);
                 follower.needs_repair = true;
                 if follower.silences == SILENCES_UNTIL_THROTTLED {
                     self.node.throttle(seat);
@@ -169,6 +182,16 @@ impl Group {
         (follower.silences, follower.retry_at) = (0, None);
         self.node.locate(seat);
         self.poll(seat, turn);
+    }
+
+    pub(super) fn absence(&self, seat: Seat) -> Duration {
+        self.leader.as_ref().map_or(Duration::ZERO, |leader| leader.followers[seat].absence)
+    }
+
+    pub(super) fn note_present(&mut self, seat: Seat) {
+        if let Some(leader) = &mut self.leader {
+            leader.followers[seat].absence = Duration::ZERO;
+        }
     }
 
     fn silences(&self, seat: Seat) -> u32 {

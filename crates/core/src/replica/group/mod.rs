@@ -6,33 +6,41 @@
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
 //! - [`thrift`]: asking only a majority promptly;
 //! - [`rush`]: sparing nothing when others wait for a transaction's locks;
-//! - [`pull`] and [`holder`]: copying a better log from another replica.
+//! - [`pull`] and [`holder`]: copying a better log from another replica;
+//! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host.
 
+mod apprentice;
 mod election;
 mod gate;
 mod holder;
 mod leader;
+mod mover;
 mod post;
 mod pull;
 mod rush;
+mod succession;
 mod thrift;
 
 use std::time::Duration;
 
 use amalgam_wire::{
     HostId,
-    replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
+    replica::{Append, Body, GroupMessage, Outdated, Poll, Polled, Position, Roster},
 };
 use bytes::Bytes;
 
-use self::{election::Election, gate::Gate, holder::Offer, leader::Leader, post::Post, pull::Pull};
+use self::{
+    election::Election, gate::Gate, holder::Offer, leader::Leader, mover::Mover, post::Post,
+    pull::Pull,
+};
 use super::{
     Event, Seat, Standing, Turn, WARD,
     consensus::{NUMBER_MAX, Node, Role},
+    directory::is_sensible,
     disk::Disk,
     store::Store,
 };
-use crate::{Output, Time, log::Location};
+use crate::{Fatal, Output, Time, log::Location};
 
 /// How long an answer is awaited before the question is first repeated.
 const RETRY: Duration = Duration::from_millis(50);
@@ -58,13 +66,17 @@ pub struct Group {
     next_pull_at: Time,
     /// For each seat that is pulling from here.
     offers: Vec<Option<Offer>>,
+    mover: Mover,
+    /// When an apprentice last heard that it is wanted.
+    invited_at: Time,
 }
 
 impl Group {
-    /// Starts at the gate.
-    pub fn new(store: Store, disk: &Disk) -> Self {
-        let members = &store.promises.members;
-        let seat = members.iter().position(|&host| host == store.promises.host).unwrap_or(WARD);
+    /// Starts at the gate, unless it is an apprentice.
+    pub fn new(store: Store, disk: &Disk, now: Time) -> Self {
+        let members = &store.promises.roster.members;
+        let seat =
+            members.iter().position(|&host| host == store.promises.host).unwrap_or(members.len());
         let batch_bytes = disk.limits.batch_bytes;
         let mut node =
             Node::new(seat, members.len(), store.applied, store.unapplied(), batch_bytes);
@@ -73,13 +85,15 @@ impl Group {
             seat,
             node,
             post: Post::default(),
-            gate: Some(Gate::new(members.len())),
+            gate: (seat < members.len()).then(|| Gate::new(members.len())),
             passed_with: None,
             election: Election::default(),
             leader: None,
             pull: None,
             next_pull_at: Time::default(),
-            offers: members.iter().map(|_| None).collect(),
+            offers: (0..=members.len()).map(|_| None).collect(),
+            mover: Mover::default(),
+            invited_at: now,
             store,
         }
     }
@@ -90,8 +104,21 @@ impl Group {
         (self.leader.is_some() && self.store.applied.term == term).then_some(term)
     }
 
+    pub fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.store.promises.roster
+    }
+
+    pub fn last(&self) -> Position {
+        self.node.last()
+    }
+
+    /// Not while it holds a handover: a later epoch may have begun, and this disk have forgotten it.
     pub fn is_caught_up(&self, disk: &Disk) -> bool {
-        self.gate.is_none() && disk.is_durable(self.passed_with)
+        self.gate.is_none() && !self.store.has_handover() && disk.is_durable(self.passed_with)
     }
 
     pub fn standing(&self) -> Standing {
@@ -114,14 +141,20 @@ impl Group {
     }
 
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
+        let epoch = message.epoch();
         let GroupMessage { term, incarnations, body: Some(body), .. } = message else { return };
-        let Some(from) = self.seat_of(from) else { return };
-        if incarnations.len() != self.seats()
+        if epoch != self.roster().epoch
+            || incarnations.len() != self.seats()
             || incarnations.iter().chain([&term]).any(|&number| number >= NUMBER_MAX)
         {
             return;
         }
+        let Some(from) = self.seat_of(from) else { return self.hear_newcomer(from, body, turn) };
+        if self.is_apprentice() {
+            return self.handle_as_apprentice(from, term, body, turn);
+        }
         if self.admit(from, &incarnations, &body, turn) {
+            self.note_present(from);
             if term > self.node.term() {
                 self.node.stand_down(term);
                 self.election.note_later_term(turn.now, self.seat);
@@ -153,9 +186,13 @@ impl Group {
 
     /// Fires timers.
     pub fn flush(&mut self, turn: &mut Turn) {
+        if self.is_apprentice() {
+            return self.tick_pull(turn);
+        }
         self.tick_gate(turn);
         self.tick_pull(turn);
         self.tick_election(turn);
+        self.tick_mover(turn);
         self.tick_leader(turn);
         self.tick_thrift(turn);
         self.expire_offers(turn.now);
@@ -166,6 +203,7 @@ impl Group {
             self.gate.as_ref().and_then(Gate::wake_at),
             self.pull.as_ref().and_then(|pull| pull.wake_at(disk)),
             self.election_wake_at(),
+            self.mover.wake_at(),
             self.leader.as_ref().and_then(Leader::wake_at),
             self.offers.iter().flatten().map(Offer::expires_at).min(),
         ];
@@ -173,7 +211,7 @@ impl Group {
     }
 
     fn seats(&self) -> usize {
-        self.store.promises.members.len()
+        self.roster().members.len()
     }
 
     fn majority(&self) -> usize {
@@ -187,14 +225,29 @@ impl Group {
 
     /// Of another member.
     fn seat_of(&self, host: HostId) -> Option<Seat> {
-        self.others().find(|&seat| self.store.promises.members[seat] == host)
+        self.others().find(|&seat| self.roster().members[seat] == host)
+    }
+
+    fn host_in(&self, seat: Seat) -> Option<HostId> {
+        self.roster().members.get(seat).copied().or_else(|| Some(self.moving()?.newcomer))
+    }
+
+    fn hear_newcomer(&mut self, from: HostId, body: Body, turn: &mut Turn) {
+        let seat = self.seats();
+        match body {
+            _ if self.host_in(seat) != Some(from) => {}
+            Body::Pull(request) => self.serve_pull(seat, request, turn),
+            Body::Fetch(request) => self.serve_fetch(seat, request, turn),
+            Body::Ready(ready) => self.handle_ready(ready, turn),
+            _ => {}
+        }
     }
 
     fn dispatch(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
         match body {
-            Body::Outdated(_) => {}
+            Body::Outdated(_) | Body::Roster(_) | Body::Invite(_) | Body::Ready(_) => {}
             Body::Knock(_) => self.tell_holding(from, turn),
-            Body::Holding(holding) => self.handle_holding(from, holding.last, turn),
+            Body::Holding(holding) => self.handle_holding(from, holding, turn),
             Body::Pull(request) => self.serve_pull(from, request, turn),
             Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
             Body::Fetch(request) => self.serve_fetch(from, request, turn),
@@ -244,6 +297,11 @@ impl Group {
         for (index, entry) in self.node.take_appended() {
             self.store.write_entry(index, entry, turn.disk);
         }
+        if self.store.promises.amnesic && !self.store.has_handover() {
+            // It was overwritten, so it had never been committed.
+            self.store.promises.amnesic = false;
+            self.write_promises(turn);
+        }
         if self.node.role() != Role::Leader {
             self.leader = None;
         } else if self.leader.is_none() {
@@ -264,6 +322,9 @@ impl Group {
         if let Err(fatal) = self.store.apply(self.node.committed()) {
             return turn.out.push(Output::Stop(fatal));
         }
+        if self.store.applied.index < self.node.committed() {
+            return self.end_epoch(turn);
+        }
         let limits = turn.disk.limits;
         self.node.shrink(limits.window_bytes, limits.laggard_window_bytes);
         if self.store.applied.term > term_before {
@@ -271,16 +332,28 @@ impl Group {
             if self.leader.is_some() {
                 // Others wait for this one commit: it settles all that earlier terms left open.
                 self.node.announce_commit();
+                self.mend(turn);
             }
         }
         self.report_advance(turn);
+    }
+
+    /// A handover is committed.
+    fn end_epoch(&mut self, turn: &mut Turn) {
+        let expected = (self.store.group, self.roster().epoch + 1, self.store.applied);
+        let follows = |it: &Roster| (it.group, it.epoch, it.after) == expected && is_sensible(it);
+        match self.store.next_roster().filter(follows) {
+            Some(roster) if turn.handed_over.contains(&roster) => {}
+            Some(roster) => turn.handed_over.push(roster),
+            None => turn.out.push(Output::Stop(Fatal::Damaged("a handover makes no sense".into()))),
+        }
     }
 
     fn report_advance(&self, turn: &mut Turn) {
         let group = self.store.group;
         let is_reported =
             matches!(turn.events.back(), Some(&Event::Advanced(last)) if last == group);
-        if self.seat != WARD && !is_reported {
+        if group != self.store.promises.host && !is_reported {
             turn.events.push_back(Event::Advanced(group));
         }
     }

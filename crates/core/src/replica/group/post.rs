@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use amalgam_wire::{
     HostId,
     peer::Stored,
-    replica::{Appended, Ballot, Body, GroupMessage},
+    replica::{Appended, Ballot, Body, GroupMessage, Ready},
 };
 
 use super::Group;
 use crate::{
-    Outbox,
+    Fatal, Outbox, Output,
     log::Location,
     replica::{Event, Seat, Turn},
 };
@@ -30,6 +30,7 @@ pub struct Post {
 pub enum Word {
     ToReplica(HostId, GroupMessage),
     ToHosts(Vec<HostId>, Stored),
+    Stop(Fatal),
 }
 
 impl Post {
@@ -52,6 +53,7 @@ impl Word {
     fn give(self, out: &mut Outbox, events: &mut VecDeque<Event>) {
         match self {
             Self::ToReplica(to, message) => out.send(to, message),
+            Self::Stop(fatal) => out.push(Output::Stop(fatal)),
             Self::ToHosts(hosts, stored) => events.push_back(Event::Stored(hosts, stored)),
         }
     }
@@ -61,12 +63,13 @@ impl Group {
     pub(super) fn send(&mut self, to: Seat, body: impl Into<Body>, turn: &mut Turn) {
         let body = body.into();
         let frame = self.frame_promised_by(&body);
-        let to = self.store.promises.members[to];
+        let Some(to) = self.host_in(to) else { return };
         // Stamped now, so that an answer to one incarnation never passes for one to the next.
         let message = GroupMessage {
             group: self.store.group,
             term: self.node.term(),
             incarnations: self.store.promises.incarnations.clone(),
+            epoch: Some(self.roster().epoch).filter(|&epoch| epoch > 0),
             body: Some(body),
         };
         self.post.hold(frame, Word::ToReplica(to, message), turn);
@@ -75,6 +78,7 @@ impl Group {
     fn frame_promised_by(&self, body: &Body) -> Option<Location> {
         match body {
             Body::Appended(Appended { hint: None, .. })
+            | Body::Ready(Ready { last: Some(_), .. })
             | Body::Ballot(Ballot { trial: false, granted: true }) => self.store.written,
             // A candidate asks for votes while its own is being written, but leads only afterwards.
             Body::Append(_) => self.post.term_frame,

@@ -155,7 +155,7 @@ impl Group {
         self.store.write_copies(turn.now, records, turn.disk);
         if is_complete && let Some(Pull { stage: Stage::Records(fetching), .. }) = self.pull.take()
         {
-            self.finish(fetching.tail, Some((fetching.snapshot, fetching.ledger)), turn);
+            self.finish(from, fetching.tail, Some((fetching.snapshot, fetching.ledger)), turn);
         }
     }
 
@@ -165,32 +165,38 @@ impl Group {
 
     /// Decides what else it takes to adopt a copy.
     fn examine(&mut self, holder: Seat, LogCopy { tail, snapshot }: LogCopy, turn: &mut Turn) {
-        if let Some(gate) = &mut self.gate {
-            // The holder may have lost entries to a new leader since it answered.
-            gate.note_answer(holder, consensus::end_of(&tail));
-        }
+        // The holder may have lost entries to a new leader since it answered.
+        self.note_answer(holder, consensus::end_of(&tail));
         let is_needed = self.node.is_worse_than(&tail) && !self.node.has(tail.after);
         let snapshot = snapshot.filter(|snapshot| is_needed && snapshot.applied == tail.after);
         let base = snapshot.and_then(|snapshot| {
             Ledger::decode(snapshot.ledger.clone()).map(|ledger| (snapshot, ledger))
         });
-        let Some((snapshot, ledger)) = base else { return self.finish(tail, None, turn) };
+        let Some((snapshot, ledger)) = base else { return self.finish(holder, tail, None, turn) };
         let gaps = self.store.index.gaps(&ledger);
         match &mut self.pull {
             Some(pull) if !gaps.is_empty() => {
                 pull.stage = Stage::Records(Box::new(Fetching { tail, snapshot, ledger, gaps }));
             }
-            _ => self.finish(tail, Some((snapshot, ledger)), turn),
+            _ => self.finish(holder, tail, Some((snapshot, ledger)), turn),
         }
     }
 
-    fn finish(&mut self, tail: Append, base: Option<(Snapshot, Ledger)>, turn: &mut Turn) {
+    fn finish(
+        &mut self,
+        holder: Seat,
+        tail: Append,
+        base: Option<(Snapshot, Ledger)>,
+        turn: &mut Turn,
+    ) {
         self.pull = None;
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
         if fits && self.node.is_worse_than(&tail) && !self.node.has_overruled(&tail) {
             self.adopt(tail, base, turn);
         }
-        if self.gate.is_none() {
+        if self.is_apprentice() {
+            self.tell_ready(holder, turn);
+        } else if self.gate.is_none() {
             self.election.note_pulled(turn.now);
             self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
         }

@@ -3,6 +3,7 @@
 //! Every change is a frame, and recovery replays the frames through the same code. A crash leaves a
 //! prefix of them, and every prefix is a state that the replica could have been in.
 
+pub mod handover;
 mod index;
 mod recovery;
 #[cfg(test)]
@@ -14,13 +15,14 @@ use amalgam_wire::{
     HostId, Lsn,
     record::{Data, Record},
     replica::{
-        Batch, BatchId, Content, Copies, Entry, Frame, NumberedEntry, Position, Promises, Snapshot,
+        Batch, BatchId, Content, Copies, Dropped, Entered, Entry, Frame, NumberedEntry, Position,
+        Promises, Roster, Snapshot,
     },
 };
 use prost::Message;
 
 use self::index::Index;
-pub use self::recovery::{init, recover};
+pub use self::recovery::{init, join, recover};
 use super::{disk::Disk, parts::Whole};
 use crate::{Fatal, Time, ledger::Ledger, log::Location};
 
@@ -45,6 +47,46 @@ pub struct Store {
 }
 
 impl Store {
+    /// Those of a replica that has made none.
+    pub fn first_promises(host: HostId, roster: Roster) -> Promises {
+        // Raft reserves term 0.
+        let (term, incarnations) = (roster.after.term.max(1), roster.incarnations.clone());
+        Promises { host, roster, incarnations, term, ..Promises::default() }
+    }
+
+    /// An empty replica. It exists once its promises are on the disk.
+    pub fn create(promises: Promises, disk: &mut Disk) -> Self {
+        let mut store = Self::blank(promises);
+        store.write_snapshot(&store.snapshot(), disk);
+        store.write_promises(disk);
+        store
+    }
+
+    fn blank(promises: Promises) -> Self {
+        Self { group: promises.roster.group, promises, ..Self::default() }
+    }
+
+    pub fn discard(mut self, disk: &mut Disk) {
+        self.write(Dropped {}, disk);
+    }
+
+    /// Goes over to a later epoch, and gives up the entries that are not applied, in one frame.
+    pub fn enter(&mut self, promises: Promises, disk: &mut Disk) {
+        self.drop_unapplied(0);
+        self.promises = promises.clone();
+        self.write(Entered { promises }, disk);
+    }
+
+    /// Whether its log holds the end of this epoch, committed or not.
+    pub fn has_handover(&self) -> bool {
+        self.unapplied.iter().any(|(entry, _)| handover::is_one(entry))
+    }
+
+    /// The roster in the handover at which [`Self::apply`] has stopped.
+    pub fn next_roster(&self) -> Option<Roster> {
+        handover::decode(&self.unapplied.front()?.0)
+    }
+
     pub fn unapplied(&self) -> impl Iterator<Item = Entry> {
         self.unapplied.iter().map(|(entry, _)| entry.clone())
     }
@@ -129,10 +171,11 @@ impl Store {
         self.restore(snapshot, ledger);
     }
 
-    /// Moves the entries up to `commit` into the ledger.
+    /// Moves the entries up to `commit` into the ledger, but none from a handover on.
     pub fn apply(&mut self, commit: u64) -> Result<(), Fatal> {
         while self.applied.index < commit {
-            let Some((entry, location)) = self.unapplied.pop_front() else { break };
+            let next = self.unapplied.pop_front_if(|(entry, _)| !handover::is_one(entry));
+            let Some((entry, location)) = next else { break };
             self.unapplied_bytes -= entry.batch.len();
             self.applied = Position { term: entry.term, index: self.applied.index + 1 };
             let batch = Batch::decode(entry.batch).ok();

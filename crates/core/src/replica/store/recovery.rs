@@ -4,9 +4,11 @@
 //! its log. Entries before its first snapshot still tell where records are; the ledger that they
 //! add up to is meaningless, and the snapshot replaces it.
 
+use std::collections::BTreeMap;
+
 use amalgam_wire::{
     HostId,
-    replica::{Append, Content, Frame, NumberedEntry, Part, Position, Promises, Snapshot},
+    replica::{Append, Content, Entered, Frame, NumberedEntry, Part, Position, Promises, Snapshot},
 };
 use bytes::Bytes;
 use prost::Message;
@@ -18,22 +20,28 @@ use crate::{
     log::{Condition, Location, SharedLog, Storage},
     replica::{
         consensus::{NUMBER_MAX, is_plausible},
+        directory::{Directory, first_roster, is_sensible},
         disk::Disk,
         parts::{Assembly, Whole},
     },
 };
 
+type Recovered = (Disk, Directory, Vec<Store>);
+
 /// Creates a host's replicas, as members of new groups.
 pub fn init(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
-    if SharedLog::recover(config, storage, |_, _| {})?.1 != Condition::Empty {
-        return Err(Fatal::Unusable("it already holds a log".into()));
-    }
-    erase(config, storage, false)
+    create(config, storage, first_promises(config))
+}
+
+/// Creates the one replica that knows a later host's group to be new. Its guardians cannot tell.
+pub fn join(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
+    let own = first_promises(config).take(1);
+    create(config, storage, own.map(|own| Promises { founding: true, ..own }))
 }
 
 /// The stores of a host's own group and of those that it guards, in that order. A disk that is
 /// empty or damaged starts again from nothing, and says so until it is rebuilt.
-pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<(Disk, Vec<Store>), Fatal> {
+pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<Recovered, Fatal> {
     let loss = match replay(config, storage) {
         Ok(Some(recovered)) => return Ok(recovered),
         Ok(None) => Fatal::Unusable("it holds no log, and no guardian has a copy".into()),
@@ -44,43 +52,50 @@ pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<(Disk, Vec
         return Err(loss);
     }
     tracing::warn!("the log is missing or damaged, and will be rebuilt from the other replicas");
-    erase(config, storage, true)?;
+    erase(config, storage, first_promises(config).map(|it| Promises { rebuilding: true, ..it }))?;
     replay(config, storage)?.ok_or(Fatal::Damaged("a new log cannot be read back".into()))
 }
 
-fn blank_stores(config: &Config) -> impl Iterator<Item = Store> {
-    let store = |group: HostId| {
-        let members = [&[group], config.placement.guardians(group)].concat();
-        let incarnations = vec![0; members.len()];
-        // Raft reserves term 0.
-        let promises =
-            Promises { host: config.host, members, incarnations, term: 1, rebuilding: false };
-        Store { group, promises, ..Store::default() }
-    };
-    [config.host].into_iter().chain(config.placement.wards(config.host)).map(store)
+/// For the host's own group, and those that began with it as a guardian.
+fn first_promises(config: &Config) -> impl Iterator<Item = Promises> {
+    let map = &config.placement;
+    let wards = map.wards(config.host);
+    let rosters = [config.host].into_iter().chain(wards).filter_map(|ward| first_roster(map, ward));
+    rosters.map(|roster| Store::first_promises(config.host, roster))
 }
 
-fn erase(config: &Config, storage: &mut impl Storage, rebuilding: bool) -> Result<(), Fatal> {
-    let frames = blank_stores(config).flat_map(|store| {
+fn create(
+    config: &Config,
+    storage: &mut impl Storage,
+    replicas: impl Iterator<Item = Promises>,
+) -> Result<(), Fatal> {
+    if SharedLog::recover(config, storage, |_, _| {})?.1 != Condition::Empty {
+        return Err(Fatal::Unusable("it already holds a log".into()));
+    }
+    erase(config, storage, replicas)
+}
+
+fn erase(
+    config: &Config,
+    storage: &mut impl Storage,
+    replicas: impl Iterator<Item = Promises>,
+) -> Result<(), Fatal> {
+    let frames = replicas.map(Store::blank).flat_map(|store| {
         let snapshot = Whole::of(&store.snapshot());
-        let promises = Promises { rebuilding, ..store.promises.clone() };
-        [store.frame(promises), store.frame(snapshot.part(0, snapshot.len()))]
+        [store.frame(store.promises.clone()), store.frame(snapshot.part(0, snapshot.len()))]
     });
     let frames: Vec<Bytes> = frames.map(|frame| frame.encode_to_vec().into()).collect();
     SharedLog::erase(config, storage, &frames).map(drop)
 }
 
 /// None if the disk is empty.
-fn replay(
-    config: &Config,
-    storage: &mut impl Storage,
-) -> Result<Option<(Disk, Vec<Store>)>, Fatal> {
-    let mut replays: Vec<_> = blank_stores(config).map(Replay::new).collect();
+fn replay(config: &Config, storage: &mut impl Storage) -> Result<Option<Recovered>, Fatal> {
+    let (mut replays, mut directory) = (BTreeMap::new(), Directory::new(config));
     let (mut last, mut result) = (None, Ok(()));
     let (log, condition) = SharedLog::recover(config, storage, |location, frame| {
         last = Some(location);
         if result.is_ok() {
-            result = dispatch(&mut replays, location, frame);
+            result = dispatch(&mut replays, &mut directory, location, frame);
         }
     })?;
     result?;
@@ -89,9 +104,28 @@ fn replay(
         Condition::Damaged(why) => Err(Fatal::Damaged(why)),
         Condition::Sound => {
             let mut disk = Disk::new(log, last);
-            let stores = replays.into_iter().map(|replay| replay.finish(&mut disk));
-            let stores = stores.collect::<Result<_, _>>()?;
-            Ok(Some((disk, stores)))
+            let own = replays.remove(&config.host);
+            // The crash may have come before a new replica's promises.
+            let exists = |it: &Replay| {
+                it.has_promises || it.store.applied.index > 0 || !it.store.unapplied.is_empty()
+            };
+            let own = match (own.filter(exists), directory.roster(config.host)) {
+                (Some(own), _) => own.finish(&mut disk)?,
+                (None, Some(roster)) if roster.founded > 0 => {
+                    let promises = Store::first_promises(config.host, roster);
+                    Store::create(Promises { rebuilding: true, ..promises }, &mut disk)
+                }
+                (None, _) => return Err(Fatal::Damaged("the host's own log is missing".into())),
+            };
+            let guarded = replays.into_values().filter(exists).map(|it| it.finish(&mut disk));
+            let stores: Vec<_> = [Ok(own)].into_iter().chain(guarded).collect::<Result<_, _>>()?;
+            // The last resort enters its epoch before it writes the roster.
+            for store in &stores {
+                if directory.learn(&store.promises.roster) {
+                    directory.write(store.group, &mut disk);
+                }
+            }
+            Ok(Some((disk, directory, stores)))
         }
     }
 }
@@ -101,10 +135,38 @@ fn foreign() -> Fatal {
     Fatal::Unusable("it was written by another host, version or placement of guardians".into())
 }
 
-fn dispatch(replays: &mut [Replay], location: Location, frame: Bytes) -> Result<(), Fatal> {
-    let frame = Frame::decode(frame).map_err(|_| foreign())?;
-    let replay = replays.iter_mut().find(|replay| replay.store.group == frame.group);
-    replay.ok_or_else(foreign)?.visit(location, frame)
+fn dispatch(
+    replays: &mut BTreeMap<HostId, Replay>,
+    directory: &mut Directory,
+    location: Location,
+    frame: Bytes,
+) -> Result<(), Fatal> {
+    let Frame { group, applied, content } = Frame::decode(frame).map_err(|_| foreign())?;
+    let content = content.ok_or_else(foreign)?;
+    if let Content::Roster(roster) = &content {
+        directory.learn(roster);
+        return Ok(());
+    }
+    let replay =
+        replays.entry(group).or_insert_with(|| Replay::new(Store { group, ..Store::default() }));
+    replay.store.apply(applied).map_err(|_| foreign())?;
+    match content {
+        Content::Promises(promises) => replay.visit_promises(promises, directory)?,
+        Content::Entered(Entered { promises }) => {
+            replay.store.drop_unapplied(0);
+            replay.visit_promises(promises, directory)?;
+        }
+        Content::Entry(entry) if (1..NUMBER_MAX).contains(&entry.index) => {
+            replay.visit_entry(entry, location)
+        }
+        Content::Part(part) => replay.visit_part(&part, applied)?,
+        Content::Copies(copies) => {
+            copies.records.iter().for_each(|data| replay.store.index.insert(data, location));
+        }
+        Content::Dropped(_) => drop(replays.remove(&group)),
+        Content::Entry(_) | Content::Roster(_) => return Err(foreign()),
+    }
+    Ok(())
 }
 
 struct Replay {
@@ -120,31 +182,20 @@ impl Replay {
         Self { store, assembly: Assembly::default(), has_promises: false, has_ledger: false }
     }
 
-    fn visit(&mut self, location: Location, frame: Frame) -> Result<(), Fatal> {
-        self.store.apply(frame.applied).map_err(|_| foreign())?;
-        match frame.content.ok_or_else(foreign)? {
-            Content::Promises(promises) => self.visit_promises(promises)?,
-            Content::Entry(entry) if !(1..NUMBER_MAX).contains(&entry.index) => {
-                return Err(foreign());
-            }
-            Content::Entry(entry) => self.visit_entry(entry, location),
-            Content::Part(part) => self.visit_part(&part, frame.applied)?,
-            Content::Copies(copies) => {
-                copies.records.iter().for_each(|data| self.store.index.insert(data, location));
-            }
-        }
-        Ok(())
-    }
-
-    fn visit_promises(&mut self, promises: Promises) -> Result<(), Fatal> {
-        let expected = &self.store.promises;
-        if promises.host != expected.host {
-            let (found, host) = (promises.host, expected.host);
+    fn visit_promises(&mut self, promises: Promises, directory: &Directory) -> Result<(), Fatal> {
+        let (found, host, roster) = (promises.host, directory.host, &promises.roster);
+        if found != host {
             return Err(Fatal::Unusable(format!("it belongs to host {found}, not to host {host}")));
         }
-        let is_sensible = promises.incarnations.len() == expected.members.len()
+        let first = first_roster(&directory.map, roster.group).filter(|_| roster.epoch == 0);
+        let makes_sense = is_sensible(roster)
+            && roster.group == self.store.group
+            && first.is_none_or(|first| first == *roster)
+            && (roster.members.contains(&host)
+                || roster.group != host && !roster.members.is_empty())
+            && promises.incarnations.len() == roster.members.len()
             && promises.incarnations.iter().chain([&promises.term]).all(|&it| it < NUMBER_MAX);
-        if promises.members != expected.members || !is_sensible {
+        if !makes_sense {
             return Err(foreign());
         }
         (self.store.promises, self.has_promises) = (promises, true);

@@ -19,7 +19,7 @@ fn restart(config: &Config, mut disk: Disk, storage: &mut MemoryStorage) -> (Dis
         disk.log.handle_disk(now, request.execute(storage), &mut out);
         disk.log.flush(now, &mut out);
     }
-    let (disk, mut stores) = recover(config, storage).unwrap();
+    let (disk, _, mut stores) = recover(config, storage).unwrap();
     (disk, stores.remove(0))
 }
 
@@ -29,7 +29,7 @@ fn a_save_that_a_crash_cut_short_hides_no_record_from_a_later_recovery() {
     (config.segment_bytes, config.force_pace) = (4096, std::time::Duration::ZERO);
     let storage = &mut MemoryStorage::new();
     init(&config, storage).unwrap();
-    let (mut disk, mut stores) = recover(&config, storage).unwrap();
+    let (mut disk, _, mut stores) = recover(&config, storage).unwrap();
     let mut store = stores.remove(0);
     (0..6).for_each(|lsn| store.write_entry(lsn + 1, entry(lsn), &mut disk));
     let horizon = store.unapplied[4].1.segment;

@@ -40,7 +40,7 @@ impl End {
     }
 
     fn say(&mut self, to: HostId, sequence: u64) {
-        let message = MayForget { below: Stamp { term: 0, sequence } };
+        let message = MayForget { below: Stamp { term: 0, sequence }, estate: None };
         self.links.send(to, message.into(), &mut self.turn);
     }
 

@@ -1,0 +1,67 @@
+//! A replica on a host that is no member yet. It pulls when it is invited, and promises nothing.
+//!
+//! Its *ticket* is drawn when it is made. A roster that names the ticket came after that, so this
+//! disk cannot have forgotten a promise of that roster's epoch, as an empty one might.
+
+use std::time::Duration;
+
+use amalgam_wire::replica::{Body, Ready};
+
+use super::Group;
+use crate::{
+    Time,
+    replica::{Seat, Turn},
+};
+
+/// It outlasts its last invitation by the period of grace and this, since a handover may be on its way.
+const RESPITE: Duration = Duration::from_secs(10);
+
+/// It is busy for this long after an invitation.
+const ENGAGEMENT: Duration = Duration::from_secs(1);
+
+impl Group {
+    pub fn is_apprentice(&self) -> bool {
+        self.seat == self.seats()
+    }
+
+    pub fn is_engaged(&self, now: Time) -> bool {
+        self.is_apprentice() && now.since(self.invited_at) < ENGAGEMENT
+    }
+
+    /// When it is dropped, unless it has been invited again or given a seat.
+    pub fn dismissal_at(&self, grace: Duration) -> Option<Time> {
+        self.is_apprentice().then(|| self.invited_at + grace + RESPITE)
+    }
+
+    pub(super) fn handle_as_apprentice(
+        &mut self,
+        from: Seat,
+        term: u64,
+        body: Body,
+        turn: &mut Turn,
+    ) {
+        if term > self.node.term() {
+            self.node.stand_down(term);
+        }
+        match body {
+            Body::Invite(invite) => {
+                self.invited_at = turn.now;
+                if invite.last > self.node.last() {
+                    self.start_pull(from, turn);
+                }
+                self.tell_ready(from, turn);
+            }
+            Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
+            Body::Fetched(fetched) => self.handle_fetched(from, fetched, turn),
+            _ => {}
+        }
+        self.settle(turn);
+    }
+
+    pub(super) fn tell_ready(&mut self, to: Seat, turn: &mut Turn) {
+        // The message waits for the entries that this writes.
+        self.settle(turn);
+        let last = self.pull.is_none().then(|| self.node.last());
+        self.send(to, Ready { ticket: self.store.promises.ticket, last }, turn);
+    }
+}

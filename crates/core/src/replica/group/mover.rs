@@ -1,0 +1,269 @@
+//! Giving a seat to another host, one at a time, by whoever leads.
+//!
+//! The newcomer first copies the log as an [`apprentice`](super::apprentice). When it is nearly
+//! level, the leader holds back new entries for a moment. Once the newcomer has every entry and all
+//! are committed, the leader proposes a *handover*: the next roster, and the last entry of this
+//! epoch that can ever be applied. Then a majority of the new members holds the whole log, and the
+//! leaver may drop its own.
+//!
+//! Nobody would notice a dead guardian of an idle group, so the leader polls a few times in each
+//! period of grace.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    HostId,
+    replica::{Invite, Position, Ready, Roster},
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::Group;
+use crate::{
+    Time,
+    replica::{Seat, Turn, WARD, store::handover},
+};
+
+const LOOKS_PER_GRACE: u32 = 4;
+
+/// Between looks while the map wants a member out.
+const LOOK_SOON: Duration = Duration::from_secs(1);
+
+const INVITE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// After so many invitations without an answer, another host is tried.
+const UNANSWERED_MAX: u32 = 6;
+
+/// How long entries are first held back for the newcomer. This doubles, a few times.
+const HOLD: Duration = Duration::from_millis(50);
+const HOLDS_MAX: u32 = 5;
+
+/// The pulls before a hold: a long one, and one for what came meanwhile.
+const PULLS_BEFORE_HOLD: u32 = 2;
+
+#[derive(Default)]
+pub struct Mover {
+    look_at: Option<Time>,
+    /// Those that have failed to take a seat, and are tried last.
+    passed_over: Vec<HostId>,
+}
+
+pub struct Move {
+    pub seat: Seat,
+    pub newcomer: HostId,
+    invite_at: Time,
+    unanswered: u32,
+    pulls: u32,
+    holds: u32,
+    held_until: Option<Time>,
+    /// The newcomer's ticket, and where its disk's log ends.
+    ready: Option<(u64, Position)>,
+}
+
+impl Move {
+    pub fn wake_at(&self) -> Time {
+        self.held_until.map_or(self.invite_at, |until| until.min(self.invite_at))
+    }
+}
+
+impl Mover {
+    pub fn wake_at(&self) -> Option<Time> {
+        self.look_at
+    }
+}
+
+impl Group {
+    pub fn moving(&self) -> Option<&Move> {
+        self.leader.as_ref()?.moving.as_ref()
+    }
+
+    /// Whether the ward may propose records.
+    pub fn takes_entries(&self, now: Time) -> bool {
+        let is_held =
+            self.moving().is_some_and(|it| it.held_until.is_some_and(|until| now < until));
+        !is_held && !self.store.has_handover()
+    }
+
+    pub fn handle_map(&mut self, turn: &mut Turn) {
+        self.mover.look_at = None;
+        self.mend(turn);
+    }
+
+    /// At the operator's wish.
+    pub fn move_seat(
+        &mut self,
+        from: HostId,
+        to: Option<HostId>,
+        turn: &mut Turn,
+    ) -> Result<(), String> {
+        let roster = self.roster();
+        let seat = roster.members.iter().position(|&host| host == from && host != roster.group);
+        let seat = seat.ok_or_else(|| format!("host {from} does not guard this group"))?;
+        if !self.may_move() {
+            return Err("this host does not lead the group, or is changing it already".into());
+        }
+        let is_wanted = |host: &HostId| to.is_none_or(|to| to == *host);
+        let candidates = Vec::from_iter(turn.directory.candidates(roster, seat).filter(is_wanted));
+        let why = "a new guardian must be active, no edge host, and alone in its failure domain";
+        self.begin_move(seat, candidates, turn).ok_or(why.into())
+    }
+
+    /// Ends the group. Its replicas go, and its transactions are forgotten.
+    pub fn dissolve(&mut self, turn: &mut Turn) {
+        if self.may_move() {
+            let roster =
+                Roster { members: Vec::new(), incarnations: Vec::new(), ..self.next_roster() };
+            self.propose(vec![handover::encode(&roster)], turn);
+        }
+    }
+
+    pub(super) fn tick_mover(&mut self, turn: &mut Turn) {
+        if self.mover.look_at.take_if(|at| *at <= turn.now).is_some() {
+            self.look(turn);
+        }
+        if self.mover.look_at.is_none() {
+            let usual = turn.directory.grace / LOOKS_PER_GRACE;
+            let is_wanted = turn.directory.seat_to_vacate(self.roster()).is_some();
+            let wait = if is_wanted { usual.min(LOOK_SOON) } else { usual };
+            // At random, so that the groups of one dead host do not all begin to copy at once.
+            self.mover.look_at = Some(turn.now + wait.mul_f32(turn.rng.random_range(1.0..2.0)));
+        }
+        self.tick_move(turn);
+    }
+
+    pub(super) fn handle_ready(&mut self, ready: Ready, turn: &mut Turn) {
+        let Some(moving) = self.moving_mut() else { return };
+        moving.unanswered = 0;
+        let Some(last) = ready.last else { return };
+        moving.ready = Some((ready.ticket, last));
+        moving.pulls += 1;
+        if moving.pulls == PULLS_BEFORE_HOLD {
+            moving.held_until = Some(turn.now + HOLD * (1 << moving.holds));
+            moving.holds += 1;
+        }
+        if moving.pulls <= PULLS_BEFORE_HOLD {
+            moving.invite_at = turn.now;
+        }
+    }
+
+    /// Begins to fill a seat that needs it. A dead guardian goes first: it leaves no replica to spare.
+    pub(super) fn mend(&mut self, turn: &mut Turn) {
+        if !self.may_move() {
+            return;
+        }
+        let roster = self.roster();
+        let is_dead = |&seat: &Seat| {
+            roster.members[seat] != roster.group && self.absence(seat) >= turn.directory.grace
+        };
+        let mut seats = self.others().filter(is_dead).chain(turn.directory.seat_to_vacate(roster));
+        let vacancy = seats.find_map(|seat| {
+            let candidates = Vec::from_iter(turn.directory.candidates(roster, seat));
+            (!candidates.is_empty()).then_some((seat, candidates))
+        });
+        if let Some((seat, candidates)) = vacancy {
+            turn.out.add("dead_guardians", (self.absence(seat) >= turn.directory.grace).into());
+            self.begin_move(seat, candidates, turn);
+        }
+    }
+
+    fn look(&mut self, turn: &mut Turn) {
+        let roster = self.roster();
+        // A ward that is well sees to all this, and says so when it is doubted.
+        let needs_leader = roster.members[WARD] != roster.group
+            || self.store.has_handover()
+            || turn.directory.seat_to_vacate(roster).is_some();
+        if self.leader.is_some() {
+            self.mend(turn);
+            self.poll_all(turn);
+        } else if needs_leader && self.gate.is_none() {
+            self.doubt(turn);
+        }
+    }
+
+    fn may_move(&self) -> bool {
+        self.open_term().is_some()
+            && self.moving().is_none()
+            && !self.store.has_handover()
+            && !self.has_lost_majority()
+    }
+
+    fn moving_mut(&mut self) -> Option<&mut Move> {
+        self.leader.as_mut()?.moving.as_mut()
+    }
+
+    /// Invites one of the candidates that guard the fewest groups.
+    fn begin_move(
+        &mut self,
+        seat: Seat,
+        mut candidates: Vec<HostId>,
+        turn: &mut Turn,
+    ) -> Option<()> {
+        let (duties, passed_over) = (turn.directory.duties(), &self.mover.passed_over);
+        let rank = |host: &HostId| (passed_over.iter().position(|it| it == host), duties.get(host));
+        let best = candidates.iter().map(rank).min()?;
+        candidates.retain(|host| rank(host) == best);
+        self.leader.as_mut()?.moving = Some(Move {
+            seat,
+            newcomer: *candidates.choose(turn.rng)?,
+            invite_at: turn.now,
+            unanswered: 0,
+            pulls: 0,
+            holds: 0,
+            held_until: None,
+            ready: None,
+        });
+        Some(())
+    }
+
+    fn tick_move(&mut self, turn: &mut Turn) {
+        let (now, last, applied) = (turn.now, self.node.last(), self.store.applied);
+        let Some(moving) = self.moving_mut() else { return };
+        if let Some((ticket, _)) = moving.ready.filter(|&(_, held)| held == last && last == applied)
+        {
+            return self.hand_over(ticket, turn);
+        }
+        if moving.held_until.take_if(|until| *until <= now).is_some() {
+            (moving.pulls, moving.invite_at) = (0, now + LOOK_SOON);
+            turn.out.count("holds_expired");
+        }
+        if now < moving.invite_at {
+            return;
+        }
+        let is_hopeless = moving.unanswered >= UNANSWERED_MAX || moving.holds >= HOLDS_MAX;
+        if is_hopeless && moving.held_until.is_none() {
+            return self.abandon_move(turn);
+        }
+        (moving.unanswered, moving.invite_at) = (moving.unanswered + 1, now + INVITE_INTERVAL);
+        let invite = Invite { roster: self.roster().clone(), last };
+        self.send(self.seats(), invite, turn);
+    }
+
+    fn abandon_move(&mut self, turn: &mut Turn) {
+        let Some(Move { newcomer, .. }) = self.end_move() else { return };
+        self.mover.passed_over.retain(|&host| host != newcomer);
+        self.mover.passed_over.push(newcomer);
+        turn.out.count("moves_abandoned");
+    }
+
+    fn end_move(&mut self) -> Option<Move> {
+        self.leader.as_mut()?.moving.take()
+    }
+
+    fn hand_over(&mut self, ticket: u64, turn: &mut Turn) {
+        let Some(Move { seat, newcomer, .. }) = self.end_move() else { return };
+        let mut roster = Roster { ticket, ..self.next_roster() };
+        (roster.members[seat], roster.incarnations[seat]) = (newcomer, 0);
+        turn.out.count(if self.seat == WARD { "moves" } else { "moves_without_ward" });
+        self.propose(vec![handover::encode(&roster)], turn);
+    }
+
+    /// The same members, after all of this log.
+    pub(super) fn next_roster(&self) -> Roster {
+        Roster {
+            epoch: self.roster().epoch + 1,
+            after: self.node.last(),
+            incarnations: self.store.promises.incarnations.clone(),
+            ticket: 0,
+            ..self.roster().clone()
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! From one epoch to a later one. To Raft and the gate each epoch is a group of its own, whose log
+//! begins with all that the earlier ones committed. So entering one is much like a start.
+
+use amalgam_wire::{
+    HostId,
+    replica::{Promises, Roster},
+};
+
+use super::{Gate, Group};
+use crate::{
+    Output,
+    replica::{Turn, WARD},
+};
+
+/// A last resort skips so many epochs and terms, to get past any that only the lost replicas knew.
+const LEAP: u64 = 1000;
+
+impl Group {
+    /// Takes its seat in a later roster. `incarnation` is the host's own, if it has one to go by.
+    pub fn enter(&mut self, roster: Roster, incarnation: Option<u64>, turn: &mut Turn) {
+        let is_next = roster.epoch == self.roster().epoch + 1;
+        // After a handover, a position may name one entry in this epoch and another in the next.
+        if is_next
+            && self.node.has(roster.after)
+            && let Err(fatal) = self.store.apply(roster.after.index)
+        {
+            return turn.out.push(Output::Stop(fatal));
+        }
+        let old = &self.store.promises;
+        let is_ticketed = is_next && roster.ticket == old.ticket;
+        let rebuilding = old.rebuilding || old.amnesic || self.is_apprentice() && !is_ticketed;
+        let mut incarnations = roster.incarnations.clone();
+        for (seat, host) in old.roster.members.iter().enumerate() {
+            if is_next && roster.members.get(seat) == Some(host) {
+                incarnations[seat] = incarnations[seat].max(old.incarnations[seat]);
+            }
+        }
+        let term = old.term.max(roster.after.term);
+        let promises = Promises {
+            host: old.host,
+            roster,
+            incarnations,
+            term,
+            rebuilding,
+            ..Promises::default()
+        };
+        self.begin_epoch(promises, incarnation, turn);
+        turn.out.count("epochs_entered");
+        turn.out.add("epochs_skipped", (!is_next).into());
+    }
+
+    /// A new replica goes by its host's incarnation. If it picked a later one, an old copy of the
+    /// host would push out its successor.
+    pub fn begin_with(&mut self, incarnation: u64, turn: &mut Turn) {
+        self.store.promises.incarnations[self.seat] = incarnation;
+        self.write_promises(turn);
+        self.gate = Some(Gate::again(self.seats()));
+    }
+
+    /// The last resort: this log is declared to be the group's, all of it, with these members.
+    pub fn refound(&mut self, members: Vec<HostId>, turn: &mut Turn) -> Roster {
+        let last = self.node.last();
+        if let Err(fatal) = self.store.apply(last.index) {
+            turn.out.push(Output::Stop(fatal));
+        }
+        let (old, epoch) = (&self.store.promises, self.roster().epoch + LEAP);
+        let roster = Roster {
+            epoch,
+            founded: epoch,
+            after: self.store.applied,
+            incarnations: vec![0; members.len()],
+            members,
+            ..self.next_roster()
+        };
+        let promises = Promises {
+            host: old.host,
+            roster: roster.clone(),
+            incarnations: roster.incarnations.clone(),
+            term: old.term + LEAP,
+            founding: true,
+            ..Promises::default()
+        };
+        self.begin_epoch(promises, None, turn);
+        roster
+    }
+
+    /// The incarnation of a run that has been in service, and so must stop if there is a later one.
+    pub fn established_incarnation(&self) -> Option<u64> {
+        let is_established = self.gate.as_ref().is_none_or(Gate::is_again);
+        let own = self.store.promises.incarnations.get(self.seat);
+        own.copied().filter(|_| is_established)
+    }
+
+    fn begin_epoch(&mut self, mut promises: Promises, of_host: Option<u64>, turn: &mut Turn) {
+        let established =
+            if self.is_apprentice() { of_host } else { self.established_incarnation() };
+        let known = self.store.promises.incarnations.get(self.seat).copied();
+        let seat = promises.roster.members.iter().position(|&host| host == promises.host);
+        let own = &mut promises.incarnations[seat.unwrap_or(WARD)];
+        *own = established.unwrap_or(known.unwrap_or(0).max(*own));
+        self.store.enter(promises, turn.disk);
+        *self = Self::new(std::mem::take(&mut self.store), turn.disk, turn.now);
+        (self.post.term_frame, self.post.promises_frame) = (self.store.written, self.store.written);
+        if established.is_some() {
+            self.gate = Some(Gate::again(self.seats()));
+        }
+        self.report_advance(turn);
+    }
+}

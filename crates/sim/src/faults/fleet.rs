@@ -1,0 +1,258 @@
+//! The operator, who changes the fleet at the worst moments, and the judge of the rosters that result.
+
+use std::collections::BTreeMap;
+
+use amalgam_core::{Input, Placement, Site, State, Time};
+use amalgam_wire::{HostId, replica::Roster};
+
+use super::{Action, Kind};
+use crate::{
+    actors::Role,
+    dice::ms,
+    truth::require,
+    world::{Event, MachineId, Soundness, World, trace},
+};
+
+/// A map reaches every machine within this time.
+const SPREAD_MS: u32 = 600;
+
+#[derive(Default)]
+pub struct Fleet {
+    /// Earlier versions of the map, which a spoilt disk may bring back.
+    old_maps: Vec<Placement>,
+    /// Every roster that a host has announced, by group and epoch.
+    rosters: BTreeMap<(HostId, u64), Roster>,
+    /// A host is being added, and is not yet known everywhere.
+    is_growing: bool,
+    added: Vec<HostId>,
+}
+
+impl World {
+    pub fn is_removed(&self, host: HostId) -> bool {
+        self.mix.config.placement.state(host) == Some(State::Removed)
+    }
+
+    /// The hosts that are not removed.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        (0..self.mix.hosts()).filter(|&host| !self.is_removed(host))
+    }
+
+    /// The members of a group in its latest epoch.
+    pub fn members(&self, ward: HostId) -> Vec<HostId> {
+        match self.latest_roster(ward) {
+            Some(roster) => roster.members.clone(),
+            None => [&[ward], self.mix.config.placement.guardians(ward)].concat(),
+        }
+    }
+
+    pub(super) fn change_fleet(&mut self, kind: Kind, id: MachineId, until: Time) {
+        let host = self.machines[id].host;
+        match kind {
+            _ if self.is_removed(host) => {}
+            Kind::Drain => {
+                self.set_state(host, State::Draining);
+                if self.dice.chance(700) {
+                    self.agenda.at(until, Event::Fault(Action::Resume(host)));
+                }
+            }
+            Kind::MoveGuardian => self.move_guardian(id),
+            Kind::AddHost => self.add_host(),
+            _ => self.remove_host(host, until),
+        }
+    }
+
+    pub(super) fn set_state(&mut self, host: HostId, state: State) {
+        if !self.is_removed(host) {
+            let mut sites = self.mix.config.placement.sites().to_vec();
+            sites[host as usize].state = state;
+            self.publish(sites);
+        }
+    }
+
+    pub(super) fn deliver_map(&mut self, id: MachineId) {
+        self.machines[id].map = self.mix.config.placement.clone();
+        self.tell_daemon(id, Input::Map(self.mix.config.placement.clone()));
+    }
+
+    /// Only as far as it still knows every host, or the workload would be refused.
+    pub(super) fn age_map(&mut self, id: MachineId) {
+        let hosts = self.machines[id].map.hosts();
+        if let Some(old) = self.nemesis.fleet.old_maps.iter().find(|old| old.hosts() == hosts) {
+            self.machines[id].map = old.clone();
+            self.send_map(id);
+        }
+    }
+
+    /// Everybody knows the added host by now, so it gets its share of the work.
+    pub(super) fn employ(&mut self, host: HostId) {
+        self.nemesis.fleet.is_growing = false;
+        self.mix.workload.hosts_called += u32::from(self.mix.workload.hosts_called == host);
+        self.add_process(self.current[host as usize], Role::Owner);
+    }
+
+    /// A group has one roster in each epoch, and its newcomer is a fit one.
+    pub fn judge_roster(&mut self, roster: &Roster) {
+        let (group, epoch) = (roster.group, roster.epoch);
+        if let Some(known) = self.nemesis.fleet.rosters.get(&(group, epoch)) {
+            return require!(
+                self.truth,
+                known == roster,
+                Rosters,
+                "{known:?}, but also {roster:?}"
+            );
+        }
+        let (sites, before) = (self.mix.config.placement.sites(), self.members(group));
+        if let Some(&newcomer) = roster.members.iter().find(|host| !before.contains(host)) {
+            let site = &sites[newcomer as usize];
+            let mates =
+                roster.members.iter().filter(|&&it| sites[it as usize].domain == site.domain);
+            let is_fit = !site.edge && mates.count() == 1;
+            require!(self.truth, is_fit, Rosters, "host {newcomer} has no place in {roster:?}");
+            let mut earlier = self.nemesis.fleet.rosters.range((group, 0)..(group, epoch));
+            let rejoins = earlier.any(|(_, it)| it.members.contains(&newcomer));
+            self.count("sim_guardians_rejoined", rejoins.into());
+        }
+        self.nemesis.fleet.rosters.insert((group, epoch), roster.clone());
+        // Who is in reach of a majority has changed.
+        self.nemesis.struck_at = self.now();
+    }
+
+    /// What an operator checks before another disk may fail: the host knows every roster, and has
+    /// caught up in each group that names it.
+    pub fn is_up_to_date(&self, id: MachineId) -> bool {
+        let (host, daemon) = (self.machines[id].host, self.machines[id].daemon.as_ref());
+        let Some(replicas) = daemon.map(|it| it.host.replicas()).filter(|it| it.is_caught_up())
+        else {
+            return false;
+        };
+        (0..self.mix.hosts()).filter(|_| self.mix.weather.changes_fleet).all(|ward| {
+            replicas.epoch(ward) >= self.latest_roster(ward).map_or(0, |it| it.epoch)
+                && (replicas.ledger(ward).is_some() || !self.members(ward).contains(&host))
+        })
+    }
+
+    /// What is left to do about the operator's wishes.
+    pub fn fleet_unrest(&self) -> Option<String> {
+        let sites = self.mix.config.placement.sites();
+        let group_unrest = |ward| {
+            let members = self.members(ward);
+            let has_successor = |leaver: HostId| {
+                let stayers = || members.iter().filter(|&&host| host != leaver);
+                (0..).zip(sites).any(|(host, site)| {
+                    let is_free = stayers().all(|&it| sites[it as usize].domain != site.domain);
+                    site.state == State::Active && !site.edge && is_free && !members.contains(&host)
+                })
+            };
+            let must_leave = |host: HostId| match sites[host as usize].state {
+                State::Active => false,
+                State::Draining => host != ward,
+                State::Removed => true,
+            };
+            let stuck = members.iter().find(|&&host| must_leave(host) && has_successor(host))?;
+            Some(format!("host {stuck} is still in the group of host {ward}"))
+        };
+        let host_unrest = |host| {
+            let reports = self.machine_of(host).daemon.as_ref()?.host.replicas().reports();
+            let is_moving = reports.iter().any(|report| report.moving.is_some());
+            (is_moving || !self.is_up_to_date(self.current[host as usize]))
+                .then(|| format!("host {host} is moving a guardian, or behind on rosters"))
+        };
+        if !self.mix.weather.changes_fleet {
+            return None;
+        }
+        (0..self.mix.hosts()).find_map(group_unrest).or_else(|| self.hosts().find_map(host_unrest))
+    }
+
+    /// All but one replica of a group are lost. At rest that one has everything, so nothing may be.
+    pub fn lose_a_majority(&mut self) {
+        let ward = self.dice.below(self.mix.hosts());
+        let mut lost = self.members(ward);
+        lost.swap_remove(self.dice.below(lost.len() as u32) as usize);
+        for &host in &lost {
+            self.wipe(self.current[host as usize]);
+        }
+        let mut stalled: Vec<_> = self.hosts().collect();
+        stalled.retain(|&ward| lost.iter().all(|host| self.members(ward).contains(host)));
+        for _ in 0..10 {
+            self.run_until(self.now() + ms(200));
+            stalled.retain(|&ward| {
+                let members = self.members(ward);
+                let survivor = members.iter().find(|host| !lost.contains(host));
+                let id = self.current[*survivor.expect("one was spared") as usize];
+                self.command(id, |host, now| host.refound(now, ward, members).is_ok()) != Some(true)
+            });
+        }
+    }
+
+    pub(super) fn is_founding(&self, host: HostId) -> bool {
+        self.nemesis.fleet.added.contains(&host) && !self.has_opened(host)
+    }
+
+    fn has_opened(&self, host: HostId) -> bool {
+        self.machines.iter().any(|it| it.host == host && it.opened_in > 0)
+    }
+
+    fn latest_roster(&self, ward: HostId) -> Option<&Roster> {
+        self.nemesis.fleet.rosters.range((ward, 0)..=(ward, u64::MAX)).next_back().map(|(_, it)| it)
+    }
+
+    fn publish(&mut self, sites: Vec<Site>) {
+        let old = std::mem::replace(&mut self.mix.config.placement, Placement::of(sites));
+        self.nemesis.fleet.old_maps.push(old);
+        (0..self.machines.len()).for_each(|id| self.send_map(id));
+    }
+
+    fn send_map(&mut self, id: MachineId) {
+        let delay = ms(self.dice.spread(1, SPREAD_MS - 1));
+        self.agenda.after(delay, Event::Fault(Action::DeliverMap(id)));
+    }
+
+    fn move_guardian(&mut self, id: MachineId) {
+        let ward = self.machines[id].host;
+        let from = self.dice.pick(&self.members(ward));
+        let moved = self.command(id, |host, now| host.move_guardian(now, ward, from, None));
+        trace!(self, id, "FAULT moves h{from}: {moved:?}");
+    }
+
+    fn add_host(&mut self) {
+        let (host, map) = (self.mix.hosts(), &self.mix.config.placement);
+        let fit = self.hosts().filter(|&host| map.state(host) == Some(State::Active));
+        let guardians: Vec<_> = fit.take(map.guardians(0).len()).collect();
+        let is_bearable = host < 10 && self.hosts().count() == host as usize;
+        if self.nemesis.fleet.is_growing || !is_bearable || guardians.len() < map.guardians(0).len()
+        {
+            return;
+        }
+        let site = Site { guardians, domain: host, edge: false, state: State::Active };
+        self.publish([map.sites(), &[site]].concat());
+        self.found_host(host, true);
+        self.nemesis.fleet.added.push(host);
+        self.nemesis.fleet.is_growing = true;
+        self.agenda.after(ms(SPREAD_MS), Event::Fault(Action::Employ(host)));
+    }
+
+    /// It is like a death for good, which only a sound group of four bears, and only one.
+    fn remove_host(&mut self, host: HostId, until: Time) {
+        let is_sound =
+            |host| self.machine_of(host).soundness == Soundness::Sound && self.has_opened(host);
+        if self.members(host).len() < 4
+            || !(0..self.mix.hosts()).all(|host| is_sound(host) && !self.is_removed(host))
+            || !self.are_partners_sound(host)
+        {
+            return;
+        }
+        self.set_state(host, State::Removed);
+        self.count("sim_hosts_removed", 1);
+        // Nobody waits for its doubts any more, so it must not live to hear "forgotten".
+        let lingers = self.truth.retention > ms(60_000)
+            && !self.mix.weather.kinds.contains(&Kind::LeapClock)
+            && !self.mix.weather.wild_clocks;
+        for id in 0..self.machines.len() {
+            match (self.machines[id].host == host, lingers) {
+                (true, true) => self.agenda.at(until, Event::Fault(Action::Scrap(id))),
+                (true, false) => self.act(Action::Scrap(id)),
+                (false, _) => {}
+            }
+        }
+    }
+}
