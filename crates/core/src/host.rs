@@ -179,7 +179,13 @@ impl Host {
     pub fn wake_at(&self) -> Option<Time> {
         let Self { cx, txns, detector, .. } = self;
         let times = [txns.wake_at(), detector.wake_at(), cx.replicas.wake_at(), cx.peers.wake_at()];
-        times.into_iter().flatten().chain(cx.servers.wake_at()).chain([self.gossip.wake_at()]).min()
+        times
+            .into_iter()
+            .flatten()
+            .chain(cx.servers.wake_at())
+            .chain(cx.replicas.look_at())
+            .chain([self.gossip.wake_at()])
+            .min()
     }
 
     /// What an operator sees.

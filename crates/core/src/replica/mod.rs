@@ -337,7 +337,12 @@ impl Replicas {
         self.shared.events.pop_front()
     }
 
-    /// When [`Self::flush`] must be called at the latest.
+    /// When [`Self::flush`] should be called even if all is idle, to look for dead guardians.
+    pub fn look_at(&self) -> Option<Time> {
+        self.groups.iter().filter_map(Group::look_at).min()
+    }
+
+    /// When [`Self::flush`] must be called at the latest, for work that is under way.
     pub fn wake_at(&self) -> Option<Time> {
         let disk = &self.shared.disk;
         let groups = self.groups.iter().map(|group| group.wake_at(disk));

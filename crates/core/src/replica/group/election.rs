@@ -12,7 +12,7 @@ use rand::Rng;
 
 use super::{Group, RETRY, backoff};
 use crate::{
-    Time,
+    State, Time,
     replica::{Seat, Turn, WARD, consensus::Role},
 };
 
@@ -148,7 +148,9 @@ impl Group {
         } else if let Some(doubt) = &mut election.doubt {
             doubt.until = now + DOUBT;
         } else if may_take_over {
-            let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE);
+            let presumed = self.store.promises.roster.members[election.presumed];
+            let is_gone = election.lost_at.is_some_and(|lost_at| now.since(lost_at) < PATIENCE)
+                || turn.directory.map.state(presumed) == Some(State::Removed);
             let probe_at = now.max(election.content_until);
             election.campaign_at = if is_gone { now } else { probe_at + election.patience() };
             election.attempts = 0;

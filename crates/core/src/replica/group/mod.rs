@@ -203,7 +203,6 @@ impl Group {
             self.gate.as_ref().and_then(Gate::wake_at),
             self.pull.as_ref().and_then(|pull| pull.wake_at(disk)),
             self.election_wake_at(),
-            self.mover.wake_at(),
             self.leader.as_ref().and_then(Leader::wake_at),
             self.offers.iter().flatten().map(Offer::expires_at).min(),
         ];

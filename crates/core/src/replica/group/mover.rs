@@ -65,13 +65,11 @@ impl Move {
     }
 }
 
-impl Mover {
-    pub fn wake_at(&self) -> Option<Time> {
-        self.look_at
-    }
-}
-
 impl Group {
+    pub fn look_at(&self) -> Option<Time> {
+        self.mover.look_at
+    }
+
     pub fn moving(&self) -> Option<&Move> {
         self.leader.as_ref()?.moving.as_ref()
     }
