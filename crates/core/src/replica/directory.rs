@@ -64,7 +64,7 @@ impl Directory {
         self.changed.get(&group).map_or(0, |roster| roster.epoch)
     }
 
-    /// The members other than the ward, an heir included.
+    /// The members other than the ward, an executor included.
     pub fn guardians(&self, ward: HostId) -> &[HostId] {
         match self.changed.get(&ward) {
             Some(roster) => roster.members.strip_prefix(&[ward]).unwrap_or(&roster.members),

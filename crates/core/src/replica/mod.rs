@@ -40,7 +40,7 @@ use crate::{
     log::{DiskReply, Storage},
 };
 
-/// A replica's place in its group: the ward or its heir first, then the guardians. One past the last
+/// A replica's place in its group: the ward or its executor first, then the guardians. One past the last
 /// stands for an apprentice.
 type Seat = usize;
 

@@ -169,10 +169,11 @@ impl Replicas {
         Ok(loss)
     }
 
-    /// The groups of removed hosts that this one leads as their heir.
+    /// The groups of removed hosts that this one leads as their executor.
     pub fn estates(&self) -> impl Iterator<Item = HostId> {
-        let is_heir = |group: &&Group| group.roster().members[WARD] == self.shared.directory.host;
-        let estates = self.groups[OWN + 1..].iter().filter(is_heir);
+        let is_executor =
+            |group: &&Group| group.roster().members[WARD] == self.shared.directory.host;
+        let estates = self.groups[OWN + 1..].iter().filter(is_executor);
         estates.filter(|group| group.open_term().is_some()).map(|group| group.store.group)
     }
 

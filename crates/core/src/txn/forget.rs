@@ -4,7 +4,7 @@
 //! can be in doubt about it. Instead of an acknowledgement for each transaction, the birth host
 //! asks every host, a few times a day. While one stays away, the set grows by a bit for each id.
 //!
-//! The heir of a removed host asks the same about all of that host's ids, and then dissolves its group.
+//! The executor of a removed host asks the same about all of that host's ids, and then dissolves its group.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,7 +32,7 @@ pub(super) struct Forgetter {
     /// By estate, and under none for this host's own ids.
     canvasses: BTreeMap<Option<HostId>, Canvass>,
     /// When this host was first seen to lead each estate.
-    heir_since: BTreeMap<HostId, Time>,
+    led_since: BTreeMap<HostId, Time>,
 }
 
 struct Canvass {
@@ -102,7 +102,7 @@ impl Manager {
 
     /// Asks again those that have not answered, or else everybody about what is old enough.
     fn start_canvasses(&mut self, cx: &mut Context) {
-        let Forgetter { canvasses, heir_since, .. } = &mut self.forgetter;
+        let Forgetter { canvasses, led_since, .. } = &mut self.forgetter;
         let is_old = |at: Time| cx.now.since(at) >= cx.config.outcome_retention;
         // One from the future was written by a wrong clock, and is older than any that follows it.
         let past = milestones(cx).iter().filter(|it| Time(it.at_us) <= cx.now);
@@ -112,7 +112,7 @@ impl Manager {
         let estates = Vec::from_iter(cx.replicas.estates());
         canvasses.retain(|estate, _| estate.is_none_or(|estate| estates.contains(&estate)));
         for estate in estates {
-            if is_old(*heir_since.entry(estate).or_insert(cx.now)) {
+            if is_old(*led_since.entry(estate).or_insert(cx.now)) {
                 let all = Stamp { term: u64::MAX, sequence: u64::MAX };
                 canvasses.entry(Some(estate)).or_insert(Canvass::new(all, cx.now));
             }

@@ -223,8 +223,16 @@ impl World {
         {
             return;
         }
-        let site = Site { guardians, domain: host, edge: false, state: State::Active };
+        let site =
+            Site { guardians: guardians.clone(), domain: host, edge: false, state: State::Active };
         self.publish([map.sites(), &[site]].concat());
+        // Until it has heard the founder, each cannot tell its new replica from a lost one.
+        for guardian in guardians {
+            let soundness = &mut self.machines[self.current[guardian as usize]].soundness;
+            if *soundness == Soundness::Sound {
+                *soundness = Soundness::Rebuilding;
+            }
+        }
         self.found_host(host, true);
         self.nemesis.fleet.added.push(host);
         self.nemesis.fleet.is_growing = true;
