@@ -50,7 +50,7 @@ impl Cleaner {
             // These frames also record how far each ledger has come, so that recovery does not stop
             // at an earlier one, which needed records that are gone.
             groups.iter_mut().for_each(|group| group.store.write_promises(turn.disk));
-            turn.directory.write_all(turn.disk);
+            turn.directory.save_beyond(pass.horizon, turn.disk);
             turn.disk.log.release_below(pass.horizon);
             turn.out.count("cleanings");
             self.0 = None;

@@ -25,6 +25,8 @@ pub struct Directory {
     pub grace: Duration,
     /// The latest roster of each group that has left its first, which is in the map.
     changed: BTreeMap<HostId, Roster>,
+    /// The segment that holds each of them.
+    written_in: BTreeMap<HostId, u64>,
     bytes: u64,
 }
 
@@ -49,7 +51,7 @@ pub fn first_roster(map: &Placement, group: HostId) -> Option<Roster> {
 impl Directory {
     pub fn new(config: &Config) -> Self {
         let (host, map, grace) = (config.host, config.placement.clone(), config.grace);
-        Self { host, map, grace, changed: BTreeMap::new(), bytes: 0 }
+        Self { host, map, grace, changed: BTreeMap::new(), written_in: BTreeMap::new(), bytes: 0 }
     }
 
     pub fn roster(&self, group: HostId) -> Option<Roster> {
@@ -91,12 +93,17 @@ impl Directory {
         is_news
     }
 
-    pub fn write(&self, group: HostId, disk: &mut Disk) {
-        disk.write(&frame(&self.changed[&group]));
+    pub fn write(&mut self, group: HostId, disk: &mut Disk) {
+        self.written_in.insert(group, disk.write(&frame(&self.changed[&group])).segment);
     }
 
-    pub fn write_all(&self, disk: &mut Disk) {
-        self.changed.keys().for_each(|&group| self.write(group, disk));
+    /// Makes sure that recovery needs no roster from the segments below `horizon`. After a start,
+    /// the first pass writes them all.
+    pub fn save_beyond(&mut self, horizon: u64, disk: &mut Disk) {
+        let is_old = |group: &HostId| self.written_in.get(group).is_none_or(|&it| it < horizon);
+        for group in Vec::from_iter(self.changed.keys().copied().filter(is_old)) {
+            self.write(group, disk);
+        }
     }
 
     /// What it takes on the disk.

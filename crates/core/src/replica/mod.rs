@@ -131,7 +131,7 @@ struct Turn<'a> {
     disk: &'a mut Disk,
     rng: &'a mut SmallRng,
     events: &'a mut VecDeque<Event>,
-    directory: &'a Directory,
+    directory: &'a mut Directory,
     /// Rosters that a replica has just found committed.
     handed_over: &'a mut Vec<Roster>,
     out: &'a mut Outbox,
