@@ -12,6 +12,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import httpx
+
 from amalgam import Disconnected
 from amalgam._link import Link, answer
 from amalgam._wire import local_pb2 as local
@@ -36,6 +38,7 @@ class Cluster:
         self.directory = directory
         self._children: list[subprocess.Popen[bytes]] = []
         self._services: dict[tuple[int, str], subprocess.Popen[bytes]] = {}
+        self._listeners: dict[tuple[int, str], socket.socket] = {}
         self.command("init", "--hosts", str(HOSTS), "--dir", str(directory))
         for host in range(HOSTS):
             text = self._config(host).read_text()
@@ -43,7 +46,7 @@ class Cluster:
             self._config(host).write_text(text.replace("[settings]\n", f"[settings]\n{lines}"))
 
     def start(self) -> None:
-        self._up = self.spawn(0, BUILD / "amalgam", "up", "--foreground", "--dir", self.directory)
+        self.spawn(0, BUILD / "amalgam", "up", "--foreground", "--dir", self.directory)
         for host in range(HOSTS):
             self.await_server(host, "inventory")
 
@@ -51,6 +54,8 @@ class Cluster:
         for child in reversed(self._children):
             child.kill()  # What `up` has started does not outlive it.
             child.wait()
+        for listener in self._listeners.values():
+            listener.close()
 
     def command(self, *args: str) -> str:
         return subprocess.check_output([BUILD / "amalgam", *args], text=True, timeout=60)
@@ -58,15 +63,33 @@ class Cluster:
     def socket(self, host: int) -> Path:
         return self.directory / f"host-{host}" / "socket"
 
-    def spawn(self, host: int, *argv: str | Path, **env: str) -> subprocess.Popen[bytes]:
-        env = {**os.environ, "AMALGAM_SOCKET": str(self.socket(host)), **env}
-        self._children.append(subprocess.Popen(argv, env=env, cwd=self.directory))
+    def spawn(self, host: int, *argv: str | Path, stdin: int | None = None) -> subprocess.Popen[bytes]:
+        env = {**os.environ, "AMALGAM_SOCKET": str(self.socket(host))}
+        self._children.append(subprocess.Popen(argv, stdin=stdin, env=env, cwd=self.directory))
         return self._children[-1]
 
     def serve(self, host: int, name: str) -> None:
         """Starts one of services.py, and waits until it has recovered."""
         self._services[host, name] = self.spawn(host, sys.executable, TESTS / "services.py", name)
         self.await_server(host, name)
+
+    def serve_http(self, host: int, name: str, *argv: str | Path) -> str:
+        """Starts a web server whose standard input is its socket, and returns its URL.
+
+        The socket outlives the process, as a proxy's would, so a successor has the same URL.
+        """
+        if (host, name) not in self._listeners:
+            self._listeners[host, name] = socket.create_server(("127.0.0.1", 0))
+        listener = self._listeners[host, name]
+        self._services[host, name] = self.spawn(host, *argv, stdin=listener.fileno())
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        httpx.get(f"{url}/started", timeout=60, trust_env=False)
+        return url
+
+    def uvicorn(self, host: int, app: str, directory: Path = TESTS) -> str:
+        options = ["--fd", "0", "--app-dir", str(directory), "--log-level", "warning"]
+        argv = [sys.executable, "-m", "uvicorn", app, *options]
+        return self.serve_http(host, app.partition(":")[2], *argv)
 
     def kill_service(self, host: int, name: str) -> None:
         process = self._services.pop((host, name))
@@ -84,11 +107,12 @@ class Cluster:
         return pid
 
     def restart_daemon(self, host: int, after: float = 0.0) -> None:
+        servers = self.status(host).servers
         pid = self.signal_daemon(host, signal.SIGKILL)
         eventually(lambda: _is_dead(pid))
         time.sleep(after)
         self.spawn(host, BUILD / "amalgam", "daemon", self._config(host))
-        for name in ["inventory", *(name for at, name in self._services if at == host)]:
+        for name in servers:
             self.await_server(host, name)
 
     def await_server(self, host: int, name: str) -> None:

@@ -5,18 +5,24 @@ import itertools
 import random
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 from cluster import HOSTS, Cluster
 
 import amalgam
 from amalgam import AsyncHost, AsyncTransaction, Host, Transaction
 
+#: The host of a FastAPI service, which owners reach over HTTP.
+DESK = 1
 ACCOUNTS = [(host, "bank", f"a{n}") for host in range(HOSTS) for n in range(3)]
 ACCOUNTS += [(host, "inventory", "rust") for host in range(HOSTS)]
+ACCOUNTS += [(DESK, "desk", "web")]
 OPENING = 1_000_000
-KILLS = 12
+KILLS = 18
 
 Step = tuple[int, str, str]
 
@@ -24,7 +30,8 @@ Step = tuple[int, str, str]
 class Books:
     """What the owners asked for, and what they were told."""
 
-    def __init__(self) -> None:
+    def __init__(self, desk: str) -> None:
+        self.desk = desk
         self.is_open = True
         self.orders = itertools.count()
         self.told: dict[int, bool] = {}
@@ -35,19 +42,33 @@ class Books:
         draw = random.Random(order)
         (host, service, key), (to_host, to_service, to_key) = draw.sample(ACCOUNTS, 2)
         steps = [
-            (host, service, f"add {key} -1" if service == "bank" else f"take {key} 1"),
+            (host, service, f"add {key} -1" if service != "inventory" else f"take {key} 1"),
             (to_host, to_service, f"add {to_key} 1"),
             (order % HOSTS, "bank", f"add order{order} 1"),
         ]
         return draw.sample(steps, len(steps))
 
 
+@contextmanager
+def unserved_is_a_failure() -> Iterator[None]:
+    try:
+        yield
+    except httpx.HTTPError as error:
+        raise amalgam.Failure(error) from error
+
+
 def blocking_owner(books: Books, host: Host) -> None:
+    client = httpx.Client(trust_env=False)
+
     @host.transactional
     def transfer(tx: Transaction, order: int) -> None:
         books.runs[order] += 1
-        for step in books.steps(order):
-            tx.call(*step)
+        for at, service, request in books.steps(order):
+            if service == "desk":
+                with unserved_is_a_failure():
+                    tx.request(client.post, books.desk, content=request).raise_for_status()
+            else:
+                tx.call(at, service, request)
 
     while books.is_open:
         order = next(books.orders)
@@ -59,10 +80,19 @@ def blocking_owner(books: Books, host: Host) -> None:
 
 
 async def async_owner(books: Books, host: AsyncHost) -> None:
+    client = httpx.AsyncClient(trust_env=False)
+
+    async def take(tx: AsyncTransaction, at: int, service: str, request: str) -> None:
+        if service == "desk":
+            with unserved_is_a_failure():
+                (await tx.request(client.post, books.desk, content=request)).raise_for_status()
+        else:
+            await tx.call(at, service, request)
+
     @host.transactional
     async def transfer(tx: AsyncTransaction, order: int) -> None:
         books.runs[order] += 1
-        await asyncio.gather(*(tx.call(*step) for step in books.steps(order)))
+        await asyncio.gather(*(take(tx, *step) for step in books.steps(order)))
 
     while books.is_open:
         order = next(books.orders)
@@ -92,7 +122,11 @@ def saboteur(cluster: Cluster, books: Books) -> None:
         for kill in range(KILLS):
             time.sleep(draw.uniform(0.2, 0.6))
             host = draw.randrange(HOSTS)
-            if kill % 2:
+            if kill % 3 == 2:
+                cluster.kill_service(DESK, "desk")
+                cluster.uvicorn(DESK, "web:desk")
+                cluster.await_server(DESK, "desk")
+            elif kill % 3:
                 cluster.restart_daemon(host, after=draw.uniform(0, 0.3))
             else:
                 cluster.kill_service(host, "bank")
@@ -106,12 +140,14 @@ def saboteur(cluster: Cluster, books: Books) -> None:
 async def test_every_order_counts_exactly_as_its_owner_was_told(cluster: Cluster) -> None:
     for at in range(HOSTS):
         cluster.serve(at, "bank")
+    desk = cluster.uvicorn(DESK, "web:desk")
+    cluster.await_server(DESK, "desk")
     hosts = [AsyncHost(cluster.socket(at)) for at in range(HOSTS)]
     async with hosts[0].transaction() as tx:
         for at, service, key in ACCOUNTS:
             await tx.call(at, service, f"add {key} {OPENING}")
 
-    books, loop = Books(), asyncio.get_running_loop()
+    books, loop = Books(desk), asyncio.get_running_loop()
     with ThreadPoolExecutor(HOSTS + 1) as threads:
         blockers = [Host(cluster.socket(at)) for at in range(HOSTS)]
         audits, *_ = await asyncio.gather(

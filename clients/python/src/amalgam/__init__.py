@@ -4,10 +4,11 @@ Owners use `Host`, or `AsyncHost` with asyncio. Servers use `amalgam.store` or `
 and web services `amalgam.http`. The guide is docs/python.md.
 """
 
-from ._blocking import Host, Transaction
+from ._blocking import Caller, Host, Transaction
 from ._caller import AsyncCaller
 from ._errors import (
     Aborted,
+    Conflict,
     Deadlock,
     Disconnected,
     Error,
@@ -24,13 +25,16 @@ from ._errors import (
     Wait,
 )
 from ._id import TxnId
-from ._owner import AsyncHost, AsyncTransaction
+from ._owner import AsyncHost
+from ._transaction import AsyncTransaction
 
 __all__ = [
     "Aborted",
     "AsyncCaller",
     "AsyncHost",
     "AsyncTransaction",
+    "Caller",
+    "Conflict",
     "Deadlock",
     "Disconnected",
     "Error",

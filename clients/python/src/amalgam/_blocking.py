@@ -6,15 +6,19 @@ import os
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from ._caller import AsyncCaller
 from ._id import TxnId
 from ._link import Path, socket_path
-from ._owner import AsyncHost, Retries
+from ._owner import AsyncHost, Opening, Retries
+from ._token import Response, receipt_of, with_token
+from ._transaction import AsyncTransaction
+from ._wire import local_pb2 as local
 
 P = ParamSpec("P")
+R = TypeVar("R", bound=Response)
 T = TypeVar("T")
 
 
@@ -29,18 +33,53 @@ def _wait(loop: asyncio.AbstractEventLoop, work: Coroutine[Any, Any, T]) -> T:
         future.cancel()  # After a KeyboardInterrupt.
 
 
-class Transaction:
-    """Makes calls for one transaction, from any thread but that of its event loop."""
+class Caller:
+    """An `AsyncCaller` for any thread but that of its event loop, such as a `def` endpoint's."""
 
     def __init__(self, caller: AsyncCaller) -> None:
-        #: As in `AsyncCaller`.
-        self.id, self.age, self.host = caller.id, caller.age, caller.host
+        self.age, self.host = caller.age, caller.host
         self._caller = caller
         self._loop = caller._link.closed.get_loop()
+
+    @property
+    def id(self) -> TxnId:
+        return self._caller.id
 
     def call(self, host: int, service: str, request: bytes | str) -> bytes:
         """See `AsyncCaller.call`."""
         return _wait(self._loop, self._caller.call(host, service, request))
+
+    def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
+        """See `AsyncCaller.request`."""
+        return self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
+
+    def carry(self, send: Callable[[str], T], receipt: Callable[[T], str | None]) -> T:
+        """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""
+        token = _wait(self._loop, self._caller._issue())
+        try:
+            response = send(token.text)
+            token.note(receipt(response))
+            return response
+        finally:
+            _wait(self._loop, self._caller._close(token))
+
+
+class Transaction(Caller):
+    """A transaction that this process owns. Its `with` block commits or aborts it."""
+
+    _caller: AsyncTransaction
+
+    @property
+    def checkpoints(self) -> int:
+        return self._caller.checkpoints
+
+    def checkpoint(self) -> None:
+        """See `AsyncTransaction.checkpoint`."""
+        _wait(self._loop, self._caller.checkpoint())
+
+    def hand_over(self) -> str:
+        """See `AsyncTransaction.hand_over`."""
+        return _wait(self._loop, self._caller.hand_over())
 
 
 class Host:
@@ -55,16 +94,13 @@ class Host:
         # By process, since a fork leaves the thread behind.
         self._running: dict[int, tuple[AsyncHost, asyncio.AbstractEventLoop]] = {}
 
-    @contextmanager
-    def transaction(self, *, age: int | None = None) -> Iterator[Transaction]:
+    def transaction(self, *, age: int | None = None) -> AbstractContextManager[Transaction]:
         """See `AsyncHost.transaction`."""
-        host, loop = self._start()
-        tx = _wait(loop, host._begin(age))
-        try:
-            yield Transaction(tx)
-            _wait(loop, host._finish(tx))
-        finally:
-            loop.call_soon_threadsafe(tx._drop)
+        return self._block(self._start()[0]._begin(age))
+
+    def take_over(self, token: str) -> AbstractContextManager[Transaction]:
+        """See `AsyncHost.take_over`."""
+        return self._block(local.TakeOver(token=token))
 
     def transact(self, work: Callable[[Transaction], T]) -> T:
         """See `AsyncHost.transact`."""
@@ -72,7 +108,7 @@ class Host:
         while True:
             try:
                 with self.transaction(age=retries.age) as tx:
-                    retries.age = tx.age
+                    retries.tx = tx._caller
                     return work(tx)
             except Exception as error:
                 time.sleep(retries.pause_after(error))
@@ -101,6 +137,16 @@ class Host:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    @contextmanager
+    def _block(self, request: Opening) -> Iterator[Transaction]:
+        host, loop = self._start()
+        tx = _wait(loop, host._open(request))
+        try:
+            yield Transaction(tx)
+            _wait(loop, tx._finish())
+        finally:
+            loop.call_soon_threadsafe(tx._drop)
 
     def _start(self) -> tuple[AsyncHost, asyncio.AbstractEventLoop]:
         pid = os.getpid()

@@ -1,14 +1,20 @@
 """Calls, as owners and servers alike make them."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
-from typing import Any
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from typing import Any, ParamSpec, TypeVar
 
 from ._errors import Disconnected, Failure, Refused, Rejected, Timeout, Vetoed, abort_from_wire
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, within_limit
+from ._token import Response, Token, receipt_of, with_token
 from ._wire import local_pb2 as local
+
+P = ParamSpec("P")
+R = TypeVar("R", bound=Response)
+T = TypeVar("T")
 
 _NAME_BYTES_MAX = 128
 
@@ -63,7 +69,69 @@ class AsyncCaller:
             payload=within_limit(request),
             within=self._within,
         )
-        result = (await self._ask(call)).result
+        self._ensure_open()
+        return await self._result(self._track(self._link.ask(call)))
+
+    async def request(
+        self, send: Callable[P, Awaitable[R]], /, *args: P.args, **kwargs: P.kwargs
+    ) -> R:
+        """Makes an HTTP request a call: `await tx.request(client.post, url, json=order)`.
+
+        `send` is a method of any client that takes `headers`, as httpx and aiohttp do. See `carry`.
+        """
+        return await self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
+
+    async def carry(
+        self, send: Callable[[str], Awaitable[T]], receipt: Callable[[T], str | None]
+    ) -> T:
+        """Makes one call over any transport. `send` takes a token to a door on any host.
+
+        What `send` returns or raises is passed on if `receipt` finds the token in it, or if nobody
+        redeemed the token, and then nobody ever will. Otherwise the transaction aborts, as it does
+        if this is cancelled after the token was redeemed. An abort cancels `send`.
+        """
+        token = await self._issue()
+        try:
+            sending = asyncio.ensure_future(send(token.text))
+            try:
+                async with before_commit(self._deadline):
+                    await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
+                if sending.done() and not sending.cancelled() and not sending.exception():
+                    token.note(receipt(sending.result()))
+            finally:
+                sending.cancel()
+        finally:
+            token.recall()
+        await self._close(token)
+        return sending.result()
+
+    async def _issue(self) -> Token:
+        self._ensure_open()
+        txn, secret = id_to_wire(self.id), secrets.token_bytes(16)
+        tag, returned = self._link.expect()
+        token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
+        issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
+        try:
+            async with before_commit(self._deadline):
+                token.text = (await answer(self._link.ask(issue))).token
+        except BaseException:
+            token.recall()
+            raise
+        return token
+
+    async def _close(self, token: Token) -> None:
+        token.recall()
+        with suppress(Rejected):
+            await self._result(token.returned)
+
+    def _track(self, returned: asyncio.Future[Any]) -> asyncio.Future[Any]:
+        self._outstanding.add(returned)
+        returned.add_done_callback(self._outstanding.discard)
+        return returned
+
+    async def _result(self, returned: asyncio.Future[Any]) -> bytes:
+        async with before_commit(self._deadline):
+            result = (await answer(returned)).result
         match result.WhichOneof("answer"):
             case "reply":
                 return bytes(result.reply)
@@ -72,14 +140,6 @@ class AsyncCaller:
             case "aborted":
                 raise abort_from_wire(result.aborted)
         raise Vetoed("a server's answer was empty")
-
-    async def _ask(self, request: Any) -> Any:
-        self._ensure_open()
-        asked = self._link.ask(request)
-        self._outstanding.add(asked)
-        asked.add_done_callback(self._outstanding.discard)
-        async with before_commit(self._deadline):
-            return await answer(asked)
 
     def _ensure_open(self) -> None:
         if self._is_over:

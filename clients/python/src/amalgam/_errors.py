@@ -82,6 +82,12 @@ class Overload(Transient):
     _reason = txn_pb2.REASON_OVERLOAD
 
 
+class Conflict(Transient):
+    """A server could not fit it in among concurrent transactions."""
+
+    _reason = txn_pb2.REASON_CONFLICT
+
+
 class Requested(Aborted):
     """Its owner aborted it, or died."""
 
@@ -93,7 +99,8 @@ class Vetoed(Aborted):
 
 
 _BY_REASON = {
-    kind._reason: kind for kind in (Failure, Deadlock, Timeout, Overload, Requested, Vetoed)
+    kind._reason: kind
+    for kind in (Failure, Deadlock, Timeout, Overload, Conflict, Requested, Vetoed)
 }
 
 

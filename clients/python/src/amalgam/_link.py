@@ -93,14 +93,18 @@ class Link(asyncio.Protocol):
 
     def ask(self, request: Any) -> asyncio.Future[Any]:
         """Tags and sends a request. Only the daemon or a close ends the future: see `answer`."""
-        asked = self._loop.create_future()
+        request.tag, asked = self.expect()
+        self.send(request)
+        return asked
+
+    def expect(self) -> tuple[int, asyncio.Future[Any]]:
+        """A new tag, and the future of its answer."""
+        tag, asked = next(self._tags), self._loop.create_future()
         if self.closed.done():
             asked.set_result(Disconnected(str(self.closed.result())))
         else:
-            request.tag = next(self._tags)
-            self.send(request)
-            self._questions[request.tag] = asked
-        return asked
+            self._questions[tag] = asked
+        return tag, asked
 
     def close(self, why: Exception | None = None) -> None:
         if self.closed.done():
@@ -131,6 +135,9 @@ class Link(asyncio.Protocol):
         if tag in self._questions:
             refused = isinstance(notice, local.Refused)
             self._questions.pop(tag).set_result(Refused(notice.why) if refused else notice)
+            if isinstance(notice, local.Invoke):
+                # Its End may be the very next notice, so the server cannot hear a turn later.
+                self.on_notice(notice)
         elif isinstance(notice, local.Refused):
             # Requests that were under way may have taken effect, so they must not read as refused.
             self.close(Disconnected(f"the daemon closed the connection: {notice.why}"))

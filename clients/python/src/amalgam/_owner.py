@@ -4,78 +4,47 @@ import asyncio
 import functools
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from ._caller import AsyncCaller, before_commit
+from ._caller import before_commit
 from ._errors import (
     Disconnected,
-    Failure,
     OutcomeUnknown,
     Refused,
-    Timeout,
     Transient,
-    Vetoed,
     abort_from_wire,
     leaves,
 )
-from ._id import TxnId, id_from_wire, id_to_wire
+from ._id import TxnId, id_to_wire
 from ._link import Link, Path, answer, pauses, socket_path
+from ._transaction import AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-#: The daemon knows more, so it has this much longer than the deadline to give the answer.
-_GRACE_S = 1.0
-
-
-class AsyncTransaction(AsyncCaller):
-    """A transaction that this process owns. Its `async with` block commits or aborts it."""
-
-    _commit_sent = False
-
-    async def _commit(self) -> bool:
-        """True if it committed, and false if nobody here knows."""
-        async with before_commit(self._deadline):
-            await self._settle()
-        if self._link.closed.done():
-            raise Failure(str(self._link.closed.result()))
-        # Whoever was told of a timeout, and swallowed it, must not commit.
-        if self._deadline is not None and self._deadline <= asyncio.get_running_loop().time():
-            raise Timeout("its deadline passed")
-        self._commit_sent = True
-        try:
-            async with asyncio.timeout_at(self._deadline):
-                finished = await answer(self._link.ask(local.Commit(txn=id_to_wire(self.id))))
-        except (Disconnected, TimeoutError):
-            return False
-        except Refused as refusal:
-            self._commit_sent = False
-            raise Vetoed(str(refusal)) from None
-        if finished.outcome == txn_pb2.OUTCOME_ABORTED:
-            raise abort_from_wire(finished.abort)
-        return bool(finished.outcome == txn_pb2.OUTCOME_COMMITTED)
-
-    def _drop(self) -> None:
-        self._is_over = True
-        if not self._commit_sent:
-            self._link.send(local.Cancel(txn=id_to_wire(self.id)))
+Opening = local.Begin | local.TakeOver
 
 
 class Retries:
     """Decides whether work runs again, for both kinds of host."""
 
     def __init__(self, patience: float) -> None:
-        self.age: int | None = None
+        #: The latest try that began.
+        self.tx: AsyncTransaction | None = None
         self._until = time.monotonic() + patience
         self._pauses = pauses()
 
+    @property
+    def age(self) -> int | None:
+        return self.tx.age if self.tx else None
+
     def pause_after(self, error: Exception) -> float:
-        """Raises `error` unless it is worth another try."""
+        """Raises `error` unless another try is safe, and worth it."""
+        is_safe = self.tx is None or self.tx._can_rerun
         is_transient = all(isinstance(leaf, Transient) for leaf in leaves(error))
-        if not is_transient or time.monotonic() >= self._until:
+        if not (is_safe and is_transient and time.monotonic() < self._until):
             raise error
         return next(self._pauses)
 
@@ -97,20 +66,20 @@ class AsyncHost:
         self._current: Link | None = None
         self._connecting = asyncio.Lock()
 
-    @asynccontextmanager
-    async def transaction(self, *, age: int | None = None) -> AsyncIterator[AsyncTransaction]:
+    def transaction(
+        self, *, age: int | None = None
+    ) -> AbstractAsyncContextManager[AsyncTransaction]:
         """One try. It aborts if the block raises, and otherwise has committed when the block ends.
 
         If the daemon is lost in mid-commit, this waits to learn the outcome. So it raises an
         `Aborted`, or `OutcomeUnknown` when patience runs out. A retry by hand passes the first
         try's `age`, so that it does not lose every deadlock.
         """
-        tx = await self._begin(age)
-        try:
-            yield tx
-            await self._finish(tx)
-        finally:
-            tx._drop()
+        return self._block(self._begin(age))
+
+    def take_over(self, token: str) -> AbstractAsyncContextManager[AsyncTransaction]:
+        """Like `transaction`, for one that a process of this host has handed over."""
+        return self._block(local.TakeOver(token=token))
 
     async def transact(self, work: Callable[[AsyncTransaction], Awaitable[T]]) -> T:
         """Runs `work` in a transaction, and again after any `Transient`. At most one run counts."""
@@ -118,7 +87,7 @@ class AsyncHost:
         while True:
             try:
                 async with self.transaction(age=retries.age) as tx:
-                    retries.age = tx.age
+                    retries.tx = tx
                     return await work(tx)
             except Exception as error:
                 await asyncio.sleep(retries.pause_after(error))
@@ -172,26 +141,25 @@ class AsyncHost:
                 self._current = await Link.open(self.socket)
             return self._current
 
-    async def _begin(self, age: int | None) -> AsyncTransaction:
-        deadline = asyncio.get_running_loop().time() + self.timeout + _GRACE_S
+    def _begin(self, age: int | None) -> local.Begin:
+        return local.Begin(timeout_ms=round(self.timeout * 1000), age=age)
+
+    @asynccontextmanager
+    async def _block(self, request: Opening) -> AsyncIterator[AsyncTransaction]:
+        tx = await self._open(request)
+        try:
+            yield tx
+            await tx._finish()
+        finally:
+            tx._drop()
+
+    async def _open(self, request: Opening) -> AsyncTransaction:
+        deadline = deadline_after(self.timeout)
         async with before_commit(deadline):
             link = await self._link()
-            asked = link.ask(local.Begin(timeout_ms=round(self.timeout * 1000), age=age))
-            try:
-                begun = await answer(asked)
-            except asyncio.CancelledError:
-                asked.add_done_callback(lambda late: _disown(link, late.result()))
-                raise
+            begun = await ask_to_own(link, request)
         if isinstance(begun, local.Finished):
             raise abort_from_wire(begun.abort)
-        return AsyncTransaction(link, id_from_wire(begun.txn), begun.age, deadline=deadline)
-
-    async def _finish(self, tx: AsyncTransaction) -> None:
-        if not (await tx._commit() or await self.resolve(tx.id)):
-            raise Failure(f"the host failed while it committed {tx.id}")
-
-
-def _disown(link: Link, notice: object) -> None:
-    """Ends a transaction that began after its owner had stopped waiting."""
-    if isinstance(notice, local.Begun):
-        link.send(local.Cancel(txn=notice.txn))
+        if begun.HasField("timeout_ms"):
+            deadline = deadline_after(begun.timeout_ms / 1000)
+        return AsyncTransaction(self, link, begun, deadline)

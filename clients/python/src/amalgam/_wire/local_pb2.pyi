@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "attach", "ready", "reply", "ballot", "write", "force", "scan", "move_tail", "deadlock", "ask_status")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -20,6 +20,7 @@ class RequestFrame(_message.Message):
     READY_FIELD_NUMBER: _ClassVar[int]
     REPLY_FIELD_NUMBER: _ClassVar[int]
     BALLOT_FIELD_NUMBER: _ClassVar[int]
+    QUIT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
@@ -36,13 +37,14 @@ class RequestFrame(_message.Message):
     ready: Ready
     reply: Reply
     ballot: Ballot
+    quit: Quit
     write: Write
     force: Force
     scan: Scan
     move_tail: MoveTail
     deadlock: _deadlock_pb2.ToDetector
     ask_status: AskStatus
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
     __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "attached", "invoke", "prepare", "end", "forced", "scanned", "checkpoint_wanted", "deadlock", "status")
@@ -255,6 +257,14 @@ class Ballot(_message.Message):
     txn: _txn_pb2.TxnId
     vote: _txn_pb2.Vote
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ...) -> None: ...
+
+class Quit(_message.Message):
+    __slots__ = ("txn", "abort")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    ABORT_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    abort: _txn_pb2.Abort
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., abort: _Optional[_Union[_txn_pb2.Abort, _Mapping]] = ...) -> None: ...
 
 class End(_message.Message):
     __slots__ = ("txn", "committed", "reason")

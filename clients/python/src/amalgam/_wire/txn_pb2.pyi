@@ -30,6 +30,7 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     REASON_REQUESTED: _ClassVar[Reason]
     REASON_VETOED: _ClassVar[Reason]
     REASON_OVERLOAD: _ClassVar[Reason]
+    REASON_CONFLICT: _ClassVar[Reason]
 
 class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -52,6 +53,7 @@ REASON_TIMEOUT: Reason
 REASON_REQUESTED: Reason
 REASON_VETOED: Reason
 REASON_OVERLOAD: Reason
+REASON_CONFLICT: Reason
 OUTCOME_UNDECIDED: Outcome
 OUTCOME_COMMITTED: Outcome
 OUTCOME_ABORTED: Outcome

@@ -6,9 +6,22 @@ takes a lost connection for the server's crash.
 """
 
 from ._call import Call
+from ._door import Door, stateless_door
 from ._locks import Locks
 from ._log import Log, Record
 from ._serve import serve
 from ._server import Server, Start, Style, Vote
 
-__all__ = ["Call", "Locks", "Log", "Record", "Server", "Start", "Style", "Vote", "serve"]
+__all__ = [
+    "Call",
+    "Door",
+    "Locks",
+    "Log",
+    "Record",
+    "Server",
+    "Start",
+    "Style",
+    "Vote",
+    "serve",
+    "stateless_door",
+]

@@ -92,6 +92,16 @@ class Locks:
         for lock, claims in self._by_txn.pop(txn, {}).items():
             self._remove(lock, claims)
 
+    def _bequeath(self, txn: TxnId, heir: TxnId) -> None:
+        """The heir's claims have new ids, so no proof of a wait for the old holder covers them."""
+        holding = deadlock.STANDING_HOLDING
+        for lock, claims in self._by_txn.get(txn, {}).items():
+            if held := [claim for claim in claims if claim.standing == holding]:
+                claim = _Claim(next(self._ids), heir, 0, held[-1].exclusive, lock, holding)
+                self._enter(claim)
+                lock.holders.append(claim)
+                self._report_claim(claim)
+
     def _answer(self, check: deadlock.Check) -> None:
         """Somebody may be aborted on this word, so it comes from the locks as they are now."""
         checked = deadlock.Checked(id=check.id, stands=all(map(self._stands, check.edges)))
@@ -115,16 +125,18 @@ class Locks:
 
     def _enqueue(self, txn: TxnId, age: int, key: bytes, exclusive: bool) -> _Claim:
         lock = self._locks.get(key) or self._locks.setdefault(key, _Lock(key))
-        own = self._by_txn.setdefault(txn, {}).setdefault(lock, [])
-        standing = deadlock.STANDING_UPGRADING if own else deadlock.STANDING_QUEUED
+        standing = deadlock.STANDING_UPGRADING if self._own(txn, key) else deadlock.STANDING_QUEUED
         claim = _Claim(next(self._ids), txn, age, exclusive, lock, standing)
-        own.append(claim)
-        self._claims[claim.id] = claim
+        self._enter(claim)
         bisect.insort(lock.waiters, claim, key=_Claim.place)
         self._grant(lock)
         if not claim.settled.is_set():
             self._report_claim(claim)
         return claim
+
+    def _enter(self, claim: _Claim) -> None:
+        self._claims[claim.id] = claim
+        self._by_txn.setdefault(claim.txn, {}).setdefault(claim.lock, []).append(claim)
 
     async def _wait(self, claim: _Claim) -> None:
         if claim.settled.is_set():

@@ -3,30 +3,22 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, NoReturn, TypeVar
+from collections.abc import Awaitable, Callable
+from contextlib import closing
+from typing import Any, NoReturn
 
 from .._errors import (
-    Aborted,
     Disconnected,
-    Failure,
     Refused,
-    Rejected,
-    Vetoed,
-    abort_to_wire,
-    describe,
-    leaves,
 )
-from .._id import TxnId, id_from_wire, id_to_wire
-from .._link import Link, Path, answer, pauses, socket_path, within_limit
-from .._wire import deadlock_pb2, txn_pb2
+from .._id import id_from_wire
+from .._link import Link, Path, answer, pauses, socket_path
 from .._wire import local_pb2 as local
-from ._call import Call
 from ._locks import Locks
 from ._log import Log
-from ._server import Server, Start, Style, Vote
+from ._server import Server, Start, Style
+from ._session import Session
 
-T = TypeVar("T")
 Recover = Callable[[Start], Awaitable[Server]]
 
 _logger = logging.getLogger("amalgam")
@@ -36,25 +28,36 @@ _REFUSAL_PATIENCE_S = 2.0
 
 
 async def serve(
-    name: str, style: Style, recover: Recover, *, socket: Path | None = None
+    name: str,
+    style: Style,
+    recover: Recover,
+    *,
+    socket: Path | None = None,
+    can_bequeath: bool = False,
 ) -> NoReturn:
     """Serves calls to `name`, through any number of restarts of the daemon.
 
-    `recover` makes the server, which gets no call before that. This raises `Refused` if the name
-    is taken, and whatever `recover`, `offer`, `end` or `checkpoint` raises.
+    `recover` makes the server, which gets no call before that. One that has no locks but those of
+    `Start.locks` may say `can_bequeath`; otherwise it aborts a transaction's `checkpoint`.
+    This raises `Refused` if the name is taken, and whatever `recover`, `offer`, `end` or
+    `checkpoint` raises.
     """
+    await keep_connected(socket, lambda link: attach(link, name, style, recover, can_bequeath))
+
+
+async def keep_connected(
+    socket: Path | None, open_session: Callable[[Link], Awaitable[Session]]
+) -> NoReturn:
+    """Runs a new session whenever the daemon can be reached, until one fails for good."""
     backoff, refused_at = pauses(), None
     while True:
         try:
             link = await Link.open(socket_path(socket))
-            try:
-                attached = await answer(link.ask(local.Attach(name=name, style=style.value)))
+            with closing(link), closing(await open_session(link)):
                 backoff, refused_at = pauses(), None
-                await _run(link, attached, recover)
-            finally:
-                link.close()
+                raise await asyncio.shield(link.closed)
         except Disconnected as error:
-            _logger.debug("%s: %s", name, error)
+            _logger.debug("starting over: %s", error)
         except Refused:
             refused_at = refused_at or time.monotonic()
             if time.monotonic() - refused_at > _REFUSAL_PATIENCE_S:
@@ -62,134 +65,18 @@ async def serve(
         await asyncio.sleep(next(backoff))
 
 
-async def _run(link: Link, attached: local.Attached, recover: Recover) -> NoReturn:
+async def attach(
+    link: Link, name: str, style: Style, recover: Recover, can_bequeath: bool
+) -> Session:
+    request = local.Attach(name=name, style=style.value, can_bequeath=can_bequeath)
+    attached: local.Attached = await answer(link.ask(request))
     log, locks = Log(link, attached.tail, attached.next), Locks(link)
     in_doubt = frozenset(map(id_from_wire, attached.in_doubt))
     # A checkpoint may be asked for at once, if recovery writes.
     early: list[Any] = []
     link.on_notice = early.append
-    session = _Session(link, locks, await recover(Start(link.welcome.host, log, locks, in_doubt)))
-    link.on_notice = session.take
+    session = Session(link, locks, await recover(Start(link.welcome.host, log, locks, in_doubt)))
     link.send(local.Ready())
     for notice in early:
         session.take(notice)
-    try:
-        raise await asyncio.shield(link.closed)
-    finally:
-        session.stop()
-
-
-class _Session:
-    """Runs a server's methods in the order in which the daemon asks for them."""
-
-    def __init__(self, link: Link, locks: Locks, server: Server) -> None:
-        self._link, self._locks, self._server = link, locks, server
-        self._tasks: set[asyncio.Task[None]] = set()
-        #: The handlers and voters of each transaction, with the task of each that has started.
-        self._calls: dict[TxnId, dict[Call, asyncio.Future[Any] | None]] = {}
-
-    def take(self, notice: Any) -> None:
-        try:
-            self._take(notice)
-        except Exception as error:
-            self._link.close(error)
-
-    def stop(self) -> None:
-        for txn in self._calls:
-            self._stop_calls(txn)
-        for task in self._tasks:
-            task.cancel()
-
-    def _take(self, notice: Any) -> None:
-        match notice:
-            case local.Invoke():
-                txn = id_from_wire(notice.txn)
-                call = Call(self._link, txn, notice.age, notice.call, notice.late)
-                self._calls.setdefault(txn, {})[call] = None
-                self._spawn(self._reply(call, notice))
-            case local.Prepare():
-                call = Call(self._link, id_from_wire(notice.txn), 0, None, True)
-                self._calls.setdefault(call.id, {})[call] = None
-                self._spawn(self._vote(call))
-            case local.End():
-                self._end(id_from_wire(notice.txn), notice.committed)
-            case local.CheckpointWanted():
-                self._spawn(self._server.checkpoint())
-            case deadlock_pb2.FromDetector() if notice.HasField("check"):
-                self._locks._answer(notice.check)
-
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._reap)
-
-    def _reap(self, task: asyncio.Task[None]) -> None:
-        self._tasks.remove(task)
-        if not task.cancelled() and isinstance(error := task.exception(), Exception):
-            self._link.close(error)
-
-    def _end(self, txn: TxnId, committed: bool) -> None:
-        self._stop_calls(txn)
-        self._server.end(txn, committed)
-        self._locks._release(txn)
-
-    def _stop_calls(self, txn: TxnId) -> None:
-        for call, task in self._calls.get(txn, {}).items():
-            call._is_over = call._has_ended = True
-            if task:
-                task.cancel()
-
-    async def _work(self, call: Call, work: Callable[[], Awaitable[T]]) -> T | Aborted | Rejected:
-        """Runs a handler or a voter, and waits for the calls that it made."""
-        calls = self._calls[call.id]
-        outcome: T | Aborted | Rejected = Failure("it ended during the call")
-        try:
-            if not call._has_ended:
-                calls[call] = asyncio.current_task()
-                outcome = await work()
-        except (Exception, asyncio.CancelledError) as error:
-            if not call._has_ended:
-                outcome = _blame(error)
-        calls[call] = None
-        await call._settle()
-        del calls[call]
-        if not calls:
-            del self._calls[call.id]
-        return Failure("it ended during the call") if call._has_ended else call._veto or outcome
-
-    async def _reply(self, call: Call, invoke: local.Invoke) -> None:
-        async def handle() -> bytes:
-            return within_limit(await self._server.handle(call, invoke.payload))
-
-        outcome = await self._work(call, handle)
-        if isinstance(outcome, Aborted):
-            result, offer = txn_pb2.CallResult(aborted=abort_to_wire(outcome)), None
-        elif isinstance(outcome, Rejected):
-            result, offer = txn_pb2.CallResult(rejected=describe(outcome)), self._offer(call)
-        else:
-            result, offer = txn_pb2.CallResult(reply=outcome), self._offer(call)
-        self._link.send(local.Reply(call=invoke.call, result=result, offer=offer))
-
-    def _offer(self, call: Call) -> txn_pb2.Vote | None:
-        vote = self._server.offer(call.id)
-        return None if vote is None else vote.value
-
-    async def _vote(self, call: Call) -> None:
-        outcome = await self._work(call, lambda: self._server.vote(call))
-        if call._has_ended:
-            return
-        vote = outcome if isinstance(outcome, Vote) else Vote.ABORT
-        # A call that has come meanwhile voids the vote, and the server will be asked again.
-        if vote is Vote.READ_ONLY and call.id not in self._calls:
-            self._end(call.id, False)
-        self._link.send(local.Ballot(txn=id_to_wire(call.id), vote=vote.value))
-
-
-def _blame(error: BaseException) -> Aborted | Rejected:
-    """What the caller hears when a handler raises."""
-    causes = leaves(error)
-    if all(isinstance(cause, Aborted | Rejected) for cause in causes):
-        aborts = (cause for cause in causes if isinstance(cause, Aborted))
-        return next(aborts, None) or Rejected(causes[0])
-    _logger.error("a handler failed", exc_info=error)
-    return Vetoed(repr(error))
+    return session

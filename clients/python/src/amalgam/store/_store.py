@@ -2,18 +2,20 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
-from .. import server
 from .._errors import Rejected, Unrecoverable, Vetoed, leaves
 from .._id import TxnId
-from .._link import Path
-from ..server import Call, Server, Start, Style, Vote
+from .._link import Link, Path
+from ..server import Call, Door, Server, Start, Style, Vote
+from ..server._serve import attach
+from ..server._session import Session
 from ._records import ENTRY_BYTES_MAX, Part, encode, replay
 
 #: So much of a transaction's redo is written with its replies. More waits for its vote.
 _SMALL_BYTES = 128 << 10
 
+T = TypeVar("T")
 Handler = Callable[["Access", bytes], Awaitable[bytes | str]]
 
 
@@ -26,13 +28,27 @@ async def serve(
     its process or its daemon does. A handler that raises after it has written aborts the
     transaction, even with `Rejected`, so that half a call never commits.
     """
+    await door(name, handler, recoverable=recoverable, socket=socket).serve()
+
+
+def door(
+    name: str,
+    handler: Handler | None = None,
+    *,
+    recoverable: bool = True,
+    socket: Path | None = None,
+) -> Door["Access"]:
+    """A store for work that comes with a token. With a `handler` it answers calls as well."""
 
     async def recover(start: Start) -> Server:
         if not recoverable and start.log.tail < start.log.next:
             raise Unrecoverable(f"{name!r} has records, and a volatile store would lose them")
         return _Store(start, handler, recoverable, *await replay(start))
 
-    await server.serve(name, Style.TWO_PHASE, recover, socket=socket)
+    def open_session(link: Link) -> Awaitable[Session]:
+        return attach(link, name, Style.TWO_PHASE, recover, can_bequeath=True)
+
+    return Door(socket, open_session, _Store.run)
 
 
 class Access:
@@ -84,7 +100,7 @@ class _Store(Server):
     def __init__(
         self,
         start: Start,
-        handler: Handler,
+        handler: Handler | None,
         recoverable: bool,
         values: dict[bytes, bytes],
         parts: dict[TxnId, Part],
@@ -98,9 +114,14 @@ class _Store(Server):
                 self.locks.restore(txn, key)
 
     async def handle(self, call: Call, request: bytes) -> bytes | str:
+        if (handler := self._handler) is None:
+            raise Rejected("this store takes only requests that come with a token")
+        return await self.run(call, lambda access: handler(access, request))
+
+    async def run(self, call: Call, work: Callable[[Access], Awaitable[T]]) -> T:
         access = Access(self, call)
         try:
-            return await self._handler(access, request)
+            return await work(access)
         except Exception as error:
             if access._wrote and all(isinstance(leaf, Rejected) for leaf in leaves(error)):
                 raise Vetoed(leaves(error)[0]) from error

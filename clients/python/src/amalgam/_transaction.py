@@ -1,0 +1,139 @@
+"""One transaction, in the hands of its owner."""
+
+import asyncio
+import secrets
+from typing import TYPE_CHECKING, Any
+
+from ._caller import AsyncCaller, before_commit
+from ._errors import (
+    Disconnected,
+    Error,
+    Failure,
+    OutcomeUnknown,
+    Refused,
+    Requested,
+    Timeout,
+    Vetoed,
+    abort_from_wire,
+)
+from ._id import id_from_wire, id_to_wire
+from ._link import Link, answer
+from ._wire import local_pb2 as local
+from ._wire import txn_pb2
+
+if TYPE_CHECKING:
+    from ._owner import AsyncHost
+
+#: The daemon knows more, so it has this much longer than the deadline to give the answer.
+_GRACE_S = 1.0
+
+
+class AsyncTransaction(AsyncCaller):
+    """A transaction that this process owns. Its `async with` block commits or aborts it."""
+
+    _deadline: float
+
+    def __init__(self, host: "AsyncHost", link: Link, begun: local.Begun, deadline: float) -> None:
+        super().__init__(link, id_from_wire(begun.txn), begun.age, deadline=deadline)
+        #: How many of its checkpoints are known to have committed.
+        self.checkpoints = 0
+        self._owner = host
+        #: Set once the owner has made its last request: what another would have to raise.
+        self._ending: Error | None = None
+        self._is_handed_over = False
+        self._can_rerun = True
+
+    async def checkpoint(self) -> None:
+        """Commits the work so far, and goes on with all its locks, a new `id` and a new deadline.
+
+        An abort after this undoes only what came later, so `transact` does not retry it.
+        """
+        self._can_rerun = False
+        timeout = self._owner.timeout
+        heir = await self._commit(local.Checkpoint(timeout_ms=round(timeout * 1000)))
+        self.checkpoints += 1
+        if not isinstance(heir, local.Begun):
+            self._ending = Failure("the checkpoint committed, but its locks were lost")
+            raise self._ending
+        self.id, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
+        self._is_over, self._ending = False, None
+
+    async def hand_over(self) -> str:
+        """Gives it up, for a token that another process of this host passes to `take_over`.
+
+        The block then ends without a commit. If nobody takes it over, it aborts at its deadline.
+        """
+        self._can_rerun = False
+        issued = await self._give_up(local.HandOver(secret=secrets.token_bytes(16)))
+        if not isinstance(issued, local.Issued):
+            self._ending = Failure("the daemon gave no token for it")
+            raise self._ending
+        self._is_handed_over = True
+        return issued.token
+
+    async def _finish(self) -> None:
+        if not self._is_handed_over:
+            await self._commit(local.Commit())
+
+    async def _commit(self, request: local.Commit | local.Checkpoint) -> object:
+        """Returns only if it has committed, with the daemon's answer if there was one."""
+        notice = await self._give_up(request)
+        is_told = isinstance(notice, local.Begun) or (
+            notice is not None and notice.outcome == txn_pb2.OUTCOME_COMMITTED
+        )
+        if not (is_told or await self._owner.resolve(self.id)):
+            self._ending = Failure(f"the host failed while it committed {self.id}")
+            raise self._ending
+        return notice
+
+    async def _give_up(self, request: local.Commit | local.Checkpoint | local.HandOver) -> Any:
+        """Makes the owner's last request. It raises a sure abort, and `None` is no answer."""
+        async with before_commit(self._deadline):
+            await self._settle()
+        if self._ending:
+            raise self._ending
+        if self._link.closed.done():
+            raise Failure(str(self._link.closed.result()))
+        # Whoever was told of a timeout, and swallowed it, must not commit.
+        if self._deadline <= asyncio.get_running_loop().time():
+            raise Timeout("its deadline passed")
+        request.txn.CopyFrom(id_to_wire(self.id))
+        self._ending = OutcomeUnknown(self.id)
+        try:
+            async with asyncio.timeout_at(self._deadline):
+                notice = await ask_to_own(self._link, request)
+        except (Disconnected, TimeoutError):
+            return None
+        except Refused as refusal:
+            self._link.send(local.Cancel(txn=request.txn))
+            self._ending = Vetoed(str(refusal))
+            raise self._ending from None
+        if isinstance(notice, local.Finished) and notice.outcome == txn_pb2.OUTCOME_ABORTED:
+            self._ending = abort_from_wire(notice.abort)
+            raise self._ending
+        return notice
+
+    def _drop(self) -> None:
+        self._is_over = True
+        if not self._ending:
+            self._ending = Requested("its block has ended")
+            self._link.send(local.Cancel(txn=id_to_wire(self.id)))
+
+
+def deadline_after(timeout: float) -> float:
+    return asyncio.get_running_loop().time() + timeout + _GRACE_S
+
+
+async def ask_to_own(link: Link, request: object) -> Any:
+    """Asks what may be answered by Begun. One that comes after the asker has gone is cancelled."""
+
+    def disown(asked: asyncio.Future[Any]) -> None:
+        if isinstance(asked.result(), local.Begun):
+            link.send(local.Cancel(txn=asked.result().txn))
+
+    asked = link.ask(request)
+    try:
+        return await answer(asked)
+    except asyncio.CancelledError:
+        asked.add_done_callback(disown)
+        raise

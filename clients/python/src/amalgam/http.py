@@ -1,0 +1,141 @@
+"""ASGI middleware that joins a request to its caller's transaction.
+
+The caller's end is `tx.request`. The headers are those of Rust's `amalgam-tower`.
+"""
+
+import asyncio
+import contextvars
+import logging
+from collections.abc import Awaitable, Callable, Mapping, MutableMapping
+from typing import Any, TypeVar
+
+from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
+from ._token import RECEIPT_HEADER, TOKEN_HEADER
+from .server import Door
+
+__all__ = ["RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
+
+T = TypeVar("T")
+_Message = MutableMapping[str, Any]
+_Receive = Callable[[], Awaitable[_Message]]
+_Send = Callable[[_Message], Awaitable[None]]
+_App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
+
+_SCOPE_KEY = "amalgam"
+
+
+def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
+    """What `door` gives a request that has a token. Takes a scope, or Starlette's `Request`."""
+    given: T | None = request.get(_SCOPE_KEY, {}).get(door)
+    return given
+
+
+class Join:
+    """Runs each request that has a token behind a door. One without passes untouched.
+
+    The call ends with the head of the response. A status of 4xx or a `Rejected` rejects it, and
+    5xx or any other exception aborts the transaction. A token that is no good gets 403, and one
+    that cannot be checked 503, and the application sees neither.
+    """
+
+    def __init__(self, app: _App, door: Door[Any]) -> None:
+        self._app, self._door = app, door
+        self._serving: asyncio.Task[Any] | None = None
+
+    async def __call__(self, scope: _Message, receive: _Receive, send: _Send) -> None:
+        if self._serving is None:
+            self._serving = asyncio.create_task(self._door.serve())
+            self._serving.add_done_callback(_complain)
+        if scope["type"] == "lifespan":
+            try:
+                return await self._app(scope, receive, send)
+            finally:
+                self._serving.cancel()
+                self._serving = None
+        name = TOKEN_HEADER.encode()
+        token = dict(scope["headers"]).get(name) if scope["type"] == "http" else None
+        if token is None:
+            return await self._app(scope, receive, send)
+        scope["headers"] = [header for header in scope["headers"] if header[0] != name]
+        await _Visit(self._app, scope, receive, send, token).run(self._door)
+
+
+class _Visit:
+    """One request. Its application runs in a task of its own, which an abort can cancel."""
+
+    def __init__(
+        self, app: _App, scope: _Message, receive: _Receive, send: _Send, token: bytes
+    ) -> None:
+        self._app, self._scope, self._receive, self._send = app, scope, receive, send
+        self._token = token
+        self._receipt = (RECEIPT_HEADER.encode(), token)
+        self._context = contextvars.copy_context()
+        self._task: asyncio.Task[None] | None = None
+        self._status: asyncio.Future[int] = asyncio.Future()
+        self._has_replied = asyncio.Event()
+
+    async def run(self, door: Door[Any]) -> None:
+        try:
+            try:
+                await door.enter(self._token.decode("latin-1"), lambda it: self._work(door, it))
+            except Error as error:
+                return await self._answer(403 if isinstance(error, Refused) else 503, error, [])
+            self._has_replied.set()
+            if self._task and self._status.done():
+                await self._task
+            else:
+                await self._answer_in_its_place()
+        finally:
+            self._status.cancel()
+            if self._task:
+                self._task.cancel()
+
+    async def _work(self, door: Door[Any], given: object) -> None:
+        async def run_app() -> None:
+            await self._app(self._scope, self._receive, self._send_after_reply)
+
+        if not self._status.cancelled():
+            self._scope[_SCOPE_KEY] = {door: given}
+            self._task = asyncio.create_task(run_app(), context=self._context)
+            either: list[asyncio.Future[Any]] = [self._task, self._status]
+            await asyncio.wait(either, return_when="FIRST_COMPLETED")
+        if self._task is None or self._status.cancelled():
+            raise Failure("a request was cut short")
+        if not self._status.done():
+            self._task.result()
+            raise Vetoed("a handler gave no response")
+        if (status := self._status.result()) >= 400:
+            raise (Vetoed if status >= 500 else Rejected)(f"a handler answered {status}")
+
+    async def _send_after_reply(self, message: _Message) -> None:
+        """The application stands still while its call ends, so nothing that follows is in it."""
+        if message["type"] == "http.response.start":
+            self._status.set_result(message["status"])
+            await self._has_replied.wait()
+            message = {**message, "headers": [*message.get("headers", ()), self._receipt]}
+        await self._send(message)
+
+    async def _answer_in_its_place(self) -> None:
+        """With the receipt, or the caller would take a veto for a lost response, and try again."""
+        task, error = self._task, None
+        if task and task.done() and not task.cancelled():
+            error = task.exception()
+        # A handler that outlives its cancellation must not answer too.
+        self._status.cancel()
+        if task:
+            task.cancel()
+        cause = leaves(error)[0] if error else Failure("the transaction is over")
+        if isinstance(cause, Rejected | Aborted):
+            await self._answer(409 if isinstance(cause, Rejected) else 503, cause, [self._receipt])
+        else:
+            await self._answer(500, Vetoed("the handler failed"), [self._receipt])
+
+    async def _answer(self, status: int, why: Error, headers: list[tuple[bytes, bytes]]) -> None:
+        headers = [(b"content-type", b"text/plain; charset=utf-8"), *headers]
+        await self._send({"type": "http.response.start", "status": status, "headers": headers})
+        await self._send({"type": "http.response.body", "body": describe(why).encode()})
+
+
+def _complain(serving: asyncio.Task[Any]) -> None:
+    if not serving.cancelled():
+        logging.getLogger("amalgam").critical("the door stays shut", exc_info=serving.exception())

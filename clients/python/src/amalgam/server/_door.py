@@ -1,0 +1,78 @@
+"""The callee's end of a call that travels by a transport of its own."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any, Generic, NoReturn, TypeVar
+
+from .._errors import Disconnected, Rejected
+from .._link import Link, Path
+from ._call import Call
+from ._locks import Locks
+from ._serve import keep_connected
+from ._server import Server
+from ._session import Session
+
+T = TypeVar("T")
+
+#: How long a request waits for a server that is starting or recovering.
+_OPENING_PATIENCE_S = 1.0
+
+
+class Door(Generic[T]):
+    """A way into a server for work that comes with a token. The work is given a `T`.
+
+    `stateless_door` and `amalgam.store.door` make one.
+    """
+
+    def __init__(
+        self,
+        socket: Path | None,
+        open_session: Callable[[Link], Awaitable[Session]],
+        run: Callable[[Any, Call, Callable[[T], Awaitable[None]]], Awaitable[None]],
+    ) -> None:
+        self._socket, self._open_session, self._run = socket, open_session, run
+        self._is_open = asyncio.Event()
+
+    async def serve(self) -> NoReturn:
+        """Keeps the door open, like `amalgam.server.serve`. The middleware runs this itself."""
+
+        async def open_session(link: Link) -> Session:
+            self._session = await self._open_session(link)
+            self._is_open.set()
+            link.closed.add_done_callback(lambda _: self._is_open.clear())
+            return self._session
+
+        await keep_connected(self._socket, open_session)
+
+    async def enter(self, token: str, work: Callable[[T], Awaitable[None]]) -> None:
+        """Redeems a token, and runs `work` as a handler: what that raises goes to the daemon.
+
+        This raises only if `work` does not run: `Refused` if the token is no good, and `Aborted`
+        or `Disconnected` if it cannot be checked now. If it returns, answer with the receipt.
+        """
+        try:
+            async with asyncio.timeout(_OPENING_PATIENCE_S):
+                await self._is_open.wait()
+        except TimeoutError:
+            raise Disconnected("this server has no connection to its daemon") from None
+        session = self._session
+
+        async def handle(call: Call) -> bytes:
+            await self._run(session.server, call, work)
+            return b""
+
+        await session.enter(token, handle)
+
+
+class _Nameless(Server):
+    async def handle(self, call: Call, request: bytes) -> bytes:
+        raise Rejected("a server without a name takes no calls")
+
+
+def stateless_door(*, socket: Path | None = None) -> Door[Call]:
+    """For a process that only calls others. Any number of processes on a host may have one."""
+
+    async def open_session(link: Link) -> Session:
+        return Session(link, Locks(link), _Nameless())
+
+    return Door(socket, open_session, lambda _, call, work: work(call))

@@ -1,0 +1,178 @@
+"""The handlers that a server runs on one connection."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
+
+from .._errors import (
+    Aborted,
+    Failure,
+    Rejected,
+    Vetoed,
+    abort_from_wire,
+    abort_to_wire,
+    describe,
+    leaves,
+)
+from .._id import TxnId, id_from_wire, id_to_wire
+from .._link import Link, answer, within_limit
+from .._wire import deadlock_pb2, txn_pb2
+from .._wire import local_pb2 as local
+from ._call import Call
+from ._locks import Locks
+from ._server import Server, Vote
+
+T = TypeVar("T")
+#: A handler that has been given its request.
+Work = Callable[[Call], Awaitable[bytes | str]]
+
+_logger = logging.getLogger("amalgam")
+
+
+class Session:
+    """Runs a server's methods in the order in which the daemon asks for them."""
+
+    def __init__(self, link: Link, locks: Locks, server: Server) -> None:
+        self._link, self._locks, self.server = link, locks, server
+        link.on_notice = self.take
+        self._tasks: set[asyncio.Task[None]] = set()
+        #: The handlers and voters of each transaction, with the task of each that has started.
+        self._calls: dict[TxnId, dict[Call, asyncio.Future[Any] | None]] = {}
+        #: The work that waits for its token to be checked, and then its task, by tag.
+        self._visitors: dict[int, Work | asyncio.Task[None]] = {}
+
+    async def enter(self, token: str, work: Work) -> None:
+        """Runs `work` as the handler of a token's call. Raises only if that does not begin."""
+        redeem = local.Redeem(token=token)
+        asked = self._link.ask(redeem)
+        self._visitors[redeem.tag] = work
+        try:
+            notice = await answer(asked)
+        finally:
+            visitor = self._visitors.pop(redeem.tag)
+        if not isinstance(visitor, asyncio.Task):
+            raise abort_from_wire(notice.abort)
+        await asyncio.wait([visitor])
+
+    def take(self, notice: Any) -> None:
+        try:
+            self._take(notice)
+        except Exception as error:
+            self._link.close(error)
+
+    def close(self) -> None:
+        for txn in self._calls:
+            self._stop_calls(txn)
+        for task in self._tasks:
+            task.cancel()
+
+    def _take(self, notice: Any) -> None:
+        match notice:
+            case local.Invoke():
+                txn = id_from_wire(notice.txn)
+                call = Call(self._link, txn, notice.age, notice.call, notice.late)
+                self._calls.setdefault(txn, {})[call] = None
+                task = self._spawn(self._reply(call, notice.call, self._work_for(notice)))
+                if notice.tag in self._visitors:
+                    self._visitors[notice.tag] = task
+            case local.Prepare():
+                call = Call(self._link, id_from_wire(notice.txn), 0, None, True)
+                self._calls.setdefault(call.id, {})[call] = None
+                self._spawn(self._vote(call, notice.keep_locks))
+            case local.End():
+                self._end(id_from_wire(notice.txn), notice.committed)
+            case local.Bequeath():
+                self._locks._bequeath(id_from_wire(notice.txn), id_from_wire(notice.heir))
+                self._end(id_from_wire(notice.txn), notice.committed)
+            case local.CheckpointWanted():
+                self._spawn(self.server.checkpoint())
+            case deadlock_pb2.FromDetector() if notice.HasField("check"):
+                self._locks._answer(notice.check)
+
+    def _work_for(self, invoke: local.Invoke) -> Work:
+        if not invoke.HasField("tag"):
+            return lambda call: self.server.handle(call, invoke.payload)
+        work = self._visitors.get(invoke.tag)
+        return work if callable(work) else _cut_short
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+        return task
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and isinstance(error := task.exception(), Exception):
+            self._link.close(error)
+
+    def _end(self, txn: TxnId, committed: bool) -> None:
+        self._stop_calls(txn)
+        self.server.end(txn, committed)
+        self._locks._release(txn)
+
+    def _stop_calls(self, txn: TxnId) -> None:
+        for call, task in self._calls.get(txn, {}).items():
+            call._is_over = call._has_ended = True
+            if task:
+                task.cancel()
+
+    async def _work(self, call: Call, work: Callable[[], Awaitable[T]]) -> T | Aborted | Rejected:
+        """Runs a handler or a voter, and waits for the calls that it made."""
+        calls = self._calls[call.id]
+        outcome: T | Aborted | Rejected = Failure("it ended during the call")
+        try:
+            if not call._has_ended:
+                calls[call] = asyncio.current_task()
+                outcome = await work()
+        except (Exception, asyncio.CancelledError) as error:
+            if not call._has_ended:
+                outcome = _blame(error)
+        calls[call] = None
+        await call._settle()
+        del calls[call]
+        if not calls:
+            del self._calls[call.id]
+        return Failure("it ended during the call") if call._has_ended else call._veto or outcome
+
+    async def _reply(self, call: Call, number: int, work: Work) -> None:
+        async def handle() -> bytes:
+            return within_limit(await work(call))
+
+        outcome = await self._work(call, handle)
+        if isinstance(outcome, Aborted):
+            result, offer = txn_pb2.CallResult(aborted=abort_to_wire(outcome)), None
+        elif isinstance(outcome, Rejected):
+            result, offer = txn_pb2.CallResult(rejected=describe(outcome)), self._offer(call)
+        else:
+            result, offer = txn_pb2.CallResult(reply=outcome), self._offer(call)
+        self._link.send(local.Reply(call=number, result=result, offer=offer))
+
+    def _offer(self, call: Call) -> txn_pb2.Vote | None:
+        vote = self.server.offer(call.id)
+        return None if vote is None else vote.value
+
+    async def _vote(self, call: Call, keep_locks: bool) -> None:
+        outcome = await self._work(call, lambda: self.server.vote(call))
+        if call._has_ended:
+            return
+        vote = outcome if isinstance(outcome, Vote) else Vote.ABORT
+        # A call that has come meanwhile voids the vote, and the server will be asked again.
+        if vote is Vote.READ_ONLY and not keep_locks and call.id not in self._calls:
+            self._end(call.id, False)
+        self._link.send(local.Ballot(txn=id_to_wire(call.id), vote=vote.value))
+
+
+async def _cut_short(_: Call) -> bytes:
+    raise Failure("a request was cut short")
+
+
+def _blame(error: BaseException) -> Aborted | Rejected:
+    """What the caller hears when a handler raises."""
+    causes = leaves(error)
+    if all(isinstance(cause, Aborted | Rejected) for cause in causes):
+        aborts = (cause for cause in causes if isinstance(cause, Aborted))
+        return next(aborts, None) or Rejected(causes[0])
+    _logger.error("a handler failed", exc_info=error)
+    return Vetoed(repr(error))

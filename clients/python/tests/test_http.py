@@ -1,0 +1,139 @@
+import asyncio
+import time
+from collections.abc import Iterator
+
+import httpx
+import pytest
+from cluster import BUILD, Cluster
+from helpers import once, once_async
+
+import amalgam
+from amalgam import AsyncHost, Host, Transaction
+from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER
+
+
+@pytest.fixture
+def desk(cluster: Cluster) -> str:
+    url = cluster.uvicorn(1, "web:desk")
+    cluster.await_server(1, "desk")
+    return url
+
+
+@pytest.fixture
+def client() -> Iterator[httpx.Client]:
+    with httpx.Client(trust_env=False) as client:
+        yield client
+
+
+def test_requests_commit_and_abort_with_their_transaction(
+    cluster: Cluster, host: Host, client: httpx.Client, desk: str
+) -> None:
+    relay = cluster.uvicorn(2, "web:relay")
+
+    def work(tx: Transaction) -> None:
+        tx.request(client.post, relay, params={"sku": "tea"}).raise_for_status()
+        url = f"{relay}/forward?url={desk}"
+        tx.request(client.post, url, content="add a 1", headers={"a": "b"}).raise_for_status()
+
+    host.transact(work)
+    with pytest.raises(KeyError), host.transaction() as tx:
+        work(tx)
+        raise KeyError
+    cluster.restart_daemon(2)
+    host.transact(work)
+    assert once(host, 1, "desk", "count a") == once(host, 2, "inventory", "count tea") == "2"
+    assert client.post(desk, content="add a 1").text == "no transaction"
+
+
+def test_what_a_response_means(host: Host, client: httpx.Client, desk: str) -> None:
+    def post(request: str, status: int = 200) -> int:
+        with host.transaction() as tx:
+            url = f"{desk}?status={status}"
+            return tx.request(client.post, url, content=request).status_code
+
+    assert post("count a", 404) == 404
+    assert post("nonsense") == 409
+    for request, status in [("add a 1", 404), ("count a", 500), ("add a 1; raise Bug", 200)]:
+        with pytest.raises(amalgam.Vetoed):
+            post(request, status)
+    with pytest.raises(amalgam.Overload):
+        post("add a 1; raise Overload")
+    assert once(host, 1, "desk", "count a") == "0"
+
+
+def test_a_token_is_good_once_and_only_in_its_time(
+    cluster: Cluster, host: Host, client: httpx.Client, desk: str
+) -> None:
+    def post(token: str) -> httpx.Response:
+        return client.post(desk, content="add a 1", headers={TOKEN_HEADER: token})
+
+    def post_with_echoes(token: str) -> httpx.Response:
+        forged = token[:-1] + ("1" if token.endswith("0") else "0")
+        assert post(forged).status_code == post("nonsense").status_code == 403
+        first = post(token)
+        assert post(token).status_code == 403
+        return first
+
+    with host.transaction() as tx:
+        tx.carry(post_with_echoes, lambda response: response.headers[RECEIPT_HEADER])
+        recalled = tx.carry(lambda token: token, lambda _: None)
+        assert post(recalled).status_code == 403
+
+    def post_too_late(token: str) -> None:
+        time.sleep(0.5)
+        statuses.append(post(token).status_code)
+
+    statuses: list[int] = []
+    with pytest.raises(amalgam.Timeout), Host(cluster.socket(0), timeout=0.2).transaction() as tx:
+        tx.carry(post_too_late, lambda _: None)
+    assert statuses == [403]
+    assert once(host, 1, "desk", "count a") == "1"
+    cluster.await_idle()
+
+
+def test_a_lost_response_aborts_and_an_unsent_request_does_not(
+    host: Host, client: httpx.Client, desk: str
+) -> None:
+    with pytest.raises(amalgam.Failure, match="lost"), host.transaction() as tx:
+        tx.request(client.post, f"{desk}?pause=60", content="add a 1", timeout=1)
+    with host.transaction() as tx:
+        with pytest.raises(httpx.ConnectError):
+            tx.request(client.post, "http://127.0.0.1:1")
+        assert tx.request(client.post, desk, content="add a 1").text == "1"
+
+
+@pytest.mark.anyio
+async def test_a_deadlock_through_http_is_broken(cluster: Cluster, desk: str) -> None:
+    both_hold = asyncio.Barrier(2)
+
+    async def run(tx: amalgam.AsyncTransaction, desk_first: bool) -> None:
+        for at_desk in (desk_first, not desk_first):
+            if at_desk:
+                await tx.request(client.post, desk, content="add a 1")
+            else:
+                await tx.call(2, "inventory", "add tea 1")
+            if at_desk == desk_first:
+                await both_hold.wait()
+
+    async with AsyncHost(cluster.socket(0), patience=0) as host, httpx.AsyncClient(trust_env=False) as client:
+        runs = (host.transactional(run)(desk_first) for desk_first in (True, False))
+        [victim] = filter(None, await asyncio.gather(*runs, return_exceptions=True))
+        assert isinstance(victim, amalgam.Deadlock)
+        assert sorted(wait.server for wait in victim.cycle) == ["desk", "inventory"]
+        assert await once_async(host, 1, "desk", "count a") == "1"
+
+
+def test_rust_and_python_are_on_either_end_of_a_hop(
+    cluster: Cluster, host: Host, client: httpx.Client, desk: str
+) -> None:
+    """Python calls axum, which adds tea on its own host and then calls FastAPI."""
+    hop = cluster.serve_http(2, "hop", BUILD / "examples/hop", desk)
+    with host.transaction() as tx:
+        assert tx.request(client.post, hop, content="add a 5").text == "5"
+    with pytest.raises(amalgam.Vetoed), host.transaction() as tx:
+        tx.request(client.post, hop, content="add a 5; raise Bug")
+    with pytest.raises(KeyError), host.transaction() as tx:
+        assert tx.request(client.post, hop, content="add a 5").text == "10"
+        raise KeyError
+    assert once(host, 1, "desk", "count a") == "5"
+    assert once(host, 2, "inventory", "count tea") == "1"

@@ -1,0 +1,59 @@
+import subprocess
+import sys
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+
+import pytest
+from cluster import Cluster
+from helpers import once
+
+import amalgam
+from amalgam import Host, Transaction
+
+
+def test_a_checkpoint_keeps_its_work_and_its_locks_and_is_never_rerun(
+    cluster: Cluster, host: Host
+) -> None:
+    cluster.serve(1, "bank")
+    cluster.serve(2, "bank")
+
+    def work(tx: Transaction) -> None:
+        tx.call(1, "bank", "add written 1")
+        tx.call(2, "bank", "count read")
+        tx.call(2, "inventory", "add tea 1")
+        tx.checkpoint()
+        others.append(threads.submit(once, host, 1, "bank", "count written"))
+        others.append(threads.submit(once, host, 2, "bank", "add read 1"))
+        assert not wait(others, timeout=0.3).done
+        assert (tx.call(1, "bank", "add written 10"), tx.checkpoints) == (b"11", 1)
+        tx.call(1, "bank", "raise Overload")
+
+    others: list[Future[str]] = []
+    with ThreadPoolExecutor() as threads, pytest.raises(amalgam.Overload):
+        host.transact(work)
+    assert [other.result() for other in others] == ["1", "1"]
+    with host.transaction() as tx:
+        for _ in range(3):
+            tx.call(1, "bank", "add written 1")
+            tx.checkpoint()
+    cluster.restart_daemon(1)
+    assert (once(host, 1, "bank", "count written"), once(host, 2, "inventory", "count tea")) == (
+        "4",
+        "1",
+    )
+
+
+def test_a_transaction_outlives_the_process_that_hands_it_over(
+    cluster: Cluster, host: Host
+) -> None:
+    script = f"""
+import amalgam
+with amalgam.Host({str(cluster.socket(0))!r}).transaction() as tx:
+    tx.call(1, "inventory", "add tea 1")
+    print(tx.hand_over())
+"""
+    token = subprocess.check_output([sys.executable, "-c", script], text=True).strip()
+    with host.take_over(token) as tx:
+        assert tx.call(1, "inventory", "add tea 1") == b"2"
+        with pytest.raises(amalgam.Refused), host.take_over(token):
+            pass
+    assert once(host, 1, "inventory", "count tea") == "2"
