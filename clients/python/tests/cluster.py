@@ -63,7 +63,9 @@ class Cluster:
     def socket(self, host: int) -> Path:
         return self.directory / f"host-{host}" / "socket"
 
-    def spawn(self, host: int, *argv: str | Path, stdin: int | None = None) -> subprocess.Popen[bytes]:
+    def spawn(
+        self, host: int, *argv: str | Path, stdin: int | None = None
+    ) -> subprocess.Popen[bytes]:
         env = {**os.environ, "AMALGAM_SOCKET": str(self.socket(host))}
         self._children.append(subprocess.Popen(argv, stdin=stdin, env=env, cwd=self.directory))
         return self._children[-1]

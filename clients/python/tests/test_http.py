@@ -115,7 +115,10 @@ async def test_a_deadlock_through_http_is_broken(cluster: Cluster, desk: str) ->
             if at_desk == desk_first:
                 await both_hold.wait()
 
-    async with AsyncHost(cluster.socket(0), patience=0) as host, httpx.AsyncClient(trust_env=False) as client:
+    async with (
+        AsyncHost(cluster.socket(0), patience=0) as host,
+        httpx.AsyncClient(trust_env=False) as client,
+    ):
         runs = (host.transactional(run)(desk_first) for desk_first in (True, False))
         [victim] = filter(None, await asyncio.gather(*runs, return_exceptions=True))
         assert isinstance(victim, amalgam.Deadlock)

@@ -31,7 +31,9 @@ def test_a_block_commits_when_it_ends_and_aborts_when_it_raises(host: Host) -> N
         committed.call(1, "inventory", "add tea 1")
 
 
-@pytest.mark.parametrize("kind", [amalgam.Failure, amalgam.Timeout, amalgam.Overload, amalgam.Conflict])
+@pytest.mark.parametrize(
+    "kind", [amalgam.Failure, amalgam.Timeout, amalgam.Overload, amalgam.Conflict]
+)
 def test_a_transient_abort_is_retried_at_the_same_age(
     cluster: Cluster, host: Host, kind: type[amalgam.Aborted]
 ) -> None:

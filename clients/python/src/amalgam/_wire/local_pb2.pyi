@@ -9,13 +9,19 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     ASK_OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    HAND_OVER_FIELD_NUMBER: _ClassVar[int]
+    TAKE_OVER_FIELD_NUMBER: _ClassVar[int]
+    ISSUE_FIELD_NUMBER: _ClassVar[int]
+    RECALL_FIELD_NUMBER: _ClassVar[int]
+    REDEEM_FIELD_NUMBER: _ClassVar[int]
     ATTACH_FIELD_NUMBER: _ClassVar[int]
     READY_FIELD_NUMBER: _ClassVar[int]
     REPLY_FIELD_NUMBER: _ClassVar[int]
@@ -33,6 +39,12 @@ class RequestFrame(_message.Message):
     commit: Commit
     cancel: Cancel
     ask_outcome: AskOutcome
+    checkpoint: Checkpoint
+    hand_over: HandOver
+    take_over: TakeOver
+    issue: Issue
+    recall: Recall
+    redeem: Redeem
     attach: Attach
     ready: Ready
     reply: Reply
@@ -44,20 +56,22 @@ class RequestFrame(_message.Message):
     move_tail: MoveTail
     deadlock: _deadlock_pb2.ToDetector
     ask_status: AskStatus
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "attached", "invoke", "prepare", "end", "forced", "scanned", "checkpoint_wanted", "deadlock", "status")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "issued", "attached", "invoke", "prepare", "end", "bequeath", "forced", "scanned", "checkpoint_wanted", "deadlock", "status")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
     RETURNED_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
     KNOWN_FIELD_NUMBER: _ClassVar[int]
+    ISSUED_FIELD_NUMBER: _ClassVar[int]
     ATTACHED_FIELD_NUMBER: _ClassVar[int]
     INVOKE_FIELD_NUMBER: _ClassVar[int]
     PREPARE_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
+    BEQUEATH_FIELD_NUMBER: _ClassVar[int]
     FORCED_FIELD_NUMBER: _ClassVar[int]
     SCANNED_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_WANTED_FIELD_NUMBER: _ClassVar[int]
@@ -69,16 +83,18 @@ class NoticeFrame(_message.Message):
     returned: Returned
     finished: Finished
     known: Known
+    issued: Issued
     attached: Attached
     invoke: Invoke
     prepare: Prepare
     end: End
+    bequeath: Bequeath
     forced: Forced
     scanned: Scanned
     checkpoint_wanted: CheckpointWanted
     deadlock: _deadlock_pb2.FromDetector
     status: Status
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ...) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version",)
@@ -113,14 +129,16 @@ class Begin(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ...) -> None: ...
 
 class Begun(_message.Message):
-    __slots__ = ("tag", "txn", "age")
+    __slots__ = ("tag", "txn", "age", "timeout_ms")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
     age: int
-    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ...) -> None: ...
+    timeout_ms: int
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "txn", "host", "service", "payload", "within")
@@ -186,17 +204,87 @@ class Known(_message.Message):
     outcome: _txn_pb2.Outcome
     def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ...) -> None: ...
 
+class Checkpoint(_message.Message):
+    __slots__ = ("tag", "txn", "timeout_ms")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    timeout_ms: int
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+
+class HandOver(_message.Message):
+    __slots__ = ("tag", "txn", "secret")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    SECRET_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    secret: bytes
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ...) -> None: ...
+
+class TakeOver(_message.Message):
+    __slots__ = ("tag", "token")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    token: str
+    def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
+
+class Issue(_message.Message):
+    __slots__ = ("tag", "returned_tag", "txn", "secret", "within")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    RETURNED_TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    SECRET_FIELD_NUMBER: _ClassVar[int]
+    WITHIN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    returned_tag: int
+    txn: _txn_pb2.TxnId
+    secret: bytes
+    within: int
+    def __init__(self, tag: _Optional[int] = ..., returned_tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ..., within: _Optional[int] = ...) -> None: ...
+
+class Issued(_message.Message):
+    __slots__ = ("tag", "token")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    token: str
+    def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
+
+class Recall(_message.Message):
+    __slots__ = ("txn", "secret", "has_receipt")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    SECRET_FIELD_NUMBER: _ClassVar[int]
+    HAS_RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    secret: bytes
+    has_receipt: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ..., has_receipt: _Optional[bool] = ...) -> None: ...
+
+class Redeem(_message.Message):
+    __slots__ = ("tag", "token")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    token: str
+    def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
+
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
     ENDS_CAN_WAIT_FIELD_NUMBER: _ClassVar[int]
+    CAN_BEQUEATH_FIELD_NUMBER: _ClassVar[int]
     tag: int
     name: str
     style: _txn_pb2.Style
     ends_can_wait: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ...) -> None: ...
+    can_bequeath: bool
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ...) -> None: ...
 
 class Attached(_message.Message):
     __slots__ = ("tag", "tail", "next", "in_doubt")
@@ -215,20 +303,22 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "wary")
+    __slots__ = ("call", "txn", "age", "payload", "late", "wary", "tag")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     LATE_FIELD_NUMBER: _ClassVar[int]
     WARY_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
     payload: bytes
     late: bool
     wary: bool
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., wary: _Optional[bool] = ...) -> None: ...
+    tag: int
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., wary: _Optional[bool] = ..., tag: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited")
@@ -245,10 +335,12 @@ class Reply(_message.Message):
     def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ...) -> None: ...
 
 class Prepare(_message.Message):
-    __slots__ = ("txn",)
+    __slots__ = ("txn", "keep_locks")
     TXN_FIELD_NUMBER: _ClassVar[int]
+    KEEP_LOCKS_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+    keep_locks: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., keep_locks: _Optional[bool] = ...) -> None: ...
 
 class Ballot(_message.Message):
     __slots__ = ("txn", "vote")
@@ -275,6 +367,16 @@ class End(_message.Message):
     committed: bool
     reason: _txn_pb2.Reason
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., committed: _Optional[bool] = ..., reason: _Optional[_Union[_txn_pb2.Reason, str]] = ...) -> None: ...
+
+class Bequeath(_message.Message):
+    __slots__ = ("txn", "committed", "heir")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    HEIR_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    committed: bool
+    heir: _txn_pb2.TxnId
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., committed: _Optional[bool] = ..., heir: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("lsn", "txn", "data")
