@@ -8,7 +8,6 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 PROTOS = HERE.parent.parent / "crates/wire/proto"
-FILES = ["txn.proto", "deadlock.proto", "local.proto"]
 PACKAGE = "amalgam/_wire"
 
 
@@ -16,11 +15,14 @@ def compile_protos(*options: str) -> None:
     """Compiles copies that lie inside the package, so that no name meets one of the user's."""
     with tempfile.TemporaryDirectory() as root:
         (Path(root) / PACKAGE).mkdir(parents=True)
-        for name in FILES:
-            text = re.sub(r'(?m)^import "', f'import "{PACKAGE}/', (PROTOS / name).read_text())
+        names = ["local.proto"]
+        for name in names:
+            text = (PROTOS / name).read_text()
+            names += sorted(set(re.findall(r'(?m)^import "(.*)"', text)) - set(names))
+            text = re.sub(r'(?m)^import "', f'import "{PACKAGE}/', text)
             (Path(root) / PACKAGE / name).write_text(text)
         protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{root}", *options]
-        subprocess.run([*protoc, *(f"{PACKAGE}/{name}" for name in FILES)], check=True)
+        subprocess.run([*protoc, *(f"{PACKAGE}/{name}" for name in names)], check=True)
 
 
 if __name__ == "__main__":

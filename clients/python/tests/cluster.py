@@ -83,6 +83,7 @@ class Cluster:
         if (host, name) not in self._listeners:
             self._listeners[host, name] = socket.create_server(("127.0.0.1", 0))
         listener = self._listeners[host, name]
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._services[host, name] = self.spawn(host, *argv, stdin=listener.fileno())
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         httpx.get(f"{url}/started", timeout=60, trust_env=False)

@@ -104,7 +104,7 @@ def test_a_lost_response_aborts_and_an_unsent_request_does_not(
 
 @pytest.mark.anyio
 async def test_a_deadlock_through_http_is_broken(cluster: Cluster, desk: str) -> None:
-    both_hold = asyncio.Barrier(2)
+    both_hold, client = asyncio.Barrier(2), httpx.AsyncClient(trust_env=False)
 
     async def run(tx: amalgam.AsyncTransaction, desk_first: bool) -> None:
         for at_desk in (desk_first, not desk_first):
@@ -117,7 +117,7 @@ async def test_a_deadlock_through_http_is_broken(cluster: Cluster, desk: str) ->
 
     async with (
         AsyncHost(cluster.socket(0), patience=0) as host,
-        httpx.AsyncClient(trust_env=False) as client,
+        client,
     ):
         runs = (host.transactional(run)(desk_first) for desk_first in (True, False))
         [victim] = filter(None, await asyncio.gather(*runs, return_exceptions=True))

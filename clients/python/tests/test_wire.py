@@ -42,6 +42,8 @@ def compare(ours: Any, theirs: Any, seen: set[str]) -> None:
     for field in theirs.fields:
         assert field.number in ours.fields_by_number or not field.is_required, field.full_name
     for field in ours.fields:
+        if field.name.startswith("inspect"):  # Only for the `amalgam` command.
+            continue
         twin = theirs.fields_by_number.get(field.number)
         assert twin and shape(twin) == shape(field), f"{field.full_name} has changed"
         if field.enum_type:

@@ -18,8 +18,11 @@ pub type HostId = u32;
 /// The number of a record among those of its server, from 0.
 pub type Lsn = u64;
 
-/// The version of the local and the peer protocol.
+/// The version of the local protocol. `docs/protocol.md` says when it must change.
 pub const VERSION: u32 = 1;
+
+/// The version of the protocol between daemons, which no client sees.
+pub const PEER_VERSION: u32 = 1;
 
 /// The most that one call, reply or log record may carry.
 pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;

@@ -3,7 +3,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use amalgam_wire::{HostId, VERSION};
+use amalgam_wire::{HostId, PEER_VERSION};
 use anyhow::{Context, Result, ensure};
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
@@ -29,7 +29,7 @@ fn certified_host(certificate: &CertificateDer) -> Option<HostId> {
 }
 
 fn protocol() -> Vec<u8> {
-    format!("amalgam/{VERSION}").into_bytes()
+    format!("amalgam/{PEER_VERSION}").into_bytes()
 }
 
 /// Who is at the other end of a finished handshake.
