@@ -37,7 +37,7 @@ use self::{
 use crate::{
     Config, Fatal, Outbox, Output, Time,
     ledger::Ledger,
-    log::{DiskReply, Storage},
+    log::{DiskReply, Location, Storage},
 };
 
 /// A replica's place in its group: the ward or its executor first, then the guardians. One past the last
@@ -111,6 +111,8 @@ pub struct Replicas {
     shared: Shared,
     /// After a start, the groups whose rosters may be ahead of the replicas on the disk.
     unchecked: Vec<HostId>,
+    /// A last resort voids the other replicas, so nobody hears of it until this frame is durable.
+    refounded: Vec<(Option<Location>, Roster)>,
 }
 
 /// What all the groups use.
@@ -172,6 +174,7 @@ impl Replicas {
             groups: stores.into_iter().map(|store| Group::new(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             cleaner: Cleaner::default(),
+            refounded: Vec::new(),
             unchecked: directory
                 .changed()
                 .map(|it| it.group)

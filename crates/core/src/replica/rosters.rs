@@ -10,7 +10,7 @@ use amalgam_wire::{
 use rand::Rng;
 
 use super::{
-    OWN, Replicas, Standing, WARD, directory::is_sensible, find, group::Group, store::Store,
+    OWN, Replicas, Shared, Standing, WARD, directory::is_sensible, find, group::Group, store::Store,
 };
 use crate::{Fatal, Outbox, Output, Placement, State, Time};
 
@@ -164,8 +164,7 @@ impl Replicas {
         }
         tracing::error!("a group is founded anew, with members {:?}. {loss}", roster.members);
         out.count("refoundings");
-        self.shared.handed_over.push(roster);
-        self.follow_rosters(now, out);
+        self.refounded.push((group.store.written, roster));
         Ok(loss)
     }
 
@@ -221,6 +220,10 @@ impl Replicas {
 
     /// Acts on the handovers that replicas here have found committed, and on rosters from the disk.
     pub(super) fn follow_rosters(&mut self, now: Time, out: &mut Outbox) {
+        let Self { refounded, shared: Shared { disk, handed_over, .. }, .. } = self;
+        handed_over.extend(
+            refounded.extract_if(.., |(frame, _)| disk.is_durable(*frame)).map(|(_, it)| it),
+        );
         while let Some(roster) = self.shared.handed_over.pop() {
             let (host, group) = (self.shared.directory.host, roster.group);
             let old = find(&mut self.groups, group);

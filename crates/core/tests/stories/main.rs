@@ -6,6 +6,7 @@ mod early;
 mod offers;
 mod overload;
 mod pressed;
+mod regroup;
 mod stage;
 mod stalls;
 mod survival;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam_core::{
-    Config, Fatal, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage,
+    Config, Fatal, Host, Input, Output, Placement, SessionId, Site, Time, log::MemoryStorage,
 };
 use amalgam_wire::{
     Answer, HostId, Outcome, Reason, Style, TxnId, VERSION, Vote,
@@ -132,6 +132,46 @@ impl Stage {
         lives(self);
         (self.hosts[at], self.disks[at]) = old;
         self.old_copy = Some(host);
+    }
+
+    /// The host starts again from this disk, and leaves the one that it had.
+    pub fn swap_disk(&mut self, host: HostId, disk: MemoryStorage) {
+        self.disks[host as usize] = disk;
+        self.restart(host);
+    }
+
+    pub fn backup(&self, host: HostId) -> MemoryStorage {
+        self.disks[host as usize].clone()
+    }
+
+    /// Every host gets a new map. One that it adds starts from a disk that `prepare` has seen.
+    pub fn change_map(
+        &mut self,
+        change: impl FnOnce(&mut Vec<Site>),
+        prepare: impl Fn(&Config, &mut MemoryStorage),
+    ) {
+        let mut sites = self.configs[0].placement.sites().to_vec();
+        change(&mut sites);
+        let map = Placement::of(sites);
+        self.configs.iter_mut().for_each(|config| config.placement = map.clone());
+        self.hosts
+            .iter_mut()
+            .flatten()
+            .for_each(|host| host.handle(self.now, Input::Map(map.clone())));
+        for host in self.hosts.len() as HostId..map.hosts() {
+            let (config, mut disk) =
+                (Config { host, ..self.configs[0].clone() }, MemoryStorage::new());
+            prepare(&config, &mut disk);
+            self.configs.push(config);
+            self.disks.push(disk);
+            self.hosts.push(None);
+            self.boot(host);
+        }
+        self.settle();
+    }
+
+    pub fn host(&mut self, host: HostId) -> &mut Host {
+        self.hosts[host as usize].as_mut().unwrap()
     }
 
     pub fn is_up(&self, host: HostId) -> bool {

@@ -12,7 +12,7 @@ use amalgam_wire::{
 use crate::stage::{Process, Stage, hears};
 
 /// Born on host 0, which hosts 1 to 3 guard. Hosts 4 and 5 have worked and been asked to vote.
-fn asked_to_vote(stage: &mut Stage) -> (Process, TxnId, [Process; 2]) {
+pub fn asked_to_vote(stage: &mut Stage) -> (Process, TxnId, [Process; 2]) {
     let owner = stage.owner(0);
     let [middle, leaf] = [4, 5].map(|host| stage.server(host, "s"));
     let txn = stage.begin(owner);

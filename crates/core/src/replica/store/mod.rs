@@ -77,9 +77,10 @@ impl Store {
         self.write(Entered { promises }, disk);
     }
 
-    /// Whether its log holds the end of this epoch, committed or not.
+    /// Whether its log holds the end of this epoch, committed or not. Only empty entries follow that.
     pub fn has_handover(&self) -> bool {
-        self.unapplied.iter().any(|(entry, _)| handover::is_one(entry))
+        let mut entries = self.unapplied.iter().map(|(entry, _)| entry);
+        entries.rfind(|entry| !entry.batch.is_empty()).is_some_and(handover::is_one)
     }
 
     /// The roster in the handover at which [`Self::apply`] has stopped.

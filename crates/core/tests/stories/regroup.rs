@@ -1,0 +1,208 @@
+//! Groups that change their members. Host 0 begins with hosts 1 to 3 as its guardians.
+
+use std::time::Duration;
+
+use amalgam_core::{Host, Output, Site, State, log::MemoryStorage};
+use amalgam_wire::{
+    HostId, Outcome, TxnId, Vote,
+    peer::{Message, Witness},
+    replica::{Body, GroupMessage},
+};
+
+use crate::{
+    stage::{Process, Stage},
+    survival::asked_to_vote,
+};
+
+fn members(stage: &mut Stage, asked: HostId) -> Vec<HostId> {
+    stage.host(asked).replicas().roster(0).unwrap().members
+}
+
+fn set_state(stage: &mut Stage, host: HostId, state: State) {
+    stage.change_map(|sites| sites[host as usize].state = state, |_, _| {});
+}
+
+fn move_guardian(stage: &mut Stage, from: HostId, to: HostId) {
+    let now = stage.now;
+    stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+    stage.pass_ms(200);
+}
+
+/// It has committed, but host 5 is cut off and has not heard.
+fn leave_in_doubt(stage: &mut Stage) -> (TxnId, Process) {
+    let (owner, txn, [middle, leaf]) = asked_to_vote(stage);
+    stage.lose(|_, to, message| to == 5 && !matches!(message, Message::Replica(_)));
+    stage.vote(middle, Vote::Recoverable);
+    stage.vote(leaf, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    (txn, leaf)
+}
+
+#[test]
+fn idle_groups_replace_a_dead_guardian_after_the_grace_and_within_the_domains() {
+    let mut stage = Stage::with(12, |config| config.grace = Duration::from_secs(10));
+    stage.change_map(|sites| (sites[4].edge, sites[5].domain) = (true, 2), |_, _| {});
+    stage.crash(3);
+    stage.pass_ms(9_000);
+    assert_eq!(members(&mut stage, 0), [0, 1, 2, 3]);
+    stage.pass_ms(20_000);
+    // Host 2 is in all three groups.
+    let rosters = [0, 1, 2].map(|ward| stage.host(11).replicas().roster(ward).unwrap());
+    for roster in rosters {
+        let newcomers =
+            roster.members.iter().filter(|host| !(roster.group..roster.group + 4).contains(host));
+        assert!(
+            matches!(Vec::from_iter(newcomers)[..], [host] if ![4, 5].contains(host)),
+            "{roster:?}"
+        );
+        assert!(!roster.members.contains(&3) && stage.status(roster.group).open);
+    }
+}
+
+#[test]
+fn a_participant_finds_a_birth_group_that_has_none_of_its_first_members_left() {
+    let mut stage = Stage::new(12);
+    let (_, leaf) = leave_in_doubt(&mut stage);
+    stage.lose(|from, to, _| from == 5 || to == 5);
+    stage.crash(0);
+    for guardian in 1..=3 {
+        stage.change_map(
+            |sites| (sites[5].edge, sites[guardian].state) = (true, State::Draining),
+            |_, _| {},
+        );
+        stage.pass_ms(15_000);
+    }
+    assert!(members(&mut stage, 11).iter().all(|host| !(1..=3).contains(host)));
+    (1..=3).for_each(|host| stage.crash(host));
+    stage.heal();
+    stage.pass_ms(3000);
+    assert!(stage.ended(leaf));
+}
+
+#[test]
+fn a_disk_from_before_two_moves_makes_no_majority_with_those_that_were_let_go() {
+    let mut stage = Stage::new(8);
+    let backup = stage.backup(3);
+    stage.crash(1);
+    move_guardian(&mut stage, 1, 6);
+    move_guardian(&mut stage, 2, 7);
+    let (txn, _) = leave_in_doubt(&mut stage);
+
+    // Host 1 never heard, host 3 forgets, and only host 2's tombstone knows better.
+    let is_stale = |host| (1..=3).contains(&host);
+    stage.lose(move |from, to, _| is_stale(from) != is_stale(to));
+    stage.restart(2);
+    stage.restart(1);
+    stage.swap_disk(3, backup);
+    stage.pass_ms(1000);
+    assert_eq!(members(&mut stage, 1), [0, 6, 7, 3]);
+    assert!(stage.host(1).replicas().ledger(0).is_none());
+    stage.heal();
+    stage.pass_ms(1000);
+    assert_eq!(stage.host(3).replicas().ledger(0).unwrap().outcome(txn), Outcome::Committed);
+}
+
+#[test]
+fn a_guardian_that_holds_a_handover_vouches_for_nobody() {
+    let mut stage = Stage::new(8);
+    let incarnation = stage.host(0).replicas().incarnation();
+    let vouches = |stage: &mut Stage| {
+        let witness = Witness { txn: TxnId::default(), ward: 0, incarnation, epoch: None };
+        stage.lost.clear();
+        stage.input(2, amalgam_core::Input::Message(7, witness.into()));
+        stage.lost.iter().any(|(_, _, message)| matches!(message, Message::Witnessed(_)))
+    };
+    // It never hears that the handover was committed.
+    stage.lose(|from, to, message| match message {
+        Message::Replica(GroupMessage { group: 0, epoch: Some(1), .. }) => to == 2,
+        Message::Replica(GroupMessage { body: Some(Body::Roster(_)), .. }) => to == 2,
+        _ => (from, to) == (2, 7),
+    });
+    assert!(vouches(&mut stage));
+    move_guardian(&mut stage, 1, 6);
+    assert!(stage.status(0).open && stage.host(2).replicas().epoch(0) == 0);
+    assert!(!vouches(&mut stage));
+}
+
+#[test]
+fn a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes() {
+    let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));
+    let (txn, leaf) = leave_in_doubt(&mut stage);
+    stage.lose(|_, to, message| {
+        to == 5 && matches!(message, Message::Verdicts(_) | Message::Commit(_))
+    });
+    stage.crash(0);
+    stage.change_map(|sites| (sites[0].state, sites[5].edge) = (State::Removed, true), |_, _| {});
+    stage.pass_ms(15_000);
+    let executor = members(&mut stage, 4)[0];
+    assert_ne!(executor, 0);
+    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+
+    stage.heal();
+    stage.pass_ms(3000);
+    assert!(stage.ended(leaf));
+    assert_eq!(stage.outcome(4, txn), Outcome::Forgotten);
+    assert!((1..8).all(|host| stage.host(host).replicas().ledger(0).is_none()));
+}
+
+#[test]
+fn an_added_host_founds_its_group_only_from_a_disk_that_was_made_for_that() {
+    let site =
+        |domain| Site { guardians: vec![0, 1, 2], domain, edge: false, state: State::Active };
+    let mut stage = Stage::new(4);
+    stage.change_map(|sites| sites.push(site(4)), |config, disk| Host::join(config, disk).unwrap());
+    stage.change_map(|sites| sites.push(site(5)), |_, _| {});
+    stage.pass_ms(5000);
+    assert!(stage.status(4).open && !stage.status(5).open);
+
+    set_state(&mut stage, 3, State::Draining);
+    stage.pass_ms(15_000);
+    assert_eq!(members(&mut stage, 0), [0, 1, 2, 4], "a host that is not open takes no duty");
+}
+
+#[test]
+fn the_last_resort_keeps_what_the_survivor_has_and_tells_nobody_until_that_is_durable() {
+    let mut stage = Stage::new(8);
+    let (txn, leaf) = leave_in_doubt(&mut stage);
+    (1..=2).for_each(|host| stage.crash(host));
+    stage.swap_disk(0, MemoryStorage::new());
+    stage.pass_ms(3000);
+    assert!(!stage.status(0).open);
+
+    let now = stage.now;
+    let survivor = stage.host(3);
+    assert!(survivor.refound(now, 0, vec![6, 0, 7, 3]).is_err());
+    survivor.refound(now, 0, vec![0, 6, 7, 3]).unwrap();
+    survivor.flush(now);
+    let mut outputs = std::iter::from_fn(|| survivor.outbox().poll());
+    assert!(!outputs.any(|it| matches!(
+        it,
+        Output::Message(_, Message::Replica(GroupMessage { group: 0, .. }))
+    )));
+    stage.restart(3);
+
+    let loss = stage.host(3).refound(now, 0, vec![0, 6, 7, 3]).unwrap();
+    assert!(loss.contains("may be called aborted"), "{loss}");
+    stage.heal();
+    stage.pass_ms(2000);
+    assert!(stage.status(0).open && stage.ended(leaf));
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+#[test]
+fn many_rosters_on_a_small_disk_leave_the_cleaner_at_rest() {
+    let mut stage = Stage::with(60, |config| config.segment_bytes = 2 << 10);
+    for host in (0..60).step_by(4) {
+        set_state(&mut stage, host, State::Draining);
+    }
+    stage.pass_ms(20_000);
+    // Each start leaves some garbage.
+    (0..20).for_each(|_| stage.restart(1));
+    stage.pass_ms(1000);
+    let cleanings =
+        |stage: &Stage| (0..60).map(|host| stage.counter(host, "cleanings")).sum::<u64>();
+    let before = cleanings(&stage);
+    stage.pass_ms(5000);
+    assert!(before > 0);
+    assert_eq!(cleanings(&stage), before);
+}
