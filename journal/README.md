@@ -7,7 +7,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 [Redo that rides the vote](redo-rides-the-vote.md) · [Awaited locks](awaited-locks.md)
 
 **The log.** [The shared log](shared-log.md) · [Its pace](pace.md) · [The force path](force-path.md) · [Raft](replicated-log.md) · [Elections](elections.md) ·
-[The gate](gate.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
+[The gate](gate.md) · [Changing members](changing-members.md) · [The ledger and cleaning](ledger-and-cleaning.md) · [The store](store.md)
 
 **Waits.** [Finding cycles](deadlock-search.md) · [When to search](when-to-search.md) · [Short of CPU](short-of-cpu.md) ·
 [Victims](deadlock-victims.md) · [Lock jams](lock-jams.md) · [Stalls](stalls.md) ·

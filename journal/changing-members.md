@@ -1,0 +1,73 @@
+# Changing a group's members
+
+A group's members were fixed by `amalgam init`. A guardian that died for good left its three wards without a spare replica, and
+no host could be added or taken away. The trouble is the gate: any disk may be an old one, and an old disk also has old members.
+
+## Options
+| option (reasoned, unless a counter-example is named) | |
+| --- | --- |
+| give the seat to a new host, as if the old one had lost its disk | no new protocol, but the leaver is an old copy, and so a bad disk, for as long as it exists |
+| Raft's changes of one member, which count as soon as they are in a log | a majority of the *new* members commits them, so two of the old four may never hear. One wipe later, three stale replicas commit (the model's first row) |
+| joint consensus | sound, but the gate, polls, witnesses and heralds would each need two quorums |
+| **epochs: a *handover* entry ends the log, and the next roster starts a group of its own on it** | every existing argument holds within an epoch. The price is a gate and an election for each move |
+
+So a move deposes the ward, and aborts the transactions that were born there and are not yet decided, as a false alarm does. It
+takes about six round trips and seven fsyncs (counted on paper). We could not see how to spare the gate (fourth row below).
+
+## The protocol
+1. The leader invites a host, whose *apprentice* pulls the log. It has no vote, and draws a *ticket* when it is made.
+2. After two pulls the leader holds back new entries, for 50 ms at first, until the apprentice has them all and all are committed.
+3. It proposes the handover: the next roster, with the ticket and the position of the last entry. No records follow it, and nothing
+   from it on is ever applied. A majority of the old members commits it.
+4. A roster that is committed is a fact, so it is believed from anybody. A host writes it down. If it is not named, it drops its
+   replica. If it is, it gives up its unapplied entries and passes a gate among the new members, under the same incarnation.
+
+A stale set cannot act, because a majority of it holds the handover, knows the later roster, or has lost its disk and is silent.
+That is the gate's own argument about a committed entry.
+
+## The model
+`crates/models/src/handover.rs` has two changes in a row, of which the second brings back the first leaver. With four replicas it
+explores 622,832 states with four lost disks at any time, 3,936,311 with three lost or old ones in turn (the test runs two), and
+65,102 with an old copy of the ward. It takes the gate and an election as single steps, and has no handover that fails to commit.
+
+| without this rule | the counter-example |
+| --- | --- |
+| a majority of the old members commits the handover | two of them never hear, a third is wiped and passes on their word, and the three commit |
+| nothing is committed after it | the old members go on beside the new |
+| the newcomer copies first | the leaver drops one of the three copies of a commit |
+| a gate in each epoch | C forgets a commit of the new epoch, passes the *old* gate on the word of two that hold the handover uncommitted, and enters without the commit |
+| a member with no replica and no ticket is a lost disk | two wiped members vouch for each other |
+| a disk that was rebuilt from a log with a handover is lost in the next epoch too | as two rows up: C answers there as if it had forgotten nothing, and a second wiped member passes on that |
+| a disk is bad while it holds a handover | the same, with the operator told that the next disk may fail |
+| and until its host knows the roster | a wiped newcomer does not know that it is a member, and looks well |
+| witnesses are of the voter's epoch | the leaver, who never heard, vouches beside one of the new members |
+| a witness with a handover is silent | the successor passes in the new epoch, on the word of the two who are not asked |
+| a voter with a handover asks its own group | with three replicas, the only witness is the leaver |
+
+The model's first run failed with all the rules: a successor had passed the gate of an ended epoch, unknown to the witnesses. It
+cannot open there, so the property was too strong, and now speaks of a successor without a handover.
+
+## Smaller choices
+- **Hold back entries, or let the leaver keep its copy until it is released?** The second needs another state, and pulls from
+  strangers. The hold needs one flag.
+- **A new host.** Its guardians cannot tell a new group from one that they have lost, so they start as lost disks. Only the disk that
+  `Host::join` made knows, and it tells them until it first passes the gate. An empty disk never founds anything.
+- **A removed host** is one more move: its seat goes to an *executor*. The group keeps four replicas and closes the ward's last term,
+  with no state of its own. After the time of retention the executor asks every host for `NoDoubts`, and hands over to nobody.
+- **Rosters are not in the cluster's map.** Then the map would have two kinds of writer, and an automatic move would wait for it.
+- **No stampede.** Only a side with a majority moves anything, each group looks at its own random times, and a host takes one
+  apprentice at a time. But a partition that outlasts the grace does move every guardian beyond it, in the end.
+
+## What the simulator found
+Three seeds in ten now have an operator, and most of those a short grace. None of these lost data.
+
+| seed (at the time) | | fix |
+| --- | --- | --- |
+| 41 | a host that missed an announcement stayed behind for minutes, since gossip slowed down to a quarter of the grace | every 2 s |
+| 1757 | a wiped guardian of a removed host made no replica until somebody asked | every start makes those that are missing |
+| 7082 | guardians waited patiently for a removed ward | they take over at once |
+| 5004 | each pass of the cleaner wrote all rosters again, which was enough garbage for the next pass | only those below the horizon |
+| 1302, 16767 | a new host's disk, or its guardian's, was spoilt before the group was founded, and the group stalled | none: these are limits, now in the fault model, and the simulator keeps to them |
+
+Reading found the worst: the last resort was announced before it was durable. A crash then would have voided every replica,
+the survivor's too.
