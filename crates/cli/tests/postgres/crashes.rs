@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use amalgam::{Outcome, Reason, Transaction};
 use amalgam_lab::faults::Fault;
+use futures::future::try_join_all;
 
 use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, sql};
 
@@ -86,11 +87,26 @@ async fn a_successor_leaves_what_is_in_doubt_until_it_is_decided() {
 }
 
 #[tokio::test]
-async fn a_commit_reaches_a_database_that_was_away_until_all_had_forgotten() {
-    let mut fleet = Fleet::start(2).await;
-    let txn = bump_both(&fleet).await;
-    let (id, end) = (txn.id(), fleet.wire(1).hold("End"));
-    txn.commit().await.unwrap();
+async fn commits_reach_a_database_that_was_away_until_all_had_forgotten() {
+    let mut fleet = Fleet::start(5).await;
+    let mut txns = Vec::new();
+    for cell in 0..5 {
+        txns.push(fleet.begin().await);
+        for bank in BANKS {
+            sql(&txns[cell as usize], bank, &bump(cell)).await.unwrap();
+        }
+    }
+    // The service writes a checkpoint while these are in doubt, which must keep their records.
+    let checkpoints =
+        async || fleet.hosts[1].status().await.unwrap().counters.remove("checkpoints");
+    let (id, before, late) = (txns[4].id(), checkpoints().await, fleet.wire(2).hold("Ballot"));
+    let commits = tokio::spawn(try_join_all(txns.into_iter().map(Transaction::commit)));
+    let late = late.await;
+    eventually(async || fleet.hosts[1].status().await.unwrap().in_doubt.len() == 5).await;
+    eventually(async || checkpoints().await > before).await;
+    let end = fleet.wire(1).hold("End");
+    late.deliver();
+    commits.await.unwrap().unwrap();
     let end = end.await;
     fleet.databases.kill(index(1));
     end.deliver();
@@ -101,9 +117,11 @@ async fn a_commit_reaches_a_database_that_was_away_until_all_had_forgotten() {
     fleet.stop_service(1).await;
     fleet.cluster.heal(fleet.cluster.apply(Fault::Wipe, &[1]).unwrap()).unwrap();
     fleet.databases.revive(index(1)).unwrap();
-    assert_eq!(fleet.prepared(1).await.len(), 1);
+    assert_eq!(fleet.prepared(1).await.len(), 5);
     fleet.start_service(1);
-    assert_eq!(fleet.read(1, 0).await, 1);
+    for cell in 0..5 {
+        assert_eq!(fleet.read(1, cell).await, 1);
+    }
     fleet.settle().await;
 }
 
