@@ -70,12 +70,7 @@ impl Part {
         text: &str,
         work: impl AsyncFnOnce(&Client, Statement) -> Result<T, tokio_postgres::Error>,
     ) -> Result<T, Abort> {
-        // The test's later statements end in a space.
-        let caught_up = match std::env::var("CATCH_UP").as_deref() {
-            Ok("never") => Ok(()),
-            Ok("call") if text.ends_with(' ') => Ok(()),
-            _ => adapter.promises.catch_up().await,
-        };
+        let caught_up = adapter.promises.catch_up().await;
         let mut lease = self.lease.lock().await;
         if lock(&self.state).is_closed {
             return Err(Abort::new(Reason::Vetoed, "it ran SQL after its vote"));

@@ -167,38 +167,3 @@ async fn hot_rows_a_small_pool_and_quitters_make_no_victim() {
     }
     fleet.settle().await;
 }
-
-#[tokio::test]
-#[ignore = "an experiment"]
-async fn speed() {
-    let fleet = Fleet::with_settings(16, Default::default()).await;
-    for bank in BANKS {
-        fleet
-            .bypass(bank)
-            .await
-            .batch_execute("INSERT INTO cells SELECT generate_series(10, 999), 0")
-            .await
-            .unwrap();
-    }
-    for owners in [1, 16] {
-        let end = Instant::now() + Duration::from_secs(2);
-        let owner = async |who: u32| {
-            let mut times = Vec::new();
-            while Instant::now() < end {
-                let start = Instant::now();
-                let work =
-                    format!("{}\n{} \n{} ", bump(who * 3), bump(who * 3 + 1), bump(who * 3 + 2));
-                let txn = fleet.begin().await;
-                tokio::try_join!(sql(&txn, 1, &work), sql(&txn, 2, &work)).unwrap();
-                txn.commit().await.unwrap();
-                times.push(start.elapsed());
-            }
-            times
-        };
-        let mut times = join_all((0..owners).map(owner)).await.concat();
-        times.sort();
-        let [p50, p99] = [50, 99].map(|it| times[times.len() * it / 100]);
-        print!("{owners} owners: {}/s, p50 {p50:.1?}, p99 {p99:.1?}; ", times.len() / 2);
-    }
-    println!();
-}
