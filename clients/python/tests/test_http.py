@@ -56,6 +56,16 @@ def test_what_a_response_means(host: Host, client: httpx.Client, desk: str) -> N
     for request, status in [("add a 1", 404), ("count a", 500), ("add a 1; raise Bug", 200)]:
         with pytest.raises(amalgam.Vetoed):
             post(request, status)
+
+    def crash(token: str) -> None:
+        response = client.post(desk, content="raise Bug", headers={TOKEN_HEADER: token})
+        # Without the receipt, the veto would race with a lost response, which is retried.
+        crashes.append((response.status_code, response.headers.get(RECEIPT_HEADER) == token))
+
+    crashes: list[tuple[int, bool]] = []
+    with pytest.raises(amalgam.Aborted), host.transaction() as tx:
+        tx.carry(crash, lambda _: None)
+    assert crashes == [(500, True)]
     with pytest.raises(amalgam.Overload):
         post("add a 1; raise Overload")
     assert once(host, 1, "desk", "count a") == "0"

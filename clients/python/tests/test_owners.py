@@ -82,7 +82,11 @@ def test_a_deadline_aborts_even_while_the_daemon_stands_still(cluster: Cluster) 
             daemon = cluster.signal_daemon(0, signal.SIGSTOP)
             with suppress(amalgam.Timeout):
                 tx.call(0, "inventory", "add tea 1")
-            os.kill(daemon, signal.SIGCONT)
+        os.kill(daemon, signal.SIGCONT)
+        with pytest.raises(amalgam.Timeout), host.transaction() as tx:
+            cluster.signal_daemon(0, signal.SIGSTOP)
+            time.sleep(1.4)  # To ask for a commit now would only make the outcome unknown.
+        os.kill(daemon, signal.SIGCONT)
     with Host(cluster.socket(0)) as host:
         assert once(host, 0, "inventory", "count tea") == "0"
 
