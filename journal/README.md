@@ -15,7 +15,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Processes.** [The event loop](event-loop.md) · [Links](links.md) · [First contact](first-contact.md) ·
 [Packets, and links made ahead](packets.md) ·
-[Wake-ups](wake-ups.md) · [A transaction's CPU](cpu.md) · [The SDK's runtime](sdk-runtime.md)
+[Wake-ups](wake-ups.md) · [A transaction's CPU](cpu.md) · [The SDK's runtime](sdk-runtime.md) ·
+[The Python package](python.md)
 
 **Testing.** [Every bug, and what found it](bugs.md) · [The simulator](simulator.md) · [Models](gate-model.md) ·
 [Planted bugs](planted-bugs.md) · [Fuzzing](fuzzing.md) · [Real faults](fault-injection.md) · [The driver](driver.md) ·
