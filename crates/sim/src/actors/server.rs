@@ -289,7 +289,10 @@ impl Actor for Server {
             Notice::Invoke(invoke) => self.invoke(invoke, cx),
             Notice::Returned(returned) => self.handle_returned(returned, cx),
             Notice::Prepare(Prepare { txn, keep_locks }) => {
-                self.parts.entry(txn).and_modify(|part| part.keep_locks = keep_locks);
+                // In a later round, a read-only vote has taken the part away.
+                if keep_locks.is_some() {
+                    self.part(txn, cx.now).keep_locks = keep_locks;
+                }
                 self.prepare(txn, cx);
             }
             Notice::Bequeath(bequest) => self.bequeath(bequest, cx),
