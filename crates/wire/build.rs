@@ -1,12 +1,27 @@
 //! Compiles the `.proto` files, with no need for `protoc`.
 
 const FILES: [&str; 3] = ["local.proto", "peer.proto", "record.proto"];
+const SHOWN_AS_JSON: &str = "Summary Branch Member Subordinate Lock Claim Stream";
+const ENUMS_AS_WORDS: [(&str, &str); 4] = [
+    ("Branch.phase", "Phase"),
+    ("Branch.vote", "crate::Vote"),
+    ("Member.polling", "Polling"),
+    ("Subordinate.polling", "Polling"),
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let from = "#[derive(derive_more::From)]";
     let ordered = "#[derive(PartialOrd, Ord)]";
-    prost_build::Config::new()
+    let mut config = prost_build::Config::new();
+    for message in SHOWN_AS_JSON.split(' ') {
+        config.type_attribute(format!(".amalgam.inspect.{message}"), "#[derive(serde::Serialize)]");
+    }
+    for (field, kind) in ENUMS_AS_WORDS {
+        let attribute = format!("#[serde(serialize_with = \"{kind}::serialize\")]");
+        config.field_attribute(format!(".amalgam.inspect.{field}"), attribute);
+    }
+    config
         .bytes(["."])
         .btree_map(["."])
         .skip_debug([".amalgam.txn.TxnId"])

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use amalgam_daemon::HostConfig;
+use amalgam_daemon::{HostConfig, LogFormat, Logs};
 use anyhow::Result;
 use tracing::Level;
 
@@ -13,20 +13,27 @@ pub struct Args {
     /// How much to say on standard error: error, warn, info, debug or trace
     #[arg(long, env = "AMALGAM_LOG", default_value = "info")]
     log_level: Level,
+    /// Lines for people, or one JSON object to a line
+    #[arg(long, env = "AMALGAM_LOG_FORMAT", default_value = "text", value_parser = ["text", "json"])]
+    log_format: String,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    log_to_stderr(args.log_level);
-    match amalgam_daemon::run(HostConfig::load(&args.config)?)? {}
+    args.with_logs(|| match amalgam_daemon::run(HostConfig::load(&args.config)?)? {})
 }
 
 pub fn run_rigged(args: Args) -> Result<ExitCode> {
-    log_to_stderr(args.log_level);
-    match amalgam_lab::faults::run_rigged_daemon(&args.config)? {}
+    args.with_logs(|| match amalgam_lab::faults::run_rigged_daemon(&args.config)? {})
 }
 
-fn log_to_stderr(level: Level) {
-    // A line that does not fit on a full disk is dropped; complaining of that would panic.
-    let logger = tracing_subscriber::fmt().log_internal_errors(false);
-    logger.with_writer(std::io::stderr).with_max_level(level).init();
+impl Args {
+    /// The last words go the way of all lines, so that a blocked pipe cannot keep it from exiting.
+    fn with_logs(&self, run: impl FnOnce() -> Result<ExitCode>) -> Result<ExitCode> {
+        let format = if self.log_format == "json" { LogFormat::Json } else { LogFormat::Text };
+        let _logs = Logs::start(self.log_level, format)?;
+        Ok(run().unwrap_or_else(|error| {
+            tracing::error!("{error:#}");
+            ExitCode::FAILURE
+        }))
+    }
 }

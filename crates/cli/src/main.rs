@@ -9,22 +9,21 @@ mod daemon;
 mod demo;
 mod findings;
 mod freight;
+mod help;
 mod init;
+mod inspect;
 mod merge;
 mod orders;
-mod outcome;
 mod replay;
 mod shell;
 mod sim;
 mod sim_deadlock;
-mod status;
 mod takeover;
 mod up;
-mod waits;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// The C library's took a sixth of a busy daemon's time. `journal/cpu.md` has the figures.
 #[global_allocator]
@@ -49,18 +48,29 @@ enum Command {
     Down(up::Down),
     /// Run transactions by hand or from a script
     Shell(shell::Args),
-    /// Show how the hosts on this machine are; exits 1 unless all are open
-    Status(status::Args),
-    /// Show who waits for whom, on every host; exits 1 if a host does not answer
-    Waits(waits::WaitsArgs),
-    /// Show the latest deadlocks and their victims; exits 1 if a host does not answer
-    Deadlocks(waits::DeadlocksArgs),
+    /// Show the hosts and their replica groups, the troubled ones first
+    Status(inspect::status::Args),
+    /// Watch the rate, p99, aborts, forces, the hottest keys and the longest waits
+    Top(inspect::top::Args),
+    /// List the transactions in flight and in doubt, oldest first
+    Txns(inspect::txns::Args),
+    /// Show one transaction's tree, votes and locks, and say why it waits
+    Txn(inspect::txn::Args),
+    /// Show who waits for whom
+    Waits(inspect::waits::WaitsArgs),
+    /// Show the latest deadlocks and their victims
+    Deadlocks(inspect::waits::DeadlocksArgs),
     /// Ask what became of a transaction
-    Outcome(outcome::Args),
+    Outcome(inspect::outcome::Args),
+    /// Dump or verify a log, or show who pins the logs' tails
+    #[command(subcommand)]
+    Log(inspect::log::Command),
     /// Make the files of a new cluster: placement, certificates and a directory for each host
     Init(init::Args),
     /// Run one host's recovery manager
     Daemon(daemon::Args),
+    /// Print the completions for a shell
+    Completions(help::Completions),
     /// Run a trace on a new local cluster, with its faults, and record the history
     Replay(replay::Args),
     /// Measure the standard mix on a new local cluster, and check every answer
@@ -89,10 +99,13 @@ enum Command {
 
 /// An error is for the user, who has no use for a backtrace.
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("Error: {error:#}");
-        ExitCode::FAILURE
-    })
+    let matches = help::in_sections(Command::command()).get_matches();
+    run(Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())).unwrap_or_else(
+        |error| {
+            eprintln!("Error: {error:#}");
+            ExitCode::FAILURE
+        },
+    )
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -104,10 +117,15 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Freight(args) => freight::run(args),
         Command::Up(args) => up::up(args),
         Command::Down(args) => up::down(args),
-        Command::Status(args) => status::run(args),
-        Command::Waits(args) => waits::waits(args),
-        Command::Deadlocks(args) => waits::deadlocks(args),
-        Command::Outcome(args) => outcome::run(args),
+        Command::Status(args) => inspect::exit_code(inspect::status::run(args)),
+        Command::Top(args) => inspect::exit_code(inspect::top::run(args)),
+        Command::Txns(args) => inspect::exit_code(inspect::txns::run(args)),
+        Command::Txn(args) => inspect::exit_code(inspect::txn::run(args)),
+        Command::Waits(args) => inspect::exit_code(inspect::waits::waits(args)),
+        Command::Deadlocks(args) => inspect::exit_code(inspect::waits::deadlocks(args)),
+        Command::Outcome(args) => inspect::exit_code(inspect::outcome::run(args)),
+        Command::Log(args) => inspect::exit_code(inspect::log::run(args)),
+        Command::Completions(args) => help::completions(args, Command::command()),
         Command::Init(args) => init::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Replay(args) => replay::run(args),

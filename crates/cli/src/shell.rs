@@ -12,7 +12,7 @@ use amalgam_daemon::SocketPath;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
-use crate::status::Daemons;
+use crate::inspect::Daemons;
 
 const HELP: &str = "\
 begin                      begin a transaction
@@ -36,9 +36,6 @@ pub struct Args {
     host: Option<HostId>,
     #[command(flatten)]
     daemons: Daemons,
-    /// A daemon's socket, instead of --dir and --host
-    #[arg(long, conflicts_with_all = ["dir", "host"])]
-    socket: Option<PathBuf>,
     /// How long a transaction may last
     #[arg(long, default_value_t = 600)]
     timeout_s: u64,
@@ -67,11 +64,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 impl Args {
     fn find_socket(&self) -> Result<PathBuf> {
-        if let Some(socket) = &self.socket {
-            return Ok(socket.clone());
-        }
         let mut sockets = self.daemons.sockets()?.into_iter();
-        let found = sockets.find(|(host, _)| self.host.is_none_or(|wanted| wanted == *host));
+        let found = sockets.find(|(host, _)| self.host.is_none_or(|wanted| Some(wanted) == *host));
         Ok(found.context("that host is not on this machine")?.1)
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     context::{Context, Violation},
     deadlock::{Detector, Transactions},
     gossip::Gossip,
+    inspect::Inspector,
     log::{DiskReply, Storage},
     peers::Peers,
     replica::{Event, Replicas, Standing},
@@ -45,6 +46,7 @@ pub struct Host {
     streams: Streams,
     detector: Detector,
     gossip: Gossip,
+    inspector: Inspector,
     /// Those that have said hello.
     sessions: FxHashSet<SessionId>,
     was_short_of_space: bool,
@@ -76,6 +78,7 @@ impl Host {
             txns: Manager::default(),
             streams: Streams::default(),
             detector: Detector::new(&config, seed),
+            inspector: Inspector::new(now, seed),
             sessions: FxHashSet::default(),
             was_short_of_space: false,
             cx: Context {
@@ -116,6 +119,7 @@ impl Host {
                 cx.peers.link_lost(now, peer);
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);
+                self.inspector.handle_link_lost(cx, peer);
             }
             Input::Message(..) | Input::LinkLost(_) => {}
             Input::Disk(reply) => cx.replicas.handle_disk(now, reply, &mut cx.out),
@@ -281,6 +285,7 @@ impl Host {
                 let view = View { txns, servers: &cx.servers };
                 detector.handle_request(cx.now, session, request, &view, &mut cx.out);
             }
+            Request::Inspect(inspect) => self.inspector.ask(cx, session, inspect),
             Request::AskStatus(ask) => {
                 let status = Status { tag: ask.tag, ..self.status() };
                 self.cx.notify(session, status);
@@ -313,6 +318,11 @@ impl Host {
             Message::MayForget(ask) => txns.handle_may_forget(cx, from, ask),
             Message::NoDoubts(answer) => txns.handle_no_doubts(cx, from, answer),
 
+            Message::Asked(asked) => {
+                cx.send(from, self.inspector.answer(cx, txns, detector, asked));
+            }
+            Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
+
             Message::Ping(_) => cx.send(from, Pong {}),
             Message::Pong(_) => {}
             Message::Digest(digest) if digest.rosters == cx.replicas.digest() => {}
@@ -331,6 +341,7 @@ impl Host {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
         detector.handle_disconnected(session);
+        self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
         if let Some(server) = cx.servers.release(session) {
             txns.handle_server_lost(cx, server, session);

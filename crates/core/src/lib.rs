@@ -9,6 +9,7 @@ pub mod deadlock;
 mod gossip;
 mod hedge;
 mod host;
+mod inspect;
 pub mod ledger;
 pub mod log;
 mod outbox;

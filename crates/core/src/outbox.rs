@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use amalgam_wire::{HostId, local::Notice, peer::Message};
+use amalgam_wire::{HostId, inspect::Histogram, local::Notice, peer::Message};
 use rustc_hash::FxHashMap;
 
 use crate::log::DiskRequest;
@@ -51,6 +51,8 @@ pub enum Fatal {
 pub struct Outbox {
     outputs: VecDeque<Output>,
     counters: FxHashMap<&'static str, u64>,
+    pub(crate) commit_times: Histogram,
+    pub(crate) fsync_times: Histogram,
 }
 
 impl Outbox {
@@ -79,6 +81,7 @@ impl Outbox {
             Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
             Message::Replica(_) => "messages_replicas",
             Message::Deadlock(_) => "messages_detectors",
+            Message::Asked(_) | Message::Answered(_) => "messages_inspections",
             _ => "messages_commit",
         });
         self.push(Output::Message(to, message));

@@ -12,6 +12,10 @@ impl Time {
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
+
+    pub(crate) fn millis_since(self, earlier: Time) -> u64 {
+        self.since(earlier).as_millis() as u64
+    }
 }
 
 impl Add<Duration> for Time {

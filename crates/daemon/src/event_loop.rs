@@ -99,6 +99,9 @@ impl Daemon {
         let sessions = Sessions::listen(&config.socket, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, bare, &turn.poller)?;
+        if let Some(address) = config.metrics {
+            crate::telemetry::http::serve(address, config.socket.clone())?;
+        }
         tracing::info!(host = config.host, address = %config.listen, "started");
         Ok(Self { host, turn, clock, sessions, links, disk })
     }

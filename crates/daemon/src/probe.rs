@@ -7,8 +7,9 @@ use std::{
 };
 
 use amalgam_wire::{
-    Outcome, TxnId, VERSION,
+    HostId, Outcome, TxnId, VERSION,
     frame::Framed,
+    inspect::{Inspect, Inspected, Question, Report},
     local::{AskOutcome, AskStatus, Hello, Notice, Request, Status},
 };
 use anyhow::{Context, Result, bail};
@@ -21,6 +22,7 @@ use crate::SocketPath;
 pub struct Probe {
     socket: Socket,
     received: BytesMut,
+    host: HostId,
     hosts: u32,
 }
 
@@ -28,15 +30,22 @@ impl Probe {
     /// Connects and says hello. This and each later step may take up to `patience`.
     pub fn connect(path: &Path, patience: Duration) -> Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-        let mut probe = Self { socket, received: BytesMut::new(), hosts: 0 };
+        let mut probe = Self { socket, received: BytesMut::new(), host: 0, hosts: 0 };
         probe.set_patience(patience)?;
         SocketPath::new(path)
             .and_then(|short| probe.socket.connect(&SockAddr::unix(short.as_path())?))
             .with_context(|| format!("no daemon listens at {}", path.display()))?;
         match probe.ask(Hello { version: VERSION })? {
-            Notice::Welcome(welcome) => Ok(Self { hosts: welcome.hosts, ..probe }),
+            Notice::Welcome(welcome) => {
+                Ok(Self { host: welcome.host, hosts: welcome.hosts, ..probe })
+            }
             other => unexpected(other),
         }
+    }
+
+    /// The daemon's host.
+    pub fn host(&self) -> HostId {
+        self.host
     }
 
     /// The size of the cluster.
@@ -58,6 +67,14 @@ impl Probe {
         }
     }
 
+    /// Looks into the daemon's own host.
+    pub fn inspect(&mut self, question: Question) -> Result<Report> {
+        match self.ask(Inspect { tag: 1, host: self.host, question })? {
+            Notice::Inspected(Inspected { report: Some(report), .. }) => Ok(report),
+            other => unexpected(other),
+        }
+    }
+
     /// What became of a transaction.
     pub fn outcome(&mut self, txn: TxnId) -> Result<Outcome> {
         match self.ask(AskOutcome { tag: 1, txn })? {
@@ -74,9 +91,14 @@ impl Probe {
 
     /// Sends a request.
     pub fn send(&mut self, request: impl Into<Request>) -> Result<()> {
-        let mut frame = BytesMut::new();
-        request.into().write(&mut frame);
-        self.send_bytes(&frame)
+        self.send_all([request.into()])
+    }
+
+    /// Sends requests in one write.
+    pub fn send_all(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<()> {
+        let mut frames = BytesMut::new();
+        requests.into_iter().for_each(|request| request.write(&mut frames));
+        self.send_bytes(&frames)
     }
 
     /// Sends anything.

@@ -8,7 +8,7 @@ use amalgam::{
 };
 use amalgam_wire::{
     Answer, TxnId,
-    deadlock::{Inspect, ToDetector},
+    inspect::{Inspect, Question},
     local::{AskOutcome, AskStatus, Begin, Call, Cancel, Commit, Invoke, Notice, Reply, Request},
 };
 use bytes::Bytes;
@@ -90,9 +90,17 @@ fn own(rng: &mut SmallRng, current: &mut TxnId, notice: Notice) -> Option<Reques
         1 => AskOutcome { tag, txn: TxnId { birth: rng.random_range(0..HOSTS), ..txn } }.into(),
         2 => AskStatus { tag }.into(),
         3 => {
-            let inspect =
-                Inspect { host: rng.random_range(0..HOSTS), waits: true, deadlocks: true };
-            ToDetector { kind: Some(inspect.into()) }.into()
+            let (busiest_locks, deadlocks, streams) = (rng.random(), true, true);
+            let about = vec![txn];
+            let question = Question {
+                oldest: 2,
+                about,
+                busiest_locks,
+                deadlocks,
+                streams,
+                ..Default::default()
+            };
+            Inspect { tag, host: rng.random_range(0..HOSTS), question }.into()
         }
         4..11 => Commit { tag, txn }.into(),
         _ => call(rng, tag, txn, None),

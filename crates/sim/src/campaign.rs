@@ -14,7 +14,7 @@ use crate::{Counters, Judge, Report, Violation, run};
 pub const RARE_PATHS: &[&str] = &[
     "aborts_deadlock",
     "aborts_failure",
-    "aborts_learned_by_asking",
+    "aborted_on_asking",
     "aborts_overload",
     "aborts_requested",
     "aborts_timeout",

@@ -3,8 +3,10 @@
 
 mod abort;
 pub mod frame;
+mod histogram;
 mod id;
 mod token;
+mod words;
 
 pub use id::ParseIdError;
 pub use token::{Secret, Token};
@@ -40,6 +42,10 @@ macro_rules! generated {
 }
 
 generated!(txn);
+generated!(
+    /// What an operator sees.
+    pub inspect
+);
 generated!(
     /// Between a process and its host's daemon.
     pub local: request_frame::Request, notice_frame::Notice

@@ -9,9 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
-    deadlock::{
-        Accusation, AskActive, AskStands, Check, Checked, Deadlock, FromDetector, Testimony,
-    },
+    deadlock::{Accusation, AskActive, AskStands, Check, Checked, FromDetector, Testimony},
+    inspect::Deadlock,
 };
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};

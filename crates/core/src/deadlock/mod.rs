@@ -22,10 +22,8 @@ mod suspects;
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
-    deadlock::{
-        DetectorMessage, FromDetector, Inspect, Inspection, Letter, Report, Sighting, ToDetector,
-        letter::Kind, to_detector,
-    },
+    deadlock::{DetectorMessage, Letter, Report, Sighting, ToDetector, letter::Kind, to_detector},
+    inspect::{self, Question},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -84,7 +82,7 @@ impl Detector {
         self.post.hosts = hosts;
     }
 
-    /// Takes a local process's report, answer or question.
+    /// Takes a local process's report or answer.
     pub fn handle_request(
         &mut self,
         now: Time,
@@ -100,9 +98,6 @@ impl Detector {
             }
             Some(to_detector::Kind::Checked(checked)) => {
                 self.confirmations.handle_checked(session, checked, &mut self.post);
-            }
-            Some(to_detector::Kind::Inspect(inspect)) => {
-                self.post.send(inspect.host, self.reporter(session), inspect);
             }
             None => {}
         }
@@ -217,24 +212,13 @@ impl Detector {
             Kind::Testimony(testimony) => {
                 confirmations.handle_testimony(now, topic, testimony, txns, out);
             }
-            Kind::Inspect(inspect) => {
-                let inspection = self.inspect(now, inspect);
-                self.post.send(from, topic, inspection);
-            }
-            Kind::Inspection(inspection) => {
-                out.notify(self.session(topic), FromDetector { kind: Some(inspection.into()) });
-            }
         }
     }
 
-    fn inspect(&self, now: Time, inspect: Inspect) -> Inspection {
-        let mut inspection = Inspection { host: self.host, ..Inspection::default() };
-        if inspect.waits {
-            self.queues.list(&mut inspection);
+    pub(crate) fn inspect(&self, now: Time, question: &Question, report: &mut inspect::Report) {
+        self.queues.inspect(now, question, report);
+        if question.deadlocks {
+            report.deadlocks = self.confirmations.recent(now);
         }
-        if inspect.deadlocks {
-            inspection.deadlocks = self.confirmations.recent(now);
-        }
-        inspection
     }
 }

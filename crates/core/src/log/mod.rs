@@ -243,7 +243,7 @@ impl SharedLog {
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
         match reply.0 {
             _ if self.stopped => {}
-            Ok(Done::Forced { offset }) => self.handle_forced(now, offset),
+            Ok(Done::Forced { offset }) => self.handle_forced(now, offset, out),
             Ok(Done::Read { token, oldest_segment, frames }) => {
                 let read = self.reading.iter().position(|&segment| segment == oldest_segment);
                 self.reading.swap_remove(read.expect("the read was asked for"));
@@ -264,10 +264,11 @@ impl SharedLog {
         }
     }
 
-    fn handle_forced(&mut self, now: Time, offset: u32) {
+    fn handle_forced(&mut self, now: Time, offset: u32, out: &mut Outbox) {
         let force = self.forcing.iter_mut().find(|force| force.start.offset == offset);
         let force = force.expect("the force was under way");
         force.is_done = true;
+        out.fsync_times.record(now.since(force.started_at));
         self.pace.note_end(now.since(force.started_at));
         while let Some(forced) = self.forcing.pop_front_if(|force| force.is_done) {
             self.durable = forced.next;

@@ -11,6 +11,7 @@ mod consensus;
 mod directory;
 mod disk;
 mod group;
+mod inspect;
 mod parts;
 mod rosters;
 mod store;
@@ -27,6 +28,7 @@ use amalgam_wire::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub use self::rosters::Report;
+pub use self::inspect::Examined;
 use self::{
     cleaner::Cleaner,
     directory::Directory,

@@ -14,7 +14,7 @@ use super::{
     Manager,
     branch::{Asking, Branch, Call, Callee, Phase, Records},
 };
-use crate::{SessionId, context::Context, servers::ServerId};
+use crate::{SessionId, Time, context::Context, servers::ServerId};
 
 /// Delayed servers only clean up, so they do not wait for ever on a host that is down.
 const LINGERING_TIME: Duration = Duration::from_secs(2);
@@ -79,6 +79,7 @@ impl Manager {
         self.abort_calls(cx, std::mem::take(&mut branch.calls), &abort);
         if branch.is_root() {
             cx.out.count(aborts_counter(abort.reason()));
+            log_abort(txn, &abort);
             self.retries.note_abort(cx.now, branch.age, branch.lane, &abort);
         }
         branch.tell_owner(cx, Outcome::Aborted, Some(&abort));
@@ -114,6 +115,9 @@ impl Manager {
         let delayed = branch.delayed && may_linger;
         if branch.is_root() {
             cx.out.count("commits");
+            let took = cx.now.since(Time(branch.age));
+            cx.out.commit_times.record(took);
+            tracing::debug!(%txn, took_us = took.as_micros() as u64, "committed");
             self.retries.note_commit(cx.now, branch.lane);
         }
         branch.log_end(cx, true);
@@ -218,6 +222,19 @@ impl Branch {
             self.release(cx, member, end);
         }
         self.members.retain(|member| !now(member.style));
+    }
+}
+
+/// Each line of code has a ration of its own, so a storm of overload hides no deadlock.
+fn log_abort(txn: TxnId, abort: &Abort) {
+    let (reason, detail) = (abort.reason().word(), abort.detail.as_str());
+    match abort.reason() {
+        Reason::Requested | Reason::Vetoed => tracing::debug!(%txn, reason, detail, "aborted"),
+        Reason::Deadlock => {
+            let cycle = || abort.cycle.iter().map(|wait| wait.waiter).take(16).collect::<Vec<_>>();
+            tracing::info!(%txn, reason, detail, cycle = ?cycle(), "aborted");
+        }
+        _ => tracing::info!(%txn, reason, detail, "aborted"),
     }
 }
 

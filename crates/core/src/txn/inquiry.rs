@@ -157,7 +157,7 @@ impl Manager {
             // A commit is forgotten only when nobody can be in doubt about it, and a branch that
             // was never asked to vote has no part in one.
             _ => {
-                cx.out.count("aborts_learned_by_asking");
+                cx.out.count("aborted_on_asking");
                 self.abort_branch(cx, txn, Abort::new(Reason::Failure, "it had already ended"));
             }
         }

@@ -19,6 +19,7 @@ mod handover;
 mod heir;
 mod hurry;
 mod inquiry;
+mod inspect;
 mod lobby;
 mod owner;
 mod pressed;
@@ -103,6 +104,7 @@ impl Manager {
         if !self.has_opened() {
             self.recover(cx);
         }
+        tracing::info!(term, "open");
         (self.term, self.last_txn) = (term, 0);
         self.forgetter.schedule(cx);
         self.answer_questions(cx, cx.config.host);
@@ -110,6 +112,7 @@ impl Manager {
 
     /// The guardians now answer "aborted" for whatever this host has not proposed.
     pub fn handle_deposed(&mut self, cx: &mut Context) {
+        tracing::warn!("no longer leads its group");
         let abort = Abort::new(Reason::Failure, "its birth host lost the lead of its group");
         for txn in self.select(Branch::is_root) {
             self.fail(cx, txn, abort.clone());
@@ -170,6 +173,7 @@ impl Manager {
             let abort = call::lost_its_part(cx.config.host);
             cx.send(txn.birth, amalgam_wire::peer::Abort { txn, abort });
             cx.out.count("recovered_in_doubt");
+            tracing::info!(%txn, "found in doubt in the log");
         }
     }
 

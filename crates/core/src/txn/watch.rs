@@ -149,6 +149,9 @@ impl Branch {
         if is_due {
             self.inquiry.at = cx.now;
             self.inquiry.unanswered = self.inquiry.unanswered.saturating_add(1);
+            if self.promised && self.inquiry.unanswered == UNANSWERED_MAX {
+                tracing::warn!(txn = %self.txn, "in doubt, and its birth group does not answer");
+            }
         }
         is_due
     }
@@ -156,6 +159,9 @@ impl Branch {
     fn give_up_on_decision_if_due(&mut self, cx: &mut Context) {
         let is_open = cx.replicas.standing() == Standing::Open;
         if cx.now.since(self.since) >= if is_open { UNDECIDED_AFTER_MAX } else { UNDECIDED_AFTER } {
+            if self.owner().is_some() {
+                tracing::warn!(txn = %self.txn, "its decision has not reached a majority");
+            }
             self.tell_owner(cx, Outcome::Undecided, None);
         }
     }

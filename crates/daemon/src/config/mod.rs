@@ -30,6 +30,7 @@ pub struct HostConfig {
     /// Where local processes connect.
     pub socket: PathBuf,
     pub(crate) listen: SocketAddr,
+    pub(crate) metrics: Option<SocketAddr>,
     pub(crate) tls: TlsFiles,
     pub(crate) settings: Settings,
 }
@@ -42,6 +43,7 @@ struct ConfigFile {
     log: PathBuf,
     socket: PathBuf,
     listen: Option<SocketAddr>,
+    metrics: Option<SocketAddr>,
     tls: TlsFiles,
     #[serde(default)]
     settings: Settings,
@@ -72,6 +74,7 @@ impl HostConfig {
             log: base.join(file.log),
             socket: base.join(file.socket),
             listen: file.listen.unwrap_or(cluster.hosts[host as usize].address),
+            metrics: file.metrics,
             tls: TlsFiles {
                 authority: base.join(file.tls.authority),
                 certificate: base.join(file.tls.certificate),

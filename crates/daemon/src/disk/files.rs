@@ -45,7 +45,7 @@ impl Files {
     }
 
     fn path(&self, file: u64) -> PathBuf {
-        self.directory.join(format!("{file:08}.segment"))
+        path(&self.directory, file)
     }
 
     fn handles(&self) -> MutexGuard<'_, Handles> {
@@ -87,16 +87,7 @@ impl Files {
 
 impl Storage for Files {
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.directory)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            let number = name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse().ok());
-            if let Some(number) = number {
-                files.push((number, entry.metadata()?.len()));
-            }
-        }
-        files.sort_unstable();
+        let files = list(&self.directory)?;
         // A run that was killed may have left a name that is not yet durable.
         self.sync_directory()?;
         Ok(files)
@@ -141,6 +132,24 @@ impl Storage for Files {
     fn sync(&mut self, file: u64) -> io::Result<()> {
         self.handle(file)?.sync_data()
     }
+}
+
+pub(crate) fn path(directory: &Path, file: u64) -> PathBuf {
+    directory.join(format!("{file:08}.segment"))
+}
+
+pub(crate) fn list(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse().ok());
+        if let Some(number) = number {
+            files.push((number, entry.metadata()?.len()));
+        }
+    }
+    files.sort_unstable();
+    Ok(files)
 }
 
 /// Writes real zeros. Space that is only reserved costs a journal commit at each first write to it.

@@ -23,6 +23,7 @@ use amalgam_core::{
 };
 use anyhow::{Context, Result, bail};
 pub use files::Files;
+pub(crate) use files::{list, path};
 use mio::Waker;
 
 use self::ring::Ring;

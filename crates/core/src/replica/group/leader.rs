@@ -112,7 +112,7 @@ impl Group {
 
     /// It leads and waits for something, and too few followers answer.
     pub(super) fn has_lost_majority(&self) -> bool {
-        let answering = self.others().filter(|&seat| self.silences(seat) < SILENCES_UNTIL_LOST);
+        let answering = self.others().filter(|&seat| !self.is_silent(seat));
         answering.count() + 1 < self.majority() && self.reached_by_majority() != self.asked()
     }
 
@@ -192,6 +192,10 @@ impl Group {
         if let Some(leader) = &mut self.leader {
             leader.followers[seat].absence = Duration::ZERO;
         }
+    }
+
+    pub(super) fn is_silent(&self, seat: Seat) -> bool {
+        self.silences(seat) >= SILENCES_UNTIL_LOST
     }
 
     fn silences(&self, seat: Seat) -> u32 {

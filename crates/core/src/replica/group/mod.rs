@@ -13,6 +13,7 @@ mod apprentice;
 mod election;
 mod gate;
 mod holder;
+mod inspect;
 mod leader;
 mod mover;
 mod post;

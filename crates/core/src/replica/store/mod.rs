@@ -22,7 +22,7 @@ use amalgam_wire::{
 use prost::Message;
 
 use self::index::Index;
-pub use self::recovery::{init, join, recover};
+pub use self::recovery::{init, join, recover, replay};
 use super::{disk::Disk, parts::Whole};
 use crate::{Fatal, Time, ledger::Ledger, log::Location};
 

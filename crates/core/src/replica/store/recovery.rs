@@ -89,7 +89,7 @@ fn erase(
 }
 
 /// None if the disk is empty.
-fn replay(config: &Config, storage: &mut impl Storage) -> Result<Option<Recovered>, Fatal> {
+pub fn replay(config: &Config, storage: &mut impl Storage) -> Result<Option<Recovered>, Fatal> {
     let (mut replays, mut directory) = (BTreeMap::new(), Directory::new(config));
     let (mut last, mut result) = (None, Ok(()));
     let (log, condition) = SharedLog::recover(config, storage, |location, frame| {

@@ -1,16 +1,16 @@
 //! This host's copy of the queues that its servers have reported.
 
+mod inspect;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
     deadlock::{
-        Claim, Inspection, Open, Queue, QueueId, QueueRead, ReadQueue, Report, Sighting, Standing,
-        change::Kind,
+        Claim, Open, Queue, QueueId, QueueRead, ReadQueue, Report, Sighting, Standing, change::Kind,
     },
 };
 use bytes::Bytes;
-use prost::Message as _;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -22,7 +22,6 @@ use crate::{Outbox, Time};
 /// Queues and claims together. A queue of this length still fits in a frame.
 const ENTRIES_MAX: usize = 1 << 17;
 const KEY_BYTES_MAX: usize = 256;
-const INSPECTION_BYTES_MAX: usize = 4 << 20;
 
 /// How much of a queue a quick search is shown.
 const EXCERPT_HOLDERS_MAX: usize = 32;
@@ -55,7 +54,8 @@ struct QueueCopy {
     key: Bytes,
     pool: bool,
     claims: BTreeMap<Place, Claim>,
-    places: FxHashMap<u64, Place>,
+    /// Of each claim, and since when it has had it.
+    places: FxHashMap<u64, (Place, Time)>,
     opened: Time,
     /// When a wait last began or was granted, and when one was last granted.
     changed: Time,
@@ -186,19 +186,6 @@ impl Queues {
         QueueRead { id, queue: Some(copy.with_claims(id, copy.claims.values())), forerunner }
     }
 
-    pub fn list(&self, inspection: &mut Inspection) {
-        let mut bytes = 0;
-        for (&id, copy) in &self.copies {
-            let queue = copy.with_claims(id, copy.claims.values());
-            bytes += queue.encoded_len();
-            if bytes > INSPECTION_BYTES_MAX {
-                inspection.truncated = true;
-                return;
-            }
-            inspection.queues.push(queue);
-        }
-    }
-
     fn open(&mut self, now: Time, id: QueueId, server: &str, Open { key, pool }: Open) {
         self.close(id);
         let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
@@ -219,7 +206,7 @@ impl Queues {
         let was_known = self.remove(queue, claim.id);
         let (copy, place) = (self.copies.get_mut(&queue)?, place_of(claim));
         copy.claims.insert(place, claim);
-        copy.places.insert(claim.id, place);
+        copy.places.insert(claim.id, (place, now));
         self.claims += 1;
         let id = ClaimId { queue, place };
         copy.changed = now;
@@ -235,7 +222,7 @@ impl Queues {
 
     fn remove(&mut self, queue: QueueId, id: u64) -> bool {
         let Some(copy) = self.copies.get_mut(&queue) else { return false };
-        let claim = copy.places.remove(&id).and_then(|place| copy.claims.remove(&place));
+        let claim = copy.places.remove(&id).and_then(|(place, _)| copy.claims.remove(&place));
         claim.inspect(|&claim| self.unlist(queue, claim)).is_some()
     }
 

@@ -4,7 +4,6 @@ use std::fmt::{self, Write};
 
 use amalgam_wire::TxnId;
 use anyhow::Result;
-use serde::{Serialize, Serializer};
 
 use super::{Deadlock, Wait};
 
@@ -15,16 +14,6 @@ pub enum Format {
     Json,
     /// For Graphviz
     Dot,
-}
-
-/// A transaction, written as people type it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Name(pub TxnId);
-
-impl Serialize for Name {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&self.0)
-    }
 }
 
 impl Format {
@@ -52,19 +41,19 @@ impl Format {
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { waiter, host, server, key, .. } = self;
-        write!(f, "{} waits at host {host}, {}, \"{key}\"", waiter.0, server.escape_debug())?;
-        let names: Vec<_> = self.waits_for.iter().map(|txn| txn.0.to_string()).collect();
+        write!(f, "{} waits at host {host}, {}, \"{key}\"", waiter, server.escape_debug())?;
+        let names: Vec<_> = self.waits_for.iter().map(|txn| txn.to_string()).collect();
         if !names.is_empty() {
             write!(f, " for {}", names.join(if self.pool { " or " } else { " and " }))?;
         }
-        self.behind.map_or(Ok(()), |ahead| write!(f, " behind {}", ahead.0))
+        self.behind.map_or(Ok(()), |ahead| write!(f, " behind {}", ahead))
     }
 }
 
 impl fmt::Display for Deadlock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(victim) = self.cycle.first() else { return Ok(()) };
-        writeln!(f, "{:.1} s ago, {} was aborted:", self.ago_ms as f64 / 1000.0, victim.waiter.0)?;
+        writeln!(f, "{:.1} s ago, {} was aborted:", self.ago_ms as f64 / 1000.0, victim.waiter)?;
         self.cycle.iter().try_for_each(|wait| writeln!(f, "  {wait}"))
     }
 }
@@ -72,17 +61,17 @@ impl fmt::Display for Deadlock {
 /// Victims are red. An arrow is dashed to one of a pool's holders, and dotted to a waiter ahead.
 fn graph<'a>(
     waits: impl Iterator<Item = &'a Wait>,
-    victims: impl Iterator<Item = Name>,
+    victims: impl Iterator<Item = TxnId>,
 ) -> Result<String, fmt::Error> {
     let mut dot = String::from("digraph waits {\n");
     for victim in victims {
-        writeln!(dot, "  \"{}\" [color=red]", victim.0)?;
+        writeln!(dot, "  \"{}\" [color=red]", victim)?;
     }
     for Wait { waiter, host, server, key, waits_for, behind, pool } in waits {
         let label = format!("host {host}, {server}\n{key}");
         let holders = waits_for.iter().map(|txn| (txn, if *pool { "dashed" } else { "solid" }));
         for (txn, style) in holders.chain(behind.iter().map(|txn| (txn, "dotted"))) {
-            writeln!(dot, "  \"{}\" -> \"{}\" [label={label:?}, style={style}]", waiter.0, txn.0)?;
+            writeln!(dot, "  \"{}\" -> \"{}\" [label={label:?}, style={style}]", waiter, txn)?;
         }
     }
     Ok(dot + "}\n")

@@ -1,0 +1,84 @@
+//! The health of each replica group, pieced together from what its members report. No member knows
+//! it alone, since an idle group sends nothing.
+
+use std::collections::BTreeMap;
+
+use amalgam_wire::{HostId, inspect::Replica};
+use serde::Serialize;
+
+use super::{survey::Survey, text};
+
+#[derive(Serialize)]
+pub struct Group {
+    pub group: HostId,
+    pub term: u64,
+    pub leader: Option<HostId>,
+    pub members: Vec<Member>,
+    /// How many more replicas it can lose; below zero it has lost its majority.
+    pub spare: i64,
+}
+
+#[derive(Serialize)]
+pub struct Member {
+    pub host: HostId,
+    /// In entries, as its leader knows it.
+    pub lag: Option<u64>,
+    /// Why it does not count towards a majority.
+    pub trouble: Option<&'static str>,
+}
+
+/// Those of which at least one replica was seen.
+pub fn groups(survey: &Survey) -> BTreeMap<HostId, Group> {
+    let mut seen = BTreeMap::<HostId, BTreeMap<HostId, &Replica>>::new();
+    for (&host, report) in &survey.reports {
+        for replica in &report.replicas {
+            seen.entry(replica.group).or_default().insert(host, replica);
+        }
+    }
+    seen.into_iter()
+        .filter_map(|(id, replicas)| Some((id, Group::of(survey, &replicas)?)))
+        .collect()
+}
+
+impl Group {
+    fn of(survey: &Survey, replicas: &BTreeMap<HostId, &Replica>) -> Option<Self> {
+        let (&host, best) = replicas.iter().max_by_key(|(_, it)| (it.term, it.leads, it.last))?;
+        let member = |&host: &HostId| {
+            let follower = best.followers.iter().find(|follower| follower.host == host);
+            let trouble = match replicas.get(&host) {
+                None if survey.reports.contains_key(&host) => Some("has no replica yet"),
+                None => Some("is down or cut off"),
+                Some(replica) if !replica.caught_up => Some("is at the gate"),
+                _ if follower.is_some_and(|it| it.silent) => Some("does not answer its leader"),
+                _ => None,
+            };
+            Member { host, lag: follower.map(|follower| follower.lag), trouble }
+        };
+        let members: Vec<_> = best.members.iter().map(member).collect();
+        let sound = members.iter().filter(|member| member.trouble.is_none()).count();
+        let spare = sound as i64 - (members.len() / 2 + 1) as i64;
+        let leader = best.leads.then_some(host);
+        Some(Self { group: best.group, term: best.term, leader, members, spare })
+    }
+
+    pub fn troubled(&self) -> impl Iterator<Item = (HostId, &'static str)> {
+        self.members.iter().filter_map(|member| Some((member.host, member.trouble?)))
+    }
+
+    /// One or two replicas never have any to spare, which is no news.
+    pub fn is_at_risk(&self) -> bool {
+        self.spare <= 0 && self.troubled().next().is_some()
+    }
+
+    pub fn troubles(&self) -> String {
+        text::list(self.troubled().map(|(host, trouble)| format!("host {host} {trouble}")))
+    }
+
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    pub fn sound(&self) -> usize {
+        self.members.len() - self.troubled().count()
+    }
+}

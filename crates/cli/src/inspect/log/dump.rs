@@ -1,0 +1,119 @@
+//! `amalgam log dump`: a line for each record, as it lies on the disk. The last entries may not be
+//! committed, and a later one with the same index replaces an earlier one.
+
+use std::io::{self, BufWriter, Write};
+
+use amalgam_core::log::Location;
+use amalgam_wire::{
+    HostId, TxnId,
+    record::{Data, Record},
+    replica::{Batch, Content, Frame},
+};
+use anyhow::Result;
+use prost::{Message, bytes::Bytes};
+use serde_json::{Value, json};
+
+use super::Disk;
+
+const DATA_SHOWN_BYTES: usize = 48;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only the records of this transaction
+    #[arg(long)]
+    txn: Option<TxnId>,
+    /// Only those of this server
+    #[arg(long)]
+    server: Option<String>,
+    /// Only the replica of this host's log
+    #[arg(long)]
+    group: Option<HostId>,
+    #[command(flatten)]
+    disk: Disk,
+}
+
+pub fn run(args: Args) -> Result<bool> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    let mut written = Ok(());
+    let damage = args.disk.config()?.read_log(|location, frame| {
+        if written.is_ok() {
+            written = args.print(location, frame, &mut out);
+        }
+    })?;
+    written.and_then(|()| out.flush())?;
+    damage
+        .as_ref()
+        .inspect(|why| eprintln!("The log is damaged, or is being written, here: {why}"));
+    Ok(damage.is_none())
+}
+
+impl Args {
+    fn print(&self, at: Location, frame: Bytes, out: &mut impl Write) -> io::Result<()> {
+        let Frame { group, content, .. } = Frame::decode(frame)?;
+        let data_max = if self.disk.json { usize::MAX } else { DATA_SHOWN_BYTES };
+        for (kind, mut fields) in items(content, data_max)? {
+            let is_wanted = self.group.is_none_or(|wanted| wanted == group)
+                && self.txn.is_none_or(|txn| fields["txn"] == json!(txn))
+                && self.server.as_ref().is_none_or(|server| fields["server"] == **server);
+            let Some(fields) = fields.as_object_mut().filter(|_| is_wanted) else { continue };
+            fields.retain(|_, value| !value.is_null());
+            if self.disk.json {
+                let place = json!({ "segment": at.segment, "offset": at.offset, "group": group });
+                writeln!(out, "{}", json!({ "at": place, "kind": kind, "fields": fields }))?;
+            } else {
+                write!(out, "{}:{:<8} group {group:<3} {kind:<9}", at.segment, at.offset)?;
+                fields.iter().try_for_each(|(name, value)| write!(out, " {name}={value}"))?;
+                writeln!(out)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+type Item = (&'static str, Value);
+
+fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
+    Ok(match content {
+        Some(Content::Entry(numbered)) => {
+            let (index, entry) = (numbered.index, numbered.entry);
+            let records =
+                Batch::decode(entry.batch)?.records.into_iter().filter_map(|it| it.record);
+            let mut items: Vec<_> = records.map(|record| item(record, data_max)).collect();
+            if items.is_empty() {
+                items.push(("term", json!({})));
+            }
+            items
+                .iter_mut()
+                .for_each(|it| it.1["entry"] = format!("{}/{index}", entry.term).into());
+            items
+        }
+        Some(Content::Copies(it)) => {
+            it.records.iter().map(|it| ("copy", data(it, data_max))).collect()
+        }
+        Some(Content::Promises(it)) => {
+            let fields =
+                json!({ "term": it.term, "members": it.members, "rebuilding": it.rebuilding });
+            vec![("promises", fields)]
+        }
+        Some(Content::Part(part)) => vec![("snapshot", json!({ "offset": part.offset }))],
+        None => vec![("unknown", json!({}))],
+    })
+}
+
+fn item(record: Record, data_max: usize) -> Item {
+    match record {
+        Record::Data(it) => ("data", data(&it, data_max)),
+        Record::Tail(it) => ("tail", json!({ "server": it.server, "lsn": it.lsn })),
+        Record::Prepared(it) => ("prepared", json!({ "txn": it.txn })),
+        Record::Decided(it) => ("decided", json!({ "txn": it.txn })),
+        Record::Ended(it) => ("ended", json!({ "txn": it.txn, "committed": it.committed })),
+        other => ("note", json!({ "record": format!("{other:?}") })),
+    }
+}
+
+fn data(record: &Data, data_max: usize) -> Value {
+    let Data { server, lsn, txn, data, void } = record;
+    let shown = data[..data.len().min(data_max)].escape_ascii().to_string();
+    let void = void.then_some(true);
+    json!({ "server": server, "lsn": lsn, "txn": txn, "void": void, "bytes": data.len(), "value": shown })
+}

@@ -1,0 +1,62 @@
+//! `amalgam outcome`
+
+use std::time::Duration;
+
+use amalgam_daemon::Probe;
+use amalgam_wire::{HostId, Outcome, TxnId};
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use super::{Daemons, text};
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Longer than a takeover may last.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(6);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The transaction's id, such as 3.1.207
+    txn: TxnId,
+    /// The host of this machine that asks the birth group [default: the first that answers]
+    #[arg(long)]
+    host: Option<HostId>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    daemons: Daemons,
+}
+
+pub fn run(args: Args) -> Result<bool> {
+    let outcome = ask(&args.daemons, args.host, args.txn)?;
+    if args.json {
+        let word = words(outcome).split([',', ':']).next();
+        text::print_json(&json!({ "txn": args.txn, "outcome": word }))?;
+    } else {
+        text::print(words(outcome))?;
+    }
+    Ok(matches!(outcome, Outcome::Committed | Outcome::Aborted))
+}
+
+pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<Outcome> {
+    let mut sockets = daemons.sockets()?;
+    sockets.retain(|(local, _)| host.zip(*local).is_none_or(|(wanted, local)| wanted == local));
+    let mut probe = sockets
+        .iter()
+        .find_map(|(_, socket)| Probe::connect(socket, CONNECT_PATIENCE).ok())
+        .context("no daemon answers")?;
+    probe.set_patience(ANSWER_PATIENCE)?;
+    probe.outcome(txn)
+}
+
+pub fn words(outcome: Outcome) -> &'static str {
+    match outcome {
+        Outcome::Committed => "committed",
+        Outcome::Aborted => "aborted, or changed nothing",
+        Outcome::Undecided => {
+            "undecided: it is still running, or its birth host's replicas cannot be reached"
+        }
+        Outcome::Forgotten => "forgotten: it ended too long ago to tell",
+    }
+}

@@ -1,0 +1,225 @@
+//! `amalgam status`
+
+use std::{cmp::Reverse, collections::BTreeMap, fmt::Write};
+
+use amalgam_wire::{
+    HostId,
+    inspect::{Question, Report, Summary},
+};
+use anyhow::Result;
+use serde::Serialize;
+
+use super::{
+    groups::{Group, groups},
+    survey::{Reach, Survey},
+    text, txns,
+};
+
+/// No table is longer, unless all is asked for.
+const ROWS_MAX: usize = 20;
+/// Each transaction is in doubt for a moment. Those that stay so are shown, and then are trouble.
+const DOUBT_SHOWN_MS: u64 = 500;
+const DOUBT_LATE_MS: u64 = 5000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show every host, however many there are
+    #[arg(long)]
+    all: bool,
+    /// Print JSON, with every host and its counters
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    reach: Reach,
+}
+
+#[derive(Serialize)]
+struct Status<'a> {
+    seen_from: HostId,
+    hosts: Vec<Host<'a>>,
+    groups: Vec<Group>,
+    in_doubt: Vec<txns::Row>,
+}
+
+#[derive(Serialize)]
+struct Host<'a> {
+    host: HostId,
+    address: Option<String>,
+    state: State,
+    notes: Vec<String>,
+    #[serde(flatten)]
+    summary: Option<&'a Summary>,
+    counters: Option<&'a BTreeMap<String, u64>>,
+}
+
+/// The worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum State {
+    Down,
+    Closed,
+    Open,
+}
+
+pub fn run(args: Args) -> Result<bool> {
+    let (figures, oldest) = (args.json, ROWS_MAX as u32 + 1);
+    let question = Question { figures, oldest, in_doubt: true, locks: true, ..Default::default() };
+    let survey = args.reach.survey(&question)?;
+    let mut status = Status::of(&survey);
+    let members = args.reach.daemons.cluster().map(|cluster| cluster.hosts).unwrap_or_default();
+    for host in &mut status.hosts {
+        host.address = members.get(host.host as usize).map(|member| member.address.to_string());
+    }
+    let is_well = status.hosts.iter().all(|host| host.state == State::Open)
+        && survey.reports.values().all(|report| report.summary.longest_doubt_ms < DOUBT_LATE_MS);
+    if args.json {
+        text::print_json(&status)?;
+    } else {
+        text::print(&status.tables(&survey, if args.all { usize::MAX } else { ROWS_MAX })?)?;
+    }
+    Ok(is_well)
+}
+
+impl<'a> Status<'a> {
+    fn of(survey: &'a Survey) -> Self {
+        let down = survey.missing.iter().map(|(&host, why)| {
+            let (state, notes) = (State::Down, vec![why.clone()]);
+            Host { host, address: None, state, notes, summary: None, counters: None }
+        });
+        let up = survey.reports.iter().map(|(&host, report)| Host::of(host, report));
+        let mut hosts: Vec<_> = up.chain(down).collect();
+        hosts.sort_by_key(|host| host.host);
+        let mut in_doubt = txns::rows(survey);
+        in_doubt.retain(|row| row.in_doubt_ms >= Some(DOUBT_SHOWN_MS));
+        let groups = groups(survey).into_values().collect();
+        Self { seen_from: survey.through, hosts, groups, in_doubt }
+    }
+
+    fn tables(&self, survey: &Survey, rows_max: usize) -> Result<String> {
+        let mut out = self.headline(survey)?;
+        self.hosts_table(rows_max, &mut out)?;
+        self.groups_table(rows_max, &mut out)?;
+        if !self.in_doubt.is_empty() {
+            write!(out, "\n{}", txns::table(&self.in_doubt[..self.in_doubt.len().min(ROWS_MAX)])?)?;
+            writeln!(
+                out,
+                "`amalgam txn ID` tells more of one, and `amalgam txns --in-doubt` lists them."
+            )?;
+        }
+        Ok(out)
+    }
+
+    fn headline(&self, survey: &Survey) -> Result<String> {
+        let count = |state| self.hosts.iter().filter(|host| host.state == state).count();
+        let states = [(State::Open, "open"), (State::Closed, "closed"), (State::Down, "down")];
+        let states = states.into_iter().filter(|&(state, _)| count(state) > 0);
+        let states = text::list(states.map(|(state, word)| format!("{} {word}", count(state))));
+        let mut out = format!("Hosts:\t{states}, as seen from host {}\n", self.seen_from);
+
+        let risky = || self.groups.iter().filter(|group| group.is_at_risk());
+        let lost = risky().filter(|group| group.spare < 0).count();
+        let is_seen = |host: &&Host| self.group(host.host).is_some();
+        let groups = [
+            (self.groups.len() - risky().count(), "sound"),
+            (risky().count() - lost, "one failure from losing their majority"),
+            (lost, "without a majority"),
+            (self.hosts.len() - self.hosts.iter().filter(is_seen).count(), "out of sight"),
+        ];
+        let groups = groups.into_iter().filter(|(count, _)| *count > 0);
+        writeln!(
+            out,
+            "Groups:\t{}",
+            text::list(groups.map(|(count, it)| format!("{count} {it}")))
+        )?;
+        let summaries = || survey.reports.values().map(|report| &report.summary);
+        let sum = |figure: fn(&Summary) -> u64| summaries().map(figure).sum::<u64>();
+        let (all, doubts) = (sum(|it| it.transactions), sum(|it| it.in_doubt));
+        let waits = sum(|it| it.waits);
+        writeln!(out, "Work:\t{all} branches, {doubts} in doubt, {waits} waits for locks")?;
+        out.extend(survey.doubt_of_itself().map(|doubt| doubt + "\n"));
+        Ok(out)
+    }
+
+    /// A large fleet shows only its troubled hosts.
+    fn hosts_table(&self, rows_max: usize, out: &mut String) -> Result<()> {
+        let mut hosts: Vec<_> = self.hosts.iter().collect();
+        hosts.sort_by_key(|host| (host.state, Reverse(host.notes.len())));
+        let troubled = hosts.iter().filter(|host| !host.notes.is_empty()).count();
+        let shown = if hosts.len() <= rows_max { hosts.len() } else { troubled.min(rows_max) };
+        if shown > 0 {
+            let columns = "HOST\tADDRESS\tSTATE\tLEADER\tGUARDIANS (LAG)\tSERVERS\tBRANCHES\tWAITS";
+            writeln!(out, "\n{columns}\tNOTE")?;
+        }
+        for Host { host, address, state, notes, summary, .. } in &hosts[..shown] {
+            let group = self.group(*host);
+            let leader = group.and_then(|it| it.leader).map_or("-".into(), |it| it.to_string());
+            let guardians = group.iter().flat_map(|group| group.members.iter().skip(1));
+            let guardians = text::list(guardians.map(|member| match member.lag {
+                Some(lag) => format!("{} ({lag})", member.host),
+                None => member.host.to_string(),
+            }));
+            let figures = summary.map_or("-\t-\t-".into(), |it| {
+                format!("{}\t{}\t{}", it.servers.len(), it.transactions, it.waits)
+            });
+            let (address, state) = (address.as_deref().unwrap_or("-"), format!("{state:?}"));
+            let (state, notes) = (state.to_lowercase(), notes.join("; "));
+            writeln!(out, "{host}\t{address}\t{state}\t{leader}\t{guardians}\t{figures}\t{notes}")?;
+        }
+        if troubled > shown {
+            let rest = text::hosts(hosts[shown..troubled].iter().map(|host| host.host));
+            writeln!(out, "Also troubled: {rest}.")?;
+        }
+        if shown < hosts.len() {
+            writeln!(out, "--all shows every host.")?;
+        }
+        Ok(())
+    }
+
+    fn groups_table(&self, rows_max: usize, out: &mut String) -> Result<()> {
+        let mut risky: Vec<_> = self.groups.iter().filter(|group| group.is_at_risk()).collect();
+        risky.sort_by_key(|group| group.spare);
+        if !risky.is_empty() {
+            writeln!(out, "\nGROUP\tREPLICAS\tMAJORITY\tWHY")?;
+        }
+        for group in risky.iter().take(rows_max) {
+            let majority = if group.spare < 0 { "lost" } else { "none to spare" };
+            let (id, sound, all) = (group.group, group.sound(), group.members.len());
+            writeln!(out, "{id}\t{sound} of {all}\t{majority}\t{}", group.troubles())?;
+        }
+        if risky.len() > rows_max {
+            writeln!(out, "and {} more", risky.len() - rows_max)?;
+        }
+        Ok(())
+    }
+
+    fn group(&self, host: HostId) -> Option<&Group> {
+        self.groups.binary_search_by_key(&host, |group| group.group).ok().map(|at| &self.groups[at])
+    }
+}
+
+impl<'a> Host<'a> {
+    fn of(host: HostId, report: &'a Report) -> Self {
+        let summary = &report.summary;
+        let gated = report.replicas.iter().filter(|it| !it.caught_up).map(|it| it.group);
+        let followers = report.replicas.iter().flat_map(|replica| &replica.followers);
+        let silent: Vec<_> = followers.filter(|it| it.silent).map(|it| it.host).collect();
+        let doubt = text::time(summary.longest_doubt_ms);
+        let notes = [
+            (!summary.open, summary.standing.clone()),
+            (!summary.caught_up, format!("at the gate of the groups of {}", text::hosts(gated))),
+            (summary.longest_doubt_ms >= DOUBT_SHOWN_MS, format!("in doubt for {doubt}")),
+            (!silent.is_empty(), format!("no answer from {}", text::hosts(silent))),
+            (summary.disk_full, "its disk is full".into()),
+            (summary.strained && summary.transactions > 0, "short of processor time".into()),
+            (summary.draining, "draining".into()),
+        ];
+        Self {
+            host,
+            address: None,
+            state: if summary.open { State::Open } else { State::Closed },
+            notes: notes.into_iter().filter(|(is_so, _)| *is_so).map(|(_, note)| note).collect(),
+            summary: Some(summary),
+            counters: report.figures.as_ref().map(|figures| &figures.counters),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Lets a process on any host look into every other. Each part of a host describes itself in a
+//! file of this name; this one passes questions on, and joins the descriptions into a report.
+
+use std::collections::BTreeMap;
+
+use amalgam_wire::{
+    HostId,
+    inspect::{Answered, Asked, Figures, Inspect, Inspected, Question, Report, Summary},
+};
+
+use crate::{
+    SessionId, State, Time, context::Context, deadlock::Detector, replica::Standing, txn::Manager,
+};
+
+/// These keep a report inside a frame, and its making short.
+const OLDEST_MAX: u32 = 4096;
+const ABOUT_MAX: usize = 64;
+
+pub(crate) struct Inspector {
+    started: Time,
+    /// Starts at random, so that an answer to an earlier run finds nobody.
+    last_id: u64,
+    /// The id and the tag of each question that is under way.
+    waiting: BTreeMap<(HostId, SessionId), (u64, u64)>,
+}
+
+impl Inspector {
+    pub fn new(now: Time, seed: u64) -> Self {
+        Self { started: now, last_id: seed, waiting: BTreeMap::new() }
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, session: SessionId, inspect: Inspect) {
+        let Inspect { tag, host, mut question } = inspect;
+        match cx.config.placement.state(host) {
+            None => cx.refuse(session, tag, format!("there is no host {host}")),
+            Some(State::Removed) => {
+                cx.notify(session, Inspected { tag, host, report: None, removed: true });
+            }
+            Some(_) => {
+                question.about.truncate(ABOUT_MAX);
+                self.last_id = self.last_id.wrapping_add(1);
+                self.waiting.insert((host, session), (self.last_id, tag));
+                cx.send(host, Asked { id: self.last_id, question });
+            }
+        }
+    }
+
+    pub fn handle_answered(&mut self, cx: &mut Context, host: HostId, answered: Answered) {
+        let asked =
+            self.waiting.extract_if(askers_of(host), |_, (id, _)| *id == answered.id).next();
+        if let Some(((_, session), (_, tag))) = asked {
+            let report = Some(answered.report);
+            cx.notify(session, Inspected { tag, host, report, removed: false });
+        }
+    }
+
+    pub fn handle_link_lost(&mut self, cx: &mut Context, host: HostId) {
+        for ((_, session), (_, tag)) in self.waiting.extract_if(askers_of(host), |_, _| true) {
+            cx.notify(session, Inspected { tag, host, report: None, removed: false });
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.waiting.retain(|&(_, asker), _| asker != session);
+    }
+
+    pub fn answer(&self, cx: &Context, txns: &Manager, waits: &Detector, asked: Asked) -> Answered {
+        let Asked { id, mut question } = asked;
+        question.oldest = question.oldest.min(OLDEST_MAX);
+        question.about.truncate(ABOUT_MAX);
+        let mut report = self.report(cx, &question);
+        cx.replicas.inspect(&question, &mut report);
+        txns.inspect(cx, &question, &mut report);
+        waits.inspect(cx.now, &question, &mut report);
+        Answered { id, report }
+    }
+
+    fn report(&self, cx: &Context, question: &Question) -> Report {
+        let standing = cx.replicas.standing();
+        let servers = cx.servers.iter().filter(|server| server.ready().is_some());
+        let summary = Summary {
+            open: standing == Standing::Open,
+            standing: standing.to_string(),
+            draining: cx.config.placement.state(cx.config.host) == Some(State::Draining),
+            strained: cx.strain.is_high(),
+            uptime_ms: cx.now.millis_since(self.started),
+            servers: servers.map(|server| server.name.clone()).collect(),
+            ..Summary::default()
+        };
+        let figures = question.figures.then(|| Figures {
+            counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
+            commits: cx.out.commit_times.clone(),
+            fsyncs: cx.out.fsync_times.clone(),
+        });
+        Report { summary, figures, ..Report::default() }
+    }
+}
+
+fn askers_of(host: HostId) -> std::ops::RangeInclusive<(HostId, SessionId)> {
+    (host, SessionId(0))..=(host, SessionId(u64::MAX))
+}

@@ -1,0 +1,25 @@
+//! One replica, as an operator sees it.
+
+use amalgam_wire::inspect::{Follower, Replica};
+
+use super::{Disk, Group};
+
+impl Group {
+    pub fn inspect(&self, disk: &Disk) -> Replica {
+        let (members, last) = (&self.store.promises.members, self.node.last().index);
+        let follower = |seat: usize| Follower {
+            host: members[seat],
+            lag: last.saturating_sub(self.node.matched(seat)),
+            silent: self.is_silent(seat),
+        };
+        Replica {
+            group: self.store.group,
+            members: members.clone(),
+            term: self.node.term(),
+            last,
+            caught_up: self.is_caught_up(disk),
+            leads: self.leader.is_some(),
+            followers: self.others().filter(|_| self.leader.is_some()).map(follower).collect(),
+        }
+    }
+}

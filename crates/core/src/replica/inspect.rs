@@ -1,0 +1,81 @@
+//! Replicas and their records, as an operator sees them: in a running host, or on a disk.
+
+use amalgam_wire::{
+    HostId,
+    inspect::{Question, Report, Stream},
+};
+
+use super::{OWN, Replicas, store};
+use crate::{Config, Fatal, ledger::Ledger, log::Storage};
+
+/// What a disk holds of one group.
+#[derive(Debug)]
+pub struct Examined {
+    /// Its ward.
+    pub group: HostId,
+    /// The latest term that this replica knew of.
+    pub term: u64,
+    /// The index of the last entry that it knew to be committed.
+    pub applied: u64,
+    /// The disk was found empty or damaged, and the replica had not caught up since.
+    pub rebuilding: bool,
+    /// The transactions with records and no fate.
+    pub open: usize,
+    /// The records that its servers still need.
+    pub streams: Vec<Stream>,
+}
+
+impl Replicas {
+    /// Checks a disk as a start would, but erases nothing; none if it is empty. A start rewrites the
+    /// end of the log, so a caller that wants no change must drop the writes.
+    pub fn examine(
+        config: &Config,
+        storage: &mut impl Storage,
+    ) -> Result<Option<Vec<Examined>>, Fatal> {
+        let examined = |store: &store::Store| Examined {
+            group: store.group,
+            term: store.promises.term,
+            applied: store.applied.index,
+            rebuilding: store.promises.rebuilding,
+            open: store.ledger.open().len(),
+            streams: streams(&store.ledger),
+        };
+        Ok(store::replay(config, storage)?.map(|(_, stores)| stores.iter().map(examined).collect()))
+    }
+
+    pub(crate) fn inspect(&self, question: &Question, report: &mut Report) {
+        let (disk, summary) = (&self.shared.disk, &mut report.summary);
+        summary.caught_up = self.is_caught_up();
+        summary.disk_full = self.is_short_of_space();
+        summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;
+        summary.live_bytes = self.groups.iter().map(|group| group.store.live_bytes()).sum();
+        report.replicas = self.groups.iter().map(|group| group.inspect(disk)).collect();
+        if question.streams {
+            report.streams = streams(&self.groups[OWN].store.ledger);
+        }
+    }
+}
+
+fn streams(ledger: &Ledger) -> Vec<Stream> {
+    let mut streams: Vec<_> = (ledger.streams().iter())
+        .map(|(server, stream)| Stream {
+            server: server.clone(),
+            tail: stream.tail,
+            next: stream.next,
+            bytes: stream.bytes,
+            kept_bytes: stream.kept_bytes,
+            oldest_open: None,
+        })
+        .collect();
+    let mut lowest = vec![u64::MAX; streams.len()];
+    for (&txn, open) in ledger.open() {
+        for record in &open.records {
+            if let Ok(at) = streams.binary_search_by(|stream| stream.server.cmp(&record.server))
+                && record.lsn < lowest[at]
+            {
+                (lowest[at], streams[at].oldest_open) = (record.lsn, Some(txn));
+            }
+        }
+    }
+    streams
+}

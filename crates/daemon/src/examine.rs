@@ -1,0 +1,93 @@
+//! Reads a host's log as a start would, and changes nothing. Its daemon may be running.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use amalgam_core::{
+    Config, Fatal,
+    log::{Condition, Location, SharedLog, Storage},
+    replica::{Examined, Replicas},
+};
+use anyhow::Result;
+use bytes::Bytes;
+
+use crate::{HostConfig, disk};
+
+/// What a log is like.
+#[derive(Debug)]
+pub enum Finding {
+    /// There is none.
+    Empty,
+    /// Every checksum is right, and every record that a ledger needs is there.
+    Sound(Vec<Examined>),
+    /// It changed while it was read, so its end could not be judged.
+    Moving,
+    /// A daemon would rebuild it, or refuse it.
+    Bad(String),
+}
+
+impl HostConfig {
+    /// Checks the whole log. A running daemon makes its end look damaged, but never twice at the
+    /// same place.
+    pub fn verify_log(&self) -> Result<Finding> {
+        let examine = || match Replicas::examine(&self.core(), &mut ReadOnly(&self.log)) {
+            Ok(groups) => Ok(groups.map_or(Finding::Empty, Finding::Sound)),
+            Err(Fatal::Disk(error)) => Err(anyhow::Error::new(error)),
+            Err(fatal) => Ok(Finding::Bad(fatal.to_string())),
+        };
+        let first = match examine() {
+            Ok(Finding::Bad(why)) => Some(why),
+            Err(_) => None,
+            fine => return fine,
+        };
+        Ok(match examine()? {
+            Finding::Bad(why) if first.as_ref() != Some(&why) => Finding::Moving,
+            second => second,
+        })
+    }
+
+    /// Shows each frame in order, up to the end or to damage, which it returns.
+    pub fn read_log(&self, visit: impl FnMut(Location, Bytes)) -> Result<Option<String>> {
+        Ok(match SharedLog::recover(&self.core(), &mut ReadOnly(&self.log), visit)?.1 {
+            Condition::Damaged(why) => Some(why),
+            Condition::Empty | Condition::Sound => None,
+        })
+    }
+
+    fn core(&self) -> Config {
+        self.settings.core_config(self.host, self.cluster.placement())
+    }
+}
+
+/// Drops the writes with which recovery settles the end of a log.
+struct ReadOnly<'a>(&'a Path);
+
+impl Storage for ReadOnly<'_> {
+    fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
+        if fs::exists(self.0)? { disk::list(self.0) } else { Ok(Vec::new()) }
+    }
+
+    fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        File::open(disk::path(self.0, file))?.read_exact_at(buffer, offset)
+    }
+
+    fn create(&mut self, _: u64, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn write(&mut self, _: u64, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+}

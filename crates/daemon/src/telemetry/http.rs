@@ -1,0 +1,118 @@
+//! `/metrics`, `/healthz` and `/readyz`. The thread that serves them is a client of the event loop
+//! like any other, on the local socket. So an answer shows that the loop turns.
+
+use std::{
+    convert::Infallible,
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::{Arc, Mutex, PoisonError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use amalgam_wire::inspect::{Question, Report};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::{Response, StatusCode, header::CONTENT_TYPE, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use tokio::{runtime, sync::Semaphore, time};
+
+use super::metrics;
+use crate::Probe;
+
+const LOOP_PATIENCE: Duration = Duration::from_secs(2);
+/// However many scrape, the event loop is asked no more often than this.
+const FRESH: Duration = Duration::from_millis(100);
+const CONNECTIONS_MAX: usize = 32;
+const CONNECTION_LIFE: Duration = Duration::from_secs(5);
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+
+pub fn serve(address: SocketAddr, socket: PathBuf) -> Result<()> {
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen for scrapers at {address}"))?;
+    listener.set_nonblocking(true)?;
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let source = Source { socket, probe: None, latest: None };
+    let thread = thread::Builder::new().name("metrics".into());
+    thread.spawn(move || runtime.block_on(accept(listener, Arc::new(Mutex::new(source)))))?;
+    Ok(())
+}
+
+async fn accept(listener: tokio::net::TcpListener, source: Arc<Mutex<Source>>) {
+    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            time::sleep(FRESH).await;
+            continue;
+        };
+        let source = source.clone();
+        let service = service_fn(move |request| {
+            let mut source = source.lock().unwrap_or_else(PoisonError::into_inner);
+            std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &mut source)))
+        });
+        tokio::spawn(async move {
+            let mut http = http1::Builder::new();
+            http.keep_alive(false).max_buf_size(REQUEST_BYTES_MAX);
+            let connection = http.serve_connection(TokioIo::new(stream), service);
+            _ = time::timeout(CONNECTION_LIFE, connection).await;
+            drop(place);
+        });
+    }
+}
+
+fn respond(path: &str, source: &mut Source) -> Response<Full<Bytes>> {
+    let answer: fn(&Report) -> Result<String, String> = match path {
+        "/metrics" => |report| metrics::render(report).map_err(|error| error.to_string()),
+        "/healthz" => |_| Ok("ok\n".into()),
+        "/readyz" => readiness,
+        _ => return text(StatusCode::NOT_FOUND, "try /metrics, /healthz or /readyz\n".into()),
+    };
+    match source.report().as_ref().map_err(String::clone).and_then(answer) {
+        Ok(body) => text(StatusCode::OK, body),
+        Err(why) => text(StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
+    }
+}
+
+fn readiness(Report { summary, .. }: &Report) -> Result<String, String> {
+    match summary {
+        _ if !summary.open => Err(summary.standing.clone()),
+        _ if summary.draining => Err("draining".into()),
+        _ if summary.disk_full => Err("its disk is full".into()),
+        _ => Ok("ready\n".into()),
+    }
+}
+
+fn text(status: StatusCode, body: String) -> Response<Full<Bytes>> {
+    let response = Response::builder().status(status);
+    let response = response.header(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
+    response.body(body.into()).expect("the headers are constant")
+}
+
+struct Source {
+    socket: PathBuf,
+    /// Kept, so that a flood of local connections does not hide itself.
+    probe: Option<Probe>,
+    latest: Option<(Instant, Result<Report, String>)>,
+}
+
+impl Source {
+    fn report(&mut self) -> &Result<Report, String> {
+        let latest =
+            self.latest.take().filter(|(at, _)| at.elapsed() < FRESH).unwrap_or_else(|| {
+                let report = self.ask().map_err(|error| error.to_string());
+                (Instant::now(), report)
+            });
+        &self.latest.insert(latest).1
+    }
+
+    fn ask(&mut self) -> Result<Report> {
+        let connect = || Probe::connect(&self.socket, LOOP_PATIENCE);
+        let mut probe = self.probe.take().map_or_else(connect, Ok)?;
+        let report =
+            probe.inspect(Question { figures: true, streams: true, ..Default::default() })?;
+        self.probe = Some(probe);
+        Ok(report)
+    }
+}

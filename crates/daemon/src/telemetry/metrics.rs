@@ -1,0 +1,186 @@
+//! A host's report, as Prometheus metrics.
+
+use std::fmt;
+
+use amalgam_wire::inspect::{Figures, Histogram, Replica, Report, Stream};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+
+use super::logs;
+
+/// Counters whose names will stay: ours, the metric's, and its help. The others are `events`.
+const COUNTERS: [(&str, &str, &str); 8] = [
+    ("commits", "commits", "Transactions born here that committed"),
+    ("refusals", "refusals", "Transactions and calls that this host turned away"),
+    ("forces", "forces", "Requests to put this host's records on a majority of its replicas"),
+    ("fsyncs", "fsyncs", "Writes that were made durable on this disk"),
+    ("log_bytes", "log_written_bytes", "Written to the shared log"),
+    ("packets", "packets", "Writes to the links to other hosts"),
+    ("takeovers", "takeovers", "Times that this host closed the term of a host that it guards"),
+    ("deadlocks", "deadlocks", "Cycles of waits whose victim was born here"),
+];
+const REASONS: [&str; 6] = ["deadlock", "failure", "overload", "requested", "timeout", "vetoed"];
+
+/// In the text format that every Prometheus reads. The library writes OpenMetrics, which differs in
+/// that it describes a counter under its name without `_total`.
+pub fn render(report: &Report) -> Result<String, fmt::Error> {
+    let mut registry = Registry::with_prefix("amalgam");
+    registry.register_collector(Box::new(Scrape(report.clone())));
+    let mut text = String::new();
+    text::encode_registry(&mut text, &registry)?;
+    let counters =
+        text.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    let renamed = |all: String, name| all.replace(&format!(" {name} "), &format!(" {name}_total "));
+    Ok(counters.fold(text.clone(), renamed))
+}
+
+#[derive(Debug)]
+struct Scrape(Report);
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let Report { summary: host, replicas, streams, figures, .. } = &self.0;
+        let mut page = Page(encoder);
+        let (flag, seconds) = (f64::from, |ms: u64| ms as f64 / 1e3);
+        #[rustfmt::skip]
+        let gauges = [
+            ("open", "Whether this host takes transactions", flag(host.open)),
+            ("draining", "Whether this host is being drained", flag(host.draining)),
+            ("disk_full", "Whether the disk has refused the log more room", flag(host.disk_full)),
+            ("strained", "Whether the event loop is short of processor time", flag(host.strained)),
+            ("uptime_seconds", "Since the daemon started", seconds(host.uptime_ms)),
+            ("servers", "Servers that take calls", host.servers.len() as f64),
+            ("transactions", "Transactions with a branch on this host", host.transactions as f64),
+            ("transactions_in_doubt", "Those that it may not decide", host.in_doubt as f64),
+            ("longest_doubt_seconds", "Of those in doubt now", seconds(host.longest_doubt_ms)),
+            ("lock_waits", "Waits for locks that servers have reported", host.waits as f64),
+            ("longest_lock_wait_seconds", "Of those that wait now", seconds(host.longest_wait_ms)),
+            ("log_size_bytes", "The segments in use", host.log_bytes as f64),
+            ("log_live_bytes", "What the log would take without garbage", host.live_bytes as f64),
+        ];
+        for (name, help, value) in gauges {
+            page.begin(name, help, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        page.gauges(
+            "build_info",
+            "The version",
+            [([("version", env!("CARGO_PKG_VERSION").into())], 1)],
+        )?;
+        page.replicas(replicas)?;
+        page.streams(streams)?;
+        page.counter(
+            "log_lines_dropped",
+            "Lines over their ration or unwritten",
+            logs::lines_dropped(),
+        )?;
+        figures.iter().try_for_each(|figures| page.figures(figures))
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn replicas(&mut self, replicas: &[Replica]) -> fmt::Result {
+        let each = |value: fn(&Replica) -> u64| {
+            replicas.iter().map(move |it| ([("group", it.group.to_string())], value(it)))
+        };
+        self.gauges("group_size", "Its replicas", each(|it| it.members.len() as u64))?;
+        let help = "Whether the replica on this host has passed the gate";
+        self.gauges("replica_caught_up", help, each(|it| it.caught_up.into()))?;
+        self.gauges("replica_leads", "Whether it leads its group", each(|it| it.leads.into()))?;
+
+        let followers = replicas.iter().flat_map(|replica| {
+            replica.followers.iter().map(|it| {
+                ([("group", replica.group.to_string()), ("follower", it.host.to_string())], it)
+            })
+        });
+        let lags = followers.clone().map(|(labels, it)| (labels, it.lag));
+        self.gauges("follower_lag_entries", "Entries that it has not acknowledged", lags)?;
+        let silences = followers.map(|(labels, it)| (labels, it.silent.into()));
+        self.gauges("follower_silent", "Whether it has stopped answering its leader", silences)
+    }
+
+    fn streams(&mut self, streams: &[Stream]) -> fmt::Result {
+        let each = |value: fn(&Stream) -> u64| {
+            streams.iter().map(move |it| ([("server", it.server.clone())], value(it)))
+        };
+        self.gauges("server_log_bytes", "The records that a server needs", each(|it| it.bytes))?;
+        let help = "Their size after its last checkpoint";
+        self.gauges("server_checkpoint_bytes", help, each(|it| it.kept_bytes))
+    }
+
+    fn figures(&mut self, Figures { counters, commits, fsyncs }: &Figures) -> fmt::Result {
+        let help = "From the first try's begin to the commit, of transactions born here";
+        self.histogram("commit_duration_seconds", help, commits)?;
+        self.histogram("fsync_duration_seconds", "How long this disk takes", fsyncs)?;
+
+        let mut rest = counters.clone();
+        for (counter, name, help) in COUNTERS {
+            self.counter(name, help, rest.remove(counter).unwrap_or(0))?;
+        }
+        // A series that appears only with the first abort would hide that one from `rate`.
+        for reason in REASONS {
+            rest.entry(format!("aborts_{reason}")).or_default();
+        }
+        for (name, prefix, label, help) in [
+            ("aborts", "aborts_", "reason", "Transactions born here that aborted"),
+            ("messages", "messages_", "kind", "Sent to other hosts"),
+            ("events", "", "event", "Rarer things, whose names may change between versions"),
+        ] {
+            let mut family = self.begin(name, help, MetricType::Counter)?;
+            for (counter, count) in rest.extract_if(.., |counter, _| counter.starts_with(prefix)) {
+                let labels = [(label, &counter[prefix.len()..])];
+                family
+                    .encode_family(&labels)?
+                    .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin<'s>(
+        &'s mut self,
+        name: &'s str,
+        help: &str,
+        kind: MetricType,
+    ) -> Result<MetricEncoder<'s>, fmt::Error> {
+        self.0.encode_descriptor(name, help, None, kind)
+    }
+
+    fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
+        let mut counter = self.begin(name, help, MetricType::Counter)?;
+        counter.encode_counter::<NoLabelSet, _, u64>(&count, None)
+    }
+
+    fn gauges<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = ([(&'static str, String); N], u64)>,
+    ) -> fmt::Result {
+        let mut family = self.begin(name, help, MetricType::Gauge)?;
+        values
+            .into_iter()
+            .try_for_each(|(labels, it)| family.encode_family(&labels)?.encode_gauge(&it))
+    }
+
+    /// Keeps the limits 1, 2.5 and 5 of each decade: every one is a series for each host.
+    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
+        let (mut buckets, mut counted) = (Vec::new(), 0);
+        for (bucket, limit_us) in Histogram::LIMITS_US.into_iter().enumerate() {
+            if [0, 4, 7].contains(&(bucket % 10)) {
+                let within: u64 = histogram.buckets.iter().take(bucket + 1).sum();
+                buckets.push((limit_us as f64 / 1e6, within - counted));
+                counted = within;
+            }
+        }
+        buckets.push((f64::INFINITY, histogram.count() - counted));
+        let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.count());
+        let mut encoder = self.begin(name, help, MetricType::Histogram)?;
+        encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+}
