@@ -119,10 +119,10 @@ impl Errand<'_> {
             match report {
                 Some(report) => _ = part.reports.insert(host, report),
                 None if removed => {}
-                None => _ = part.missing.insert(host, format!("host {own} cannot reach it")),
+                None => _ = part.missing.insert(host, format!("out of reach from host {own}")),
             }
         }
-        part.missing.extend(awaited.into_iter().map(|host| (host, "it does not answer".into())));
+        part.missing.extend(awaited.into_iter().map(|host| (host, "no answer in time".into())));
         Ok(part)
     }
 

@@ -5,3 +5,5 @@ mod bad_input;
 mod commands;
 mod faults;
 mod fixture;
+mod seeing;
+mod telemetry;

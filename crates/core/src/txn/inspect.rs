@@ -59,7 +59,7 @@ impl Branch {
         });
         let called = self.calls.iter().filter_map(|call| match call.callee {
             Callee::Server(server) => Some(name(server)),
-            Callee::Peer(_) => None,
+            Callee::Peer(_) | Callee::Token(..) => None,
         });
         let recovered = self.role == Role::Recovered;
         let birth = self.txn.birth;
@@ -77,6 +77,7 @@ impl Branch {
             subordinates: subordinates.collect(),
             called_servers: called.collect(),
             called_hosts: self.callees().collect(),
+            tokens: self.calls.iter().filter(|call| matches!(call.callee, Callee::Token(..))).count() as u32,
             proving: self.proofs_pending > 0 || !self.hearings.is_empty(),
             // The latest question may just be under way.
             unanswered: self.inquiry.unanswered > 1,

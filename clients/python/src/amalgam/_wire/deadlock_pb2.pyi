@@ -34,22 +34,18 @@ class Claim(_message.Message):
     def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ...) -> None: ...
 
 class ToDetector(_message.Message):
-    __slots__ = ("report", "checked", "inspect")
+    __slots__ = ("report", "checked")
     REPORT_FIELD_NUMBER: _ClassVar[int]
     CHECKED_FIELD_NUMBER: _ClassVar[int]
-    INSPECT_FIELD_NUMBER: _ClassVar[int]
     report: Report
     checked: Checked
-    inspect: Inspect
-    def __init__(self, report: _Optional[_Union[Report, _Mapping]] = ..., checked: _Optional[_Union[Checked, _Mapping]] = ..., inspect: _Optional[_Union[Inspect, _Mapping]] = ...) -> None: ...
+    def __init__(self, report: _Optional[_Union[Report, _Mapping]] = ..., checked: _Optional[_Union[Checked, _Mapping]] = ...) -> None: ...
 
 class FromDetector(_message.Message):
-    __slots__ = ("check", "inspection")
+    __slots__ = ("check",)
     CHECK_FIELD_NUMBER: _ClassVar[int]
-    INSPECTION_FIELD_NUMBER: _ClassVar[int]
     check: Check
-    inspection: Inspection
-    def __init__(self, check: _Optional[_Union[Check, _Mapping]] = ..., inspection: _Optional[_Union[Inspection, _Mapping]] = ...) -> None: ...
+    def __init__(self, check: _Optional[_Union[Check, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
     __slots__ = ("table", "changes")
@@ -115,36 +111,6 @@ class Checked(_message.Message):
     stands: bool
     def __init__(self, id: _Optional[int] = ..., stands: _Optional[bool] = ...) -> None: ...
 
-class Inspect(_message.Message):
-    __slots__ = ("host", "waits", "deadlocks")
-    HOST_FIELD_NUMBER: _ClassVar[int]
-    WAITS_FIELD_NUMBER: _ClassVar[int]
-    DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
-    host: int
-    waits: bool
-    deadlocks: bool
-    def __init__(self, host: _Optional[int] = ..., waits: _Optional[bool] = ..., deadlocks: _Optional[bool] = ...) -> None: ...
-
-class Inspection(_message.Message):
-    __slots__ = ("host", "queues", "truncated", "deadlocks")
-    HOST_FIELD_NUMBER: _ClassVar[int]
-    QUEUES_FIELD_NUMBER: _ClassVar[int]
-    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
-    DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
-    host: int
-    queues: _containers.RepeatedCompositeFieldContainer[Queue]
-    truncated: bool
-    deadlocks: _containers.RepeatedCompositeFieldContainer[Deadlock]
-    def __init__(self, host: _Optional[int] = ..., queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., truncated: _Optional[bool] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ...) -> None: ...
-
-class Deadlock(_message.Message):
-    __slots__ = ("ago_ms", "cycle")
-    AGO_MS_FIELD_NUMBER: _ClassVar[int]
-    CYCLE_FIELD_NUMBER: _ClassVar[int]
-    ago_ms: int
-    cycle: _containers.RepeatedCompositeFieldContainer[_txn_pb2.Wait]
-    def __init__(self, ago_ms: _Optional[int] = ..., cycle: _Optional[_Iterable[_Union[_txn_pb2.Wait, _Mapping]]] = ...) -> None: ...
-
 class QueueId(_message.Message):
     __slots__ = ("host", "reporter", "table", "queue")
     HOST_FIELD_NUMBER: _ClassVar[int]
@@ -182,7 +148,7 @@ class DetectorMessage(_message.Message):
     def __init__(self, letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ..., sent_us: _Optional[int] = ..., echo_us: _Optional[int] = ...) -> None: ...
 
 class Letter(_message.Message):
-    __slots__ = ("topic", "seek", "sighting", "read_queue", "queue_read", "ask_leads", "leads", "accusation", "ask_active", "ask_stands", "testimony", "inspect", "inspection")
+    __slots__ = ("topic", "seek", "sighting", "read_queue", "queue_read", "ask_leads", "leads", "accusation", "ask_active", "ask_stands", "testimony")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SIGHTING_FIELD_NUMBER: _ClassVar[int]
@@ -194,8 +160,6 @@ class Letter(_message.Message):
     ASK_ACTIVE_FIELD_NUMBER: _ClassVar[int]
     ASK_STANDS_FIELD_NUMBER: _ClassVar[int]
     TESTIMONY_FIELD_NUMBER: _ClassVar[int]
-    INSPECT_FIELD_NUMBER: _ClassVar[int]
-    INSPECTION_FIELD_NUMBER: _ClassVar[int]
     topic: int
     seek: Seek
     sighting: Sighting
@@ -207,9 +171,7 @@ class Letter(_message.Message):
     ask_active: AskActive
     ask_stands: AskStands
     testimony: Testimony
-    inspect: Inspect
-    inspection: Inspection
-    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., read_queue: _Optional[_Union[ReadQueue, _Mapping]] = ..., queue_read: _Optional[_Union[QueueRead, _Mapping]] = ..., ask_leads: _Optional[_Union[AskLeads, _Mapping]] = ..., leads: _Optional[_Union[Leads, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., inspect: _Optional[_Union[Inspect, _Mapping]] = ..., inspection: _Optional[_Union[Inspection, _Mapping]] = ...) -> None: ...
+    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., read_queue: _Optional[_Union[ReadQueue, _Mapping]] = ..., queue_read: _Optional[_Union[QueueRead, _Mapping]] = ..., ask_leads: _Optional[_Union[AskLeads, _Mapping]] = ..., leads: _Optional[_Union[Leads, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ...) -> None: ...
 
 class Seek(_message.Message):
     __slots__ = ("txn", "sweep")

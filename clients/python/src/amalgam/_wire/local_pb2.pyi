@@ -1,4 +1,5 @@
 from amalgam._wire import deadlock_pb2 as _deadlock_pb2
+from amalgam._wire import inspect_pb2 as _inspect_pb2
 from amalgam._wire import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
@@ -9,7 +10,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status", "inspect")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -33,6 +34,7 @@ class RequestFrame(_message.Message):
     MOVE_TAIL_FIELD_NUMBER: _ClassVar[int]
     DEADLOCK_FIELD_NUMBER: _ClassVar[int]
     ASK_STATUS_FIELD_NUMBER: _ClassVar[int]
+    INSPECT_FIELD_NUMBER: _ClassVar[int]
     hello: Hello
     begin: Begin
     call: Call
@@ -56,10 +58,11 @@ class RequestFrame(_message.Message):
     move_tail: MoveTail
     deadlock: _deadlock_pb2.ToDetector
     ask_status: AskStatus
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...) -> None: ...
+    inspect: _inspect_pb2.Inspect
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "issued", "attached", "invoke", "prepare", "end", "bequeath", "forced", "scanned", "checkpoint_wanted", "deadlock", "status")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "issued", "attached", "invoke", "prepare", "end", "bequeath", "forced", "scanned", "checkpoint_wanted", "deadlock", "status", "inspected")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -77,6 +80,7 @@ class NoticeFrame(_message.Message):
     CHECKPOINT_WANTED_FIELD_NUMBER: _ClassVar[int]
     DEADLOCK_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
+    INSPECTED_FIELD_NUMBER: _ClassVar[int]
     welcome: Welcome
     refused: Refused
     begun: Begun
@@ -94,7 +98,8 @@ class NoticeFrame(_message.Message):
     checkpoint_wanted: CheckpointWanted
     deadlock: _deadlock_pb2.FromDetector
     status: Status
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ...) -> None: ...
+    inspected: _inspect_pb2.Inspected
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version",)

@@ -1,0 +1,157 @@
+//! Metrics, health and logs, and readers of them that misbehave.
+
+use std::{
+    fs,
+    io::{self, BufRead, BufReader, PipeReader, Read, Write},
+    net::{SocketAddr, TcpStream},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use amalgam_daemon::setup;
+use amalgam_lab::faults::Fault;
+use amalgam_wire::local::{Attach, Call, Cancel, Commit, Notice};
+use anyhow::{Context, Result, ensure};
+use nix::fcntl::{FcntlArg, fcntl};
+use serde_json::Value;
+
+use crate::fixture::*;
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+/// Host 0's daemon, run by the test with JSON logs into a pipe, and metrics.
+struct Watched {
+    daemon: Child,
+    address: SocketAddr,
+    lines: BufReader<PipeReader>,
+}
+
+impl Watched {
+    fn start(cluster: &Fixture, pipe_is_full: bool) -> Self {
+        let _for_good = cluster.apply(Fault::KillManager, &[0]).unwrap();
+        let (address, config) =
+            (setup::loopback_sites(1).unwrap()[0].address, cluster.layout().config(0));
+        let text = fs::read_to_string(&config).unwrap();
+        fs::write(&config, format!("metrics = \"{address}\"\n{text}")).unwrap();
+        let (reader, mut writer) = io::pipe().unwrap();
+        if pipe_is_full {
+            let room = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
+            writer.write_all(&vec![b'\n'; room as usize]).unwrap();
+        }
+        let mut command = Command::new(BINARY);
+        command.args(["daemon", "--log-format", "json"]).arg(config).stderr(writer);
+        let watched =
+            Self { daemon: command.spawn().unwrap(), address, lines: BufReader::new(reader) };
+        watched.wait_for("/readyz", "200 OK");
+        watched
+    }
+
+    fn get(&self, path: &str) -> Result<String> {
+        let mut stream = TcpStream::connect(self.address)?;
+        stream.set_read_timeout(Some(LIMIT))?;
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: amalgam\r\n\r\n")?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response)?;
+        Ok(response)
+    }
+
+    #[track_caller]
+    fn wait_for(&self, path: &str, part: &str) -> String {
+        eventually(|| {
+            let response = self.get(path)?;
+            ensure!(response.contains(part), "{part} is not in {response}");
+            Ok(response.split_once("\r\n\r\n").context("no body")?.1.to_owned())
+        })
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        _ = self.daemon.kill();
+        _ = self.daemon.wait();
+    }
+}
+
+fn value(metrics: &str, name: &str) -> f64 {
+    let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("{name} is not in {metrics}")).parse().unwrap()
+}
+
+#[track_caller]
+fn promtool(args: &str, input: &str) {
+    let mut command = Command::new("promtool");
+    command.current_dir(DEPLOY).args(args.split(' ')).stdin(Stdio::piped());
+    let mut promtool = command.spawn().expect("scripts/test installs promtool");
+    promtool.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    assert!(promtool.wait().unwrap().success(), "promtool {args}");
+}
+
+#[test]
+fn each_alert_is_sound_has_a_test_and_has_a_runbook() {
+    promtool("check rules alerts.yml", "");
+    promtool("test rules alerts-test.yml", "");
+    let read = |file| fs::read_to_string(Path::new(DEPLOY).join(file)).unwrap();
+    for alert in read("alerts.yml").lines().filter_map(|line| line.trim().strip_prefix("- alert: "))
+    {
+        assert_says(read("alerts-test.yml"), alert);
+        assert_says(read("../docs/operating.md"), &format!("### {alert}\n"));
+    }
+}
+
+#[test]
+fn metrics_keep_the_conventions_and_readiness_follows_the_majority() {
+    let cluster = Fixture::plain(2);
+    let watched = Watched::start(&cluster, false);
+    let mut odd = cluster.probe(0);
+    let attached = odd.ask(Attach { tag: 1, name: "a\"b\\c\nd".into(), ..Attach::default() });
+    assert!(matches!(attached, Ok(Notice::Attached(_))));
+    (0..3).for_each(|_| _ = cluster.deposit(0, &[0, 1]));
+
+    let metrics = watched.wait_for("/metrics", "\namalgam_commits_total 3\n");
+    promtool("check metrics", &metrics);
+    assert_eq!(value(&metrics, "amalgam_commit_duration_seconds_bucket{le=\"50.0\"}"), 3.0);
+    assert_eq!(value(&metrics, "amalgam_group_size{group=\"1\"}"), 2.0);
+    let rules = fs::read_to_string(Path::new(DEPLOY).join("alerts.yml")).unwrap();
+    let words = rules.split(|it: char| !it.is_alphanumeric() && it != '_');
+    for name in words.filter(|word| word.starts_with("amalgam_")) {
+        assert_says(&metrics, &format!("\n{name}"));
+    }
+
+    let dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    let mut txn = cluster.begin(0).unwrap();
+    txn.call(0, "billing", "deposit acme 1").unwrap();
+    txn.probe.send(Commit { tag: 3, txn: txn.id }).unwrap();
+    assert_says(watched.wait_for("/readyz", "503 Service"), "majority");
+    watched.wait_for("/healthz", "200 OK");
+    watched.wait_for("/metrics", "amalgam_follower_silent{group=\"0\",follower=\"1\"} 1\n");
+    cluster.heal(dead).unwrap();
+    watched.wait_for("/readyz", "200 OK");
+}
+
+#[test]
+fn a_storm_of_aborts_a_blocked_log_and_stuck_scrapers_hold_up_nothing() {
+    let cluster = Fixture::plain(4);
+    let mut watched = Watched::start(&cluster, true);
+    let scrapers: Vec<_> = (0..100).map(|_| TcpStream::connect(watched.address).unwrap()).collect();
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    let abort = || {
+        let mut txn = cluster.begin(0).unwrap();
+        let call =
+            Call { tag: 2, txn: txn.id, host: 3, service: "billing".into(), ..Call::default() };
+        txn.probe.ask(call).unwrap();
+        txn.probe.send(Cancel { txn: txn.id }).unwrap();
+        txn.id.to_string()
+    };
+    let first = abort();
+    (0..2000).for_each(|_| _ = abort());
+    cluster.deposit(0, &[0]);
+    drop(scrapers);
+
+    let metrics = watched.wait_for("/metrics", "\namalgam_commits_total 1\n");
+    assert!(value(&metrics, "amalgam_aborts_total{reason=\"failure\"}") > 2000.0);
+    assert!(value(&metrics, "amalgam_log_lines_dropped_total") > 0.0);
+    let lines = (&mut watched.lines).lines().map(Result::unwrap).filter(|line| !line.is_empty());
+    let mut events = lines.map(|line| serde_json::from_str::<Value>(&line).unwrap());
+    let event = events.find(|event| event["message"] == "aborted").unwrap();
+    assert_eq!([&event["txn"], &event["reason"]], [&*first, "failure"]);
+}

@@ -1,0 +1,127 @@
+# promtool test rules alerts-test.yml
+# Each alert has a case that must raise it, beside a similar one that must not.
+rule_files: [alerts.yml]
+
+tests:
+  - name: hosts
+    interval: 1m
+    input_series:
+      - { series: 'up{job="amalgam", instance="dead"}', values: 1 0 0 0 }
+      - { series: 'up{job="amalgam", instance="restarted"}', values: 1 1 1 0 }
+      - { series: 'up{job="other", instance="foreign"}', values: 0 0 0 0 }
+      - { series: 'amalgam_open{instance="closed"}', values: 1 0 0 0 }
+      - { series: 'amalgam_open{instance="starting"}', values: 1 0 1 0 }
+      - { series: 'amalgam_disk_full{instance="full"}', values: 0 0 0 1 }
+      - { series: 'amalgam_disk_full{instance="cleaned"}', values: 1 1 1 0 }
+    alert_rule_test:
+      - alertname: AmalgamHostDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: amalgam, instance: dead }
+            exp_annotations: { summary: The daemon at dead does not answer. }
+      - alertname: AmalgamHostClosed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: closed }
+            exp_annotations: { summary: "closed runs, but takes no transactions." }
+      - alertname: AmalgamDiskFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: full }
+            exp_annotations:
+              summary: "The log at full lives on its reserve, and the host refuses new work."
+
+  # Group 0 is whole, 1 has lost a host, 2 has one dead and one at the gate, and 3 has two that are
+  # scraped but cut off. Group 4 has a single replica by design.
+  - name: groups
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_group_size{group="0"}', values: 4x6 }
+      - { series: 'amalgam_group_size{group="1"}', values: 4x6 }
+      - { series: 'amalgam_group_size{group="2"}', values: 4x6 }
+      - { series: 'amalgam_group_size{group="3"}', values: 4x6 }
+      - { series: 'amalgam_group_size{group="4"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="0", instance="a"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="0", instance="b"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="0", instance="c"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="0", instance="d"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="1", instance="a"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="1", instance="b"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="1", instance="c"}', values: 1x6 }
+      - { series: 'amalgam_follower_silent{group="1", follower="9"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="2", instance="a"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="2", instance="b"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="2", instance="c"}', values: 0x6 }
+      - { series: 'amalgam_replica_caught_up{group="3", instance="a"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="3", instance="b"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="3", instance="c"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="3", instance="d"}', values: 1x6 }
+      - { series: 'amalgam_follower_silent{group="3", follower="7"}', values: 1x6 }
+      - { series: 'amalgam_follower_silent{group="3", follower="8"}', values: 1x6 }
+      - { series: 'amalgam_replica_caught_up{group="4", instance="a"}', values: 1x6 }
+    alert_rule_test:
+      - alertname: AmalgamGroupAtRisk
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "1" }
+            exp_annotations: { summary: The log of host 1 is one failure from losing its majority. }
+      - alertname: AmalgamMajorityLost
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "2" }
+            exp_annotations: { summary: The log of host 2 has no majority. }
+          - exp_labels: { severity: critical, group: "3" }
+            exp_annotations: { summary: The log of host 3 has no majority. }
+
+  - name: waits
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_longest_doubt_seconds{instance="stuck"}', values: 0 0 6 }
+      - { series: 'amalgam_longest_doubt_seconds{instance="takeover"}', values: 0 0 1.5 }
+      - { series: 'amalgam_longest_lock_wait_seconds{instance="stuck"}', values: 0 20 80 }
+      - { series: 'amalgam_longest_lock_wait_seconds{instance="once"}', values: 0 0 20 }
+    alert_rule_test:
+      - alertname: AmalgamStuckInDoubt
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: stuck }
+            exp_annotations: { summary: "A transaction is in doubt at stuck, and keeps its locks." }
+      - alertname: AmalgamLongLockWait
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: stuck }
+            exp_annotations: { summary: Waits for locks at stuck last over 10 s. }
+
+  - name: work
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_commits_total{job="slow"}', values: 0+1000x20 }
+      - { series: 'amalgam_aborts_total{job="slow", reason="overload"}', values: 0+100x20 }
+      - { series: 'amalgam_aborts_total{job="slow", reason="deadlock"}', values: 0+10x20 }
+      - { series: 'amalgam_aborts_total{job="slow", reason="requested"}', values: 0+900x20 }
+      - { series: 'amalgam_commit_duration_seconds_bucket{job="slow", le="0.25"}', values: 0+950x20 }
+      - { series: 'amalgam_commit_duration_seconds_bucket{job="slow", le="0.5"}', values: 0+1000x20 }
+      - { series: 'amalgam_commit_duration_seconds_bucket{job="slow", le="+Inf"}', values: 0+1000x20 }
+      - { series: 'amalgam_commit_duration_seconds_bucket{job="fast", le="0.25"}', values: 0+995x20 }
+      - { series: 'amalgam_commit_duration_seconds_bucket{job="fast", le="0.5"}', values: 0+1000x20 }
+      - { series: 'amalgam_commit_duration_seconds_bucket{job="fast", le="+Inf"}', values: 0+1000x20 }
+      - { series: 'amalgam_server_log_bytes{instance="a", server="hoarder"}', values: 500000000x20 }
+      - { series: 'amalgam_server_checkpoint_bytes{instance="a", server="hoarder"}', values: 1000x20 }
+      - { series: 'amalgam_server_log_bytes{instance="a", server="large"}', values: 500000000x20 }
+      - { series: 'amalgam_server_checkpoint_bytes{instance="a", server="large"}', values: 300000000x20 }
+    alert_rule_test:
+      - alertname: AmalgamManyAborts
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: slow, reason: overload }
+            exp_annotations: { summary: There is more than one abort for overload to 20 commits. }
+      - alertname: AmalgamSlowCommits
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: slow }
+            exp_annotations: { summary: One commit in a hundred takes over 250 ms. }
+      - alertname: AmalgamLogPinned
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, server: hoarder }
+            exp_annotations: { summary: hoarder at a does not checkpoint. }

@@ -1,0 +1,91 @@
+# Prometheus rules for a cluster whose daemons are scraped as the job "amalgam".
+# docs/operating.md has a runbook under each alert's name.
+groups:
+  - name: amalgam
+    rules:
+      # How many more replicas a group can lose, by those that are scraped.
+      - record: group:amalgam_spare_replicas:count
+        expr: >
+          sum by (job, group) (amalgam_replica_caught_up)
+          - floor(max by (job, group) (amalgam_group_size) / 2) - 1
+      # The same, or fewer if its leader misses some of them.
+      - record: group:amalgam_spare_replicas:min
+        expr: >
+          (max by (job, group) (amalgam_group_size) - sum by (job, group) (amalgam_follower_silent)
+            - floor(max by (job, group) (amalgam_group_size) / 2) - 1)
+          < group:amalgam_spare_replicas:count
+          or group:amalgam_spare_replicas:count
+
+      - alert: AmalgamHostDown
+        expr: up{job="amalgam"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The daemon at {{ $labels.instance }} does not answer."
+
+      - alert: AmalgamHostClosed
+        expr: amalgam_open == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but takes no transactions."
+
+      - alert: AmalgamGroupAtRisk
+        expr: >
+          group:amalgam_spare_replicas:min == 0
+          and on (job, group) max by (job, group) (amalgam_group_size) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of host {{ $labels.group }} is one failure from losing its majority."
+
+      - alert: AmalgamMajorityLost
+        expr: group:amalgam_spare_replicas:min < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The log of host {{ $labels.group }} has no majority."
+
+      - alert: AmalgamStuckInDoubt
+        expr: amalgam_longest_doubt_seconds > 5
+        labels: { severity: critical }
+        annotations:
+          summary: "A transaction is in doubt at {{ $labels.instance }}, and keeps its locks."
+
+      - alert: AmalgamLongLockWait
+        expr: amalgam_longest_lock_wait_seconds > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Waits for locks at {{ $labels.instance }} last over 10 s."
+
+      - alert: AmalgamManyAborts
+        expr: >
+          sum by (job, reason) (rate(amalgam_aborts_total{reason=~"deadlock|failure|overload|timeout"}[5m]))
+          > on (job) group_left 0.05 * sum by (job) (rate(amalgam_commits_total[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "There is more than one abort for {{ $labels.reason }} to 20 commits."
+
+      - alert: AmalgamSlowCommits
+        expr: >
+          histogram_quantile(0.99, sum by (job, le) (rate(amalgam_commit_duration_seconds_bucket[5m])))
+          > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One commit in a hundred takes over 250 ms."
+
+      - alert: AmalgamDiskFull
+        expr: amalgam_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The log at {{ $labels.instance }} lives on its reserve, and the host refuses new work."
+
+      - alert: AmalgamLogPinned
+        expr: amalgam_server_log_bytes > 4 * amalgam_server_checkpoint_bytes + 64e6
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.server }} at {{ $labels.instance }} does not checkpoint."
