@@ -24,6 +24,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config
         .bytes(["."])
         .btree_map(["."])
+        // Or every message would be as large as a report.
+        .boxed(".amalgam.inspect.Inspected.report")
+        .boxed(".amalgam.inspect.Answered.report")
         .skip_debug([".amalgam.txn.TxnId"])
         .type_attribute(".amalgam.txn.TxnId", ordered)
         .type_attribute(".amalgam.txn.Stamp", ordered)

@@ -72,7 +72,7 @@ impl Inspector {
         cx.replicas.inspect(&question, &mut report);
         txns.inspect(cx, &question, &mut report);
         waits.inspect(cx.now, &question, &mut report);
-        Answered { id, report }
+        Answered { id, report: report.into() }
     }
 
     fn report(&self, cx: &Context, question: &Question) -> Report {

@@ -31,10 +31,10 @@ pub enum Finding {
 }
 
 impl HostConfig {
-    /// Checks the whole log. A running daemon makes its end look damaged, but never twice at the
+    /// Checks the whole log. A running daemon can make its end look damaged, but never twice at the
     /// same place.
     pub fn verify_log(&self) -> Result<Finding> {
-        let examine = || match Replicas::examine(&self.core(), &mut ReadOnly(&self.log)) {
+        let examine = || match Replicas::examine(&self.core(), &mut ReadOnly::new(&self.log)) {
             Ok(groups) => Ok(groups.map_or(Finding::Empty, Finding::Sound)),
             Err(Fatal::Disk(error)) => Err(anyhow::Error::new(error)),
             Err(fatal) => Ok(Finding::Bad(fatal.to_string())),
@@ -52,7 +52,7 @@ impl HostConfig {
 
     /// Shows each frame in order, up to the end or to damage, which it returns.
     pub fn read_log(&self, visit: impl FnMut(Location, Bytes)) -> Result<Option<String>> {
-        Ok(match SharedLog::recover(&self.core(), &mut ReadOnly(&self.log), visit)?.1 {
+        Ok(match SharedLog::recover(&self.core(), &mut ReadOnly::new(&self.log), visit)?.1 {
             Condition::Damaged(why) => Some(why),
             Condition::Empty | Condition::Sound => None,
         })
@@ -64,15 +64,31 @@ impl HostConfig {
 }
 
 /// Drops the writes with which recovery settles the end of a log.
-struct ReadOnly<'a>(&'a Path);
+struct ReadOnly<'a> {
+    directory: &'a Path,
+    /// Recovery reads the last segment twice running, and must not see it grow in between.
+    latest: (Option<(u64, u64)>, Vec<u8>),
+}
+
+impl<'a> ReadOnly<'a> {
+    fn new(directory: &'a Path) -> Self {
+        Self { directory, latest: Default::default() }
+    }
+}
 
 impl Storage for ReadOnly<'_> {
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
-        if fs::exists(self.0)? { disk::list(self.0) } else { Ok(Vec::new()) }
+        if fs::exists(self.directory)? { disk::list(self.directory) } else { Ok(Vec::new()) }
     }
 
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        File::open(disk::path(self.0, file))?.read_exact_at(buffer, offset)
+        let (place, bytes) = &mut self.latest;
+        if place.replace((file, offset)) != Some((file, offset)) || bytes.len() != buffer.len() {
+            bytes.resize(buffer.len(), 0);
+            File::open(disk::path(self.directory, file))?.read_exact_at(bytes, offset)?;
+        }
+        buffer.copy_from_slice(bytes);
+        Ok(())
     }
 
     fn create(&mut self, _: u64, _: u64) -> io::Result<()> {

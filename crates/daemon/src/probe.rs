@@ -70,7 +70,7 @@ impl Probe {
     /// Looks into the daemon's own host.
     pub fn inspect(&mut self, question: Question) -> Result<Report> {
         match self.ask(Inspect { tag: 1, host: self.host, question })? {
-            Notice::Inspected(Inspected { report: Some(report), .. }) => Ok(report),
+            Notice::Inspected(Inspected { report: Some(report), .. }) => Ok(*report),
             other => unexpected(other),
         }
     }

@@ -117,7 +117,7 @@ impl Errand<'_> {
             };
             awaited.remove(&host);
             match report {
-                Some(report) => _ = part.reports.insert(host, report),
+                Some(report) => _ = part.reports.insert(host, *report),
                 None if removed => {}
                 None => _ = part.missing.insert(host, format!("out of reach from host {own}")),
             }

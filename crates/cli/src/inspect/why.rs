@@ -149,7 +149,8 @@ impl Seen<'_> {
             Some(root) => match root.phase() {
                 Phase::Lingering => "has committed, and delayed servers are about to hear".into(),
                 Phase::Working if root.tokens > 0 => format!(
-"waits on host {birth} for a call by token, which travels by other means, to return"),
+                    "waits on host {birth} for a call by token, which travels by other means, to return"
+                ),
                 Phase::Working if root.called_hosts.is_empty() => format!(
                     "waits for its owner on host {birth}, which has done nothing for {}; it times out in {}",
                     text::time(root.still_ms),

@@ -112,7 +112,7 @@ fn metrics_keep_the_conventions_and_readiness_follows_the_majority() {
     assert_eq!(value(&metrics, "amalgam_commit_duration_seconds_bucket{le=\"50.0\"}"), 3.0);
     assert_eq!(value(&metrics, "amalgam_group_size{group=\"1\"}"), 2.0);
     let rules = fs::read_to_string(Path::new(DEPLOY).join("alerts.yml")).unwrap();
-    let words = rules.split(|it: char| !it.is_alphanumeric() && it != '_');
+    let words = rules.split(|it: char| !it.is_alphanumeric() && !"_:".contains(it));
     for name in words.filter(|word| word.starts_with("amalgam_")) {
         assert_says(&metrics, &format!("\n{name}"));
     }

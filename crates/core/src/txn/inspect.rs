@@ -77,7 +77,11 @@ impl Branch {
             subordinates: subordinates.collect(),
             called_servers: called.collect(),
             called_hosts: self.callees().collect(),
-            tokens: self.calls.iter().filter(|call| matches!(call.callee, Callee::Token(..))).count() as u32,
+            tokens: self
+                .calls
+                .iter()
+                .filter(|call| matches!(call.callee, Callee::Token(..)))
+                .count() as u32,
             proving: self.proofs_pending > 0 || !self.hearings.is_empty(),
             // The latest question may just be under way.
             unanswered: self.inquiry.unanswered > 1,
