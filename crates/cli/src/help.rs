@@ -9,7 +9,7 @@ use clap_complete::Shell;
 const SECTIONS: [(&str, &str); 4] = [
     ("See inside a cluster", "status top txns txn waits deadlocks outcome log"),
     ("Set up and run one", ""),
-    ("Try it on this machine", "demo up down shell"),
+    ("Try it on this machine", "demo orders up down shell"),
     ("Measure and test", "bench replay compare chaos takeover merge check sim sim-deadlock"),
 ];
 

@@ -42,12 +42,16 @@ pub fn groups(survey: &Survey) -> BTreeMap<HostId, Group> {
 
 impl Group {
     fn of(survey: &Survey, replicas: &BTreeMap<HostId, &Replica>) -> Option<Self> {
-        let (&host, best) = replicas.iter().max_by_key(|(_, it)| (it.term, it.leads, it.last))?;
+        let (&host, best) =
+            replicas.iter().max_by_key(|(_, it)| (it.epoch, it.term, it.leads, it.last))?;
         let member = |&host: &HostId| {
             let follower = best.followers.iter().find(|follower| follower.host == host);
             let trouble = match replicas.get(&host) {
                 None if survey.reports.contains_key(&host) => Some("has no replica yet"),
                 None => Some("is down or cut off"),
+                Some(replica) if replica.epoch < best.epoch => {
+                    Some("has missed a change of members")
+                }
                 Some(replica) if !replica.caught_up => Some("is at the gate"),
                 _ if follower.is_some_and(|it| it.silent) => Some("does not answer its leader"),
                 _ => None,

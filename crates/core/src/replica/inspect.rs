@@ -40,7 +40,8 @@ impl Replicas {
             open: store.ledger.open().len(),
             streams: streams(&store.ledger),
         };
-        Ok(store::replay(config, storage)?.map(|(_, stores)| stores.iter().map(examined).collect()))
+        Ok(store::replay(config, storage)?
+            .map(|(.., stores)| stores.iter().map(examined).collect()))
     }
 
     pub(crate) fn inspect(&self, question: &Question, report: &mut Report) {
@@ -49,7 +50,8 @@ impl Replicas {
         summary.disk_full = self.is_short_of_space();
         summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;
         summary.live_bytes = self.groups.iter().map(|group| group.store.live_bytes()).sum();
-        report.replicas = self.groups.iter().map(|group| group.inspect(disk)).collect();
+        let seated = self.groups.iter().filter(|group| !group.is_apprentice());
+        report.replicas = seated.map(|group| group.inspect(disk)).collect();
         if question.streams {
             report.streams = streams(&self.groups[OWN].store.ledger);
         }

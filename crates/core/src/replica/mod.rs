@@ -27,8 +27,8 @@ use amalgam_wire::{
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-pub use self::rosters::Report;
 pub use self::inspect::Examined;
+pub use self::rosters::Report;
 use self::{
     cleaner::Cleaner,
     directory::Directory,

@@ -85,7 +85,7 @@ impl Branch {
             proving: self.proofs_pending > 0 || !self.hearings.is_empty(),
             // The latest question may just be under way.
             unanswered: self.inquiry.unanswered > 1,
-            birth_group: [&[birth], cx.config.placement.guardians(birth)].concat(),
+            birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
         }
     }
 }

@@ -143,9 +143,10 @@ class Summary(_message.Message):
     def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ...) -> None: ...
 
 class Replica(_message.Message):
-    __slots__ = ("group", "members", "term", "last", "caught_up", "leads", "followers")
+    __slots__ = ("group", "members", "epoch", "term", "last", "caught_up", "leads", "followers")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
@@ -153,12 +154,13 @@ class Replica(_message.Message):
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     group: int
     members: _containers.RepeatedScalarFieldContainer[int]
+    epoch: int
     term: int
     last: int
     caught_up: bool
     leads: bool
     followers: _containers.RepeatedCompositeFieldContainer[Follower]
-    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ...) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ...) -> None: ...
 
 class Follower(_message.Message):
     __slots__ = ("host", "lag", "silent")

@@ -7,7 +7,7 @@ use amalgam_core::log::Location;
 use amalgam_wire::{
     HostId, TxnId,
     record::{Data, Record},
-    replica::{Batch, Content, Frame},
+    replica::{Batch, Content, Entered, Frame},
 };
 use anyhow::Result;
 use prost::{Message, bytes::Bytes};
@@ -74,6 +74,9 @@ type Item = (&'static str, Value);
 
 fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
     Ok(match content {
+        Some(Content::Entry(it)) if it.entry.batch.starts_with(&[0]) => {
+            vec![("handover", json!({ "entry": format!("{}/{}", it.entry.term, it.index) }))]
+        }
         Some(Content::Entry(numbered)) => {
             let (index, entry) = (numbered.index, numbered.entry);
             let records =
@@ -90,9 +93,12 @@ fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
         Some(Content::Copies(it)) => {
             it.records.iter().map(|it| ("copy", data(it, data_max))).collect()
         }
-        Some(Content::Promises(it)) => {
-            let fields =
-                json!({ "term": it.term, "members": it.members, "rebuilding": it.rebuilding });
+        Some(Content::Roster(it)) => {
+            vec![("roster", json!({ "epoch": it.epoch, "members": it.members }))]
+        }
+        Some(Content::Dropped(_)) => vec![("dropped", json!({}))],
+        Some(Content::Promises(it) | Content::Entered(Entered { promises: it })) => {
+            let fields = json!({ "term": it.term, "members": it.roster.members, "rebuilding": it.rebuilding });
             vec![("promises", fields)]
         }
         Some(Content::Part(part)) => vec![("snapshot", json!({ "offset": part.offset }))],

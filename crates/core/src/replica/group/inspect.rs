@@ -6,7 +6,7 @@ use super::{Disk, Group};
 
 impl Group {
     pub fn inspect(&self, disk: &Disk) -> Replica {
-        let (members, last) = (&self.store.promises.members, self.node.last().index);
+        let (members, last) = (&self.roster().members, self.node.last().index);
         let follower = |seat: usize| Follower {
             host: members[seat],
             lag: last.saturating_sub(self.node.matched(seat)),
@@ -15,6 +15,7 @@ impl Group {
         Replica {
             group: self.store.group,
             members: members.clone(),
+            epoch: self.roster().epoch,
             term: self.node.term(),
             last,
             caught_up: self.is_caught_up(disk),
