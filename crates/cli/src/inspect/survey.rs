@@ -21,6 +21,10 @@ use anyhow::{Result, anyhow, bail};
 
 use super::{Daemons, text};
 
+/// The daemon writes to each host that it is asked about, and commits wait behind those writes.
+const BURST_HOSTS: usize = 16;
+const BURST_PAUSE: Duration = Duration::from_millis(1);
+
 /// The options of every command that asks all hosts.
 #[derive(Clone, clap::Args)]
 pub struct Reach {
@@ -105,7 +109,10 @@ impl Errand<'_> {
             awaited.extend((0..probe.hosts()).filter(|host| !self.spared.contains(host)));
         }
         let ask = |&host: &HostId| Inspect { tag: 1, host, question: self.question.clone() }.into();
-        probe.send_all(awaited.iter().map(ask))?;
+        for burst in Vec::from_iter(&awaited).chunks(BURST_HOSTS) {
+            probe.send_all(burst.iter().copied().map(ask))?;
+            thread::sleep(BURST_PAUSE);
+        }
 
         let mut part = Survey::default();
         while !awaited.is_empty() {
