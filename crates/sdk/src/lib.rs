@@ -28,7 +28,7 @@ pub mod store;
 mod token;
 
 pub use amalgam_wire::{
-    Abort, HostId, Lsn, Outcome, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote, Wait,
+    Abort, HostId, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote, Wait,
     local::{LogRecord, Status},
 };
 pub use bytes::Bytes;

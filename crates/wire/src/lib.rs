@@ -26,6 +26,9 @@ pub const VERSION: u32 = 1;
 /// The version of the protocol between daemons, which no client sees.
 pub const PEER_VERSION: u32 = 1;
 
+/// The age that a retry passes if none of its earlier tries got as far as having one.
+pub const NEVER_BEGUN: u64 = 0;
+
 /// The most that one call, reply or log record may carry.
 pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
 

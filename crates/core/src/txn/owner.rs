@@ -1,7 +1,7 @@
 //! What an owner asks for: begin, commit and cancel.
 
 use amalgam_wire::{
-    Abort, Outcome, Reason, TxnId,
+    Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
     local::{Begin, Begun, Commit, Finished},
 };
 
@@ -79,7 +79,7 @@ impl Manager {
         let Applicant { session, begin, since, lane } = applicant;
         let txn = self.next_id(cx);
         // A retry is known by its age, so no two first tries share one.
-        let age = begin.age.unwrap_or_else(|| {
+        let age = begin.age.filter(|&age| age != NEVER_BEGUN).unwrap_or_else(|| {
             self.last_age = since.0.max(self.last_age + 1);
             self.last_age
         });

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::{Abort, HostId, Reason, local::Begin};
+use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason, local::Begin};
 use rustc_hash::FxHashMap;
 
 use crate::{SessionId, Time, bucket::Bucket};
@@ -29,7 +29,8 @@ pub(super) enum Lane {
     /// Commits earn its tokens too. So a retry seldom waits, and yet those that fail stay a small
     /// part of the load.
     Common,
-    /// For those that the common lane had no room for, so that it soon has room again.
+    /// For those that the common lane had no room for, so that it soon has room again. Also for
+    /// those that gathered while this host was away.
     Backlog,
     /// For want of this host, whose answers earn its tokens too.
     Lost(HostId),
@@ -76,7 +77,10 @@ impl Retries {
 
     /// Takes the request, unless it needs no token.
     pub fn hold(&mut self, now: Time, session: SessionId, begin: Begin) -> bool {
-        let lane_of = |age| self.lanes.remove(&age).unwrap_or(Some(Lane::Common));
+        let lane_of = |age| match age {
+            NEVER_BEGUN => Some(Lane::Backlog),
+            _ => self.lanes.remove(&age).unwrap_or(Some(Lane::Common)),
+        };
         let Some(lane) = begin.age.and_then(lane_of) else { return false };
         self.waiting.entry(lane).or_default().push_back((now + WAIT_MAX, session, begin));
         true

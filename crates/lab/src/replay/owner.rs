@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam::{Caller, Error, Result};
-use amalgam_wire::{Abort, Reason as WireReason};
+use amalgam_wire::{Abort, NEVER_BEGUN, Reason as WireReason};
 use tokio::time::{sleep, timeout};
 
 use super::{Clock, birthplace::Birthplace, worker::Worker};
@@ -54,6 +54,7 @@ impl<'a> Owner<'a> {
             if !aborted || last || reason == Some(Reason::Requested) {
                 return;
             }
+            self.age.get_or_insert(NEVER_BEGUN);
             // What caused a deadlock or a timeout is over. Anything else takes time to pass.
             if !matches!(reason, Some(Reason::Deadlock | Reason::Timeout)) {
                 sleep(backoff.mul_f64(0.75 + self.worker.chance() / 2.0)).await;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Outcome, TxnId,
+    HostId, NEVER_BEGUN, Outcome, TxnId,
     local::{AskOutcome, AskStatus, Notice, Status, Welcome},
 };
 use tokio::{
@@ -107,7 +107,7 @@ impl Host {
     where
         F: Future<Output = Result<T>>,
     {
-        let txn = self.begin_aged(*age).await?;
+        let txn = self.begin_aged(age.replace(age.unwrap_or(NEVER_BEGUN))).await?;
         *age = Some(txn.age());
         let value = work(Caller::clone(&txn)).await?;
         match txn.commit().await {
@@ -123,7 +123,7 @@ impl Host {
     }
 
     /// Begins a transaction. A retry passes the [`Caller::age`] of the first try, so that it does
-    /// not lose every deadlock.
+    /// not lose every deadlock, or [`NEVER_BEGUN`], so that it is at least known as a retry.
     pub async fn begin_aged(&self, age: Option<u64>) -> Result<Transaction> {
         let timeout_ms = self.timeout_ms();
         let deadline = Deadline::after(timeout_ms);
