@@ -35,13 +35,16 @@ class Retries:
         self.tx: AsyncTransaction | None = None
         self._until = time.monotonic() + patience
         self._pauses = pauses()
+        self._has_failed = False
 
     @property
     def age(self) -> int | None:
-        return self.tx.age if self.tx else None
+        """0 tells the daemon that this is a retry, although no try has begun."""
+        return self.tx.age if self.tx else 0 if self._has_failed else None
 
     def pause_after(self, error: Exception) -> float:
         """Raises `error` unless another try is safe, and worth it."""
+        self._has_failed = True
         is_safe = self.tx is None or self.tx._can_rerun
         is_transient = all(isinstance(leaf, Transient) for leaf in leaves(error))
         if not (is_safe and is_transient and time.monotonic() < self._until):

@@ -161,8 +161,8 @@ impl Manager {
         };
         branch.enlist(server, cx.servers[server].style);
         let Branch { age, late, .. } = *branch;
-        let wary = (cx.now < self.wary_until).then_some(true);
-        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, wary, tag };
+        let caution = self.alarm.caution(cx.now).map(Into::into);
+        let invoke = Invoke { call: stamp.sequence, txn, age, payload, late, caution, tag };
         cx.servers.invoke(server, invoke, &mut cx.out);
         true
     }

@@ -18,8 +18,6 @@ use crate::{SessionId, Time, context::Context, servers::ServerId};
 
 /// Delayed servers only clean up, so they do not wait for ever on a host that is down.
 const LINGERING_TIME: Duration = Duration::from_secs(2);
-/// Short enough that the few whom wary servers turn away on a good day do not keep it up.
-const WARY_TIME: Duration = Duration::from_millis(250);
 
 impl Manager {
     /// Something on this host keeps the transaction from committing.
@@ -62,9 +60,7 @@ impl Manager {
     /// Undoes a branch that has not promised, or whose transaction is known to be aborted.
     pub(super) fn abort_branch(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
         let Some(mut branch) = self.remove(cx, txn) else { return };
-        if matches!(abort.reason(), Reason::Failure | Reason::Overload) {
-            self.wary_until = cx.now + WARY_TIME;
-        }
+        self.alarm.note_abort(cx.now, abort.reason());
         self.break_line(cx, &mut branch, &abort);
         branch.log_end(cx, false);
         branch.tell_members(cx, Some(abort.reason()), |_| true);
@@ -120,6 +116,7 @@ impl Manager {
             tracing::debug!(%txn, took_us = took.as_micros() as u64, "committed");
             self.retries.note_commit(cx.now, branch.lane);
         }
+        self.alarm.note_commit();
         branch.log_end(cx, true);
         branch.tell_owner(cx, Outcome::Committed, None);
         branch.tell_members(cx, None, |style| !delayed || style != Style::Delayed);

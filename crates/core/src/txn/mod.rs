@@ -5,11 +5,13 @@
 //! commits or aborts. [`early`], [`witness`] and [`pressed`] each take a wait off that walk. When
 //! it is interrupted, [`watch`] notices, and [`inquiry`] asks the birth group what happened.
 //! [`forget`] trims the record of old commits. Under overload,
-//! [`window`] limits what begins, and the rest waits in the [`lobby`].
+//! [`window`] limits what begins, and the rest waits in the [`lobby`], and the [`alarm`] keeps
+//! queues for locks short.
 //!
 //! Off that walk, a [`token`] carries a call over another transport, an [`heir`] goes on after a
 //! checkpoint, and a [`handover`] changes the owner.
 
+mod alarm;
 mod branch;
 mod call;
 mod early;
@@ -75,7 +77,7 @@ pub(crate) struct Manager {
     confirmations: Awaiting<Proved>,
     retries: Retries,
     /// Until then it tells servers to keep their busy locks' queues short.
-    wary_until: Time,
+    alarm: alarm::Alarm,
     lobby: Lobby,
     window: Window,
     hearings: Hearings,

@@ -176,7 +176,7 @@ mod tests {
     /// How many of a crowd in one lane may begin before the rest are refused.
     fn admitted(lane: Lane, end: impl Fn(&mut Retries, Time)) -> usize {
         let (mut retries, mut now) = (Retries::default(), Time(1 << 30));
-        for age in 0..500 {
+        for age in 1..=500 {
             retries.remember(age, Some(lane));
             retries.hold(now, SessionId(1), Begin { tag: 1, timeout_ms: 1, age: Some(age) });
         }

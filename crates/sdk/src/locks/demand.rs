@@ -6,10 +6,12 @@
 //! again later, holding nothing. Whoever already waits is left alone: it may be in a cycle, and that
 //! must end as a deadlock.
 //!
-//! Any crowd may gather behind the slow holder of a lock that was not in demand before.
+//! Any crowd may gather behind the slow holder of a lock that was not in demand before, unless the
+//! fleet is already jammed.
 
 use std::{hash::BuildHasher, time::Duration};
 
+use amalgam_wire::local::Caution;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// When a newcomer is turned away. A *visit* is a request that finds no queue, so a convoy has two:
@@ -18,12 +20,16 @@ struct Limits {
     visits: u8,
     stop: u32,
     waiters: usize,
+    /// How many of those two it takes.
+    signs: u8,
 }
 
 /// On a wary host, either a stop or a queue is enough.
-const WARY: Limits = Limits { visits: 3, stop: 3, waiters: 3 };
-/// Elsewhere it takes both, at a busier lock, so that neither bad luck nor a rush is enough.
-const CALM: Limits = Limits { visits: 16, stop: 10, waiters: 12 };
+const WARY: Limits = Limits { visits: 3, stop: 3, waiters: 3, signs: 1 };
+/// In a jam, even locks that seem quiet gain waiters faster than it drains, so none is spared.
+const JAMMED: Limits = Limits { visits: 0, stop: 2, waiters: 2, signs: 1 };
+/// On a calm host it takes both, at a busier lock, so that neither bad luck nor a rush is enough.
+const CALM: Limits = Limits { visits: 16, stop: 10, waiters: 12, signs: 2 };
 const USUAL_HOLD_MIN: Duration = Duration::from_millis(10);
 
 /// A key is forgotten after a whole generation without a request.
@@ -62,14 +68,23 @@ impl Demand {
             USUAL_HOLD_MIN.max(if hold > usual { usual + step } else { usual - step });
     }
 
-    pub fn turns_away(&mut self, now: Duration, key: &[u8], sight: Sight, is_wary: bool) -> bool {
+    pub fn turns_away(
+        &mut self,
+        now: Duration,
+        key: &[u8],
+        sight: Sight,
+        caution: Caution,
+    ) -> bool {
         let Sight { still, waiters, is_growing } = sight;
         let stop = still.div_duration_f32(self.usual_hold.max(USUAL_HOLD_MIN)) as u32;
         let visits = self.visits_of(now, key);
-        let is_behind = match is_wary {
-            true => *visits >= WARY.visits && (stop >= WARY.stop || waiters >= WARY.waiters),
-            false => *visits >= CALM.visits && stop >= CALM.stop && waiters >= CALM.waiters,
+        let limits = match caution {
+            Caution::Calm => CALM,
+            Caution::Wary => WARY,
+            Caution::Jammed => JAMMED,
         };
+        let signs = u8::from(stop >= limits.stop) + u8::from(waiters >= limits.waiters);
+        let is_behind = *visits >= limits.visits && signs >= limits.signs;
         *visits = visits.saturating_add((waiters == 0 || is_growing).into());
         is_behind || is_growing
     }

@@ -15,6 +15,7 @@ mod tests;
 
 use std::time::Duration;
 
+pub use amalgam_wire::local::Caution;
 use amalgam_wire::{
     TxnId,
     deadlock::{FromDetector, ToDetector},

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Acquired, Blocked, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
+    Acquired, Blocked, Caution, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
     demand::Demand,
     lock::{Lock, Place},
     reports::Reports,
@@ -113,7 +113,7 @@ impl LockTable {
     }
 
     /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
-    /// because the lock is in demand and has fallen behind. `is_wary` came with the call. A server
+    /// because the lock is in demand and has fallen behind. `caution` came with the call. A server
     /// that asks once before each [`Self::acquire`] recovers from any backlog.
     pub fn turns_away(
         &mut self,
@@ -121,7 +121,7 @@ impl LockTable {
         txn: TxnId,
         key: &Bytes,
         mode: Mode,
-        is_wary: bool,
+        caution: Caution,
     ) -> bool {
         self.set_time(now);
         let lock = self.locks.get(key);
@@ -132,7 +132,7 @@ impl LockTable {
             }
         }
         let sight = lock.map(|lock| lock.sight(now, mode)).unwrap_or_default();
-        self.demand.turns_away(now, key, sight, is_wary)
+        self.demand.turns_away(now, key, sight, caution)
     }
 
     /// Takes a lock only if that needs no wait.

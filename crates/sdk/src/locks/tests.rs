@@ -150,16 +150,17 @@ fn a_new_holder_voids_a_wait_for_any_but_not_a_wait_for_all() {
     }
 }
 
-const CALM: bool = false;
-const WARY: bool = true;
+const CALM: Caution = Caution::Calm;
+const WARY: Caution = Caution::Wary;
+const JAMMED: Caution = Caution::Jammed;
 
 fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }
 
 /// Asks as a server does, and says whether the transaction was let in.
-fn ask(table: &mut LockTable, at_ms: u64, who: u64, mode: Mode, is_wary: bool) -> bool {
-    let is_let_in = !table.turns_away(ms(at_ms), txn(who), &KEY, mode, is_wary);
+fn ask(table: &mut LockTable, at_ms: u64, who: u64, mode: Mode, caution: Caution) -> bool {
+    let is_let_in = !table.turns_away(ms(at_ms), txn(who), &KEY, mode, caution);
     if is_let_in {
         _ = table.acquire(ms(at_ms), txn(who), who, KEY, mode);
     }
@@ -211,11 +212,21 @@ fn a_wary_server_lets_nobody_new_wait_for_a_busy_lock_that_is_behind() {
 
 #[test]
 fn a_calm_server_wants_both_a_long_stop_and_a_long_queue() {
-    let let_in = |at_ms, is_wary| {
+    let let_in = |at_ms, caution| {
         let mut table = busy(5, Exclusive);
-        (1..100).filter(|&who| ask(&mut table, at_ms, who, Exclusive, is_wary)).count()
+        (1..100).filter(|&who| ask(&mut table, at_ms, who, Exclusive, caution)).count()
     };
     assert_eq!([let_in(100_000, WARY), let_in(100_090, CALM), let_in(101_000, CALM)], [3, 99, 12]);
+}
+
+#[test]
+fn in_a_jam_even_a_lock_that_was_never_busy_keeps_its_queue_short() {
+    let let_in = |at_ms| {
+        let mut table = LockTable::new();
+        assert!(ask(&mut table, 0, 0, Exclusive, JAMMED));
+        (1..100).filter(|&who| ask(&mut table, at_ms, who, Exclusive, JAMMED)).count()
+    };
+    assert_eq!([let_in(5), let_in(25)], [2, 0]);
 }
 
 #[test]
@@ -235,12 +246,12 @@ fn a_convoy_may_gather_at_a_key_that_was_busy_long_ago() {
 #[test]
 fn a_lasting_rush_on_a_new_key_keeps_the_lock_at_work_and_its_queue_short() {
     let (mut table, mut admitted) = (LockTable::new(), 0);
-    let mut is_wary = CALM;
+    let mut caution = CALM;
     for turn in 0..2000 {
         for _ in 0..3 {
-            let is_let_in = ask(&mut table, 5 * turn, admitted, Exclusive, is_wary);
+            let is_let_in = ask(&mut table, 5 * turn, admitted, Exclusive, caution);
             admitted += u64::from(is_let_in);
-            is_wary |= !is_let_in;
+            caution = if is_let_in { caution } else { WARY };
         }
         assert_eq!(release(&mut table, turn).len(), 1, "the lock is never idle");
         assert!(turn < 600 || admitted - turn < 10, "{admitted} at {turn}");

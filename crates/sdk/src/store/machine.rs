@@ -4,7 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     Abort, Lsn, Reason, Style, TxnId, Vote,
-    local::{Attach, Attached, Ballot, Bequeath, Invoke, Notice, Ready, Request, Scan, Scanned},
+    local::{
+        Attach, Attached, Ballot, Bequeath, Caution, Invoke, Notice, Ready, Request, Scan, Scanned,
+    },
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -79,7 +81,7 @@ enum Phase {
 struct Part {
     age: u64,
     /// As of its last call.
-    is_wary: bool,
+    caution: Caution,
     writes: Writes,
     redo: Redo,
     /// Votes have been asked for, so readers elsewhere may have let go.
@@ -144,7 +146,7 @@ impl Machine {
             if part.late {
                 return part.doom("it needed a new lock while votes were collected");
             }
-            if self.locks.turns_away(now, txn, key, mode, part.is_wary) {
+            if self.locks.turns_away(now, txn, key, mode, part.caution) {
                 part.doomed = true;
                 return Step::Aborted(Abort::new(
                     Reason::Overload,
@@ -289,7 +291,7 @@ impl Machine {
     fn join(&mut self, invoke: &Invoke) {
         let part = self.parts.entry(invoke.txn).or_default();
         part.age = invoke.age;
-        part.is_wary = invoke.wary();
+        part.caution = invoke.caution();
         part.late |= invoke.late;
         part.voted = false;
     }

@@ -367,7 +367,7 @@ fn a_wary_call_is_turned_away_from_a_busy_lock_that_is_behind() {
             rig.end(txn, false);
         }
         _ = rig.run(10, &write);
-        rig.tell(Invoke { txn: id(11), wary: Some(is_wary), ..Invoke::default() });
+        rig.tell(Invoke { txn: id(11), caution: Some(is_wary.into()), ..Invoke::default() });
         let step = rig.machine.execute(Duration::from_millis(50), id(11), &write);
         assert_eq!(matches!(step, Step::Aborted(it) if it.reason() == Reason::Overload), is_wary);
     }

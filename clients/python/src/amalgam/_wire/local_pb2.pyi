@@ -2,12 +2,22 @@ from amalgam._wire import deadlock_pb2 as _deadlock_pb2
 from amalgam._wire import inspect_pb2 as _inspect_pb2
 from amalgam._wire import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from collections.abc import Iterable as _Iterable, Mapping as _Mapping
 from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
+
+class Caution(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    CAUTION_CALM: _ClassVar[Caution]
+    CAUTION_WARY: _ClassVar[Caution]
+    CAUTION_JAMMED: _ClassVar[Caution]
+CAUTION_CALM: Caution
+CAUTION_WARY: Caution
+CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
     __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status", "inspect")
@@ -308,22 +318,22 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "wary", "tag")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "tag")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     LATE_FIELD_NUMBER: _ClassVar[int]
-    WARY_FIELD_NUMBER: _ClassVar[int]
+    CAUTION_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
     payload: bytes
     late: bool
-    wary: bool
+    caution: Caution
     tag: int
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., wary: _Optional[bool] = ..., tag: _Optional[int] = ...) -> None: ...
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., tag: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited")
