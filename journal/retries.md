@@ -63,7 +63,7 @@ eighth was too much. Others' p99 in the three seconds after the return, for four
 So the margin is thin, and it is thinner when hot locks are near their limit anyway. At 1 to 1.5 ms each way the healthy p99
 was 70 ms, and the return still jams the fleet for seconds (bystanders: 882 ms with an eighth, 124 with a sixteenth).
 
-**Still open.** At 400 hosts with that rule and a sixteenth, a cut is harmless (bystanders 24 ms, others 51 at the return).
+**Left open, and [since cured](gridlock.md).** At 400 hosts with that rule and a sixteenth, a cut is harmless (bystanders 24 ms, others 51 at the return).
 But after a loss of power the return jams the fleet: bystanders 118, 4,310 and 3,402 ms, and 1,128 of 480,000 had not
 committed 4 s after the load. The older rules passed that run, as follows.
 
