@@ -19,7 +19,6 @@ pub const RARE_PATHS: &[&str] = &[
     "aborts_requested",
     "aborts_timeout",
     "aborts_vetoed",
-    "apprentices_dismissed",
     "batches_proposed_again",
     "begins_delayed",
     "branches_lost_before_vote",

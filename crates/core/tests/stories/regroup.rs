@@ -60,6 +60,20 @@ fn idle_groups_replace_a_dead_guardian_after_the_grace_and_within_the_domains() 
 }
 
 #[test]
+fn a_copy_for_a_move_that_never_happens_is_dropped() {
+    let mut stage = Stage::with(8, |config| config.grace = Duration::from_secs(10));
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Ready(_)), .. }))
+    });
+    move_guardian(&mut stage, 1, 6);
+    assert!(stage.host(6).replicas().ledger(0).is_some());
+    stage.pass_ms(25_000);
+    stage.restart(6);
+    assert!(stage.host(6).replicas().ledger(0).is_none());
+    assert_eq!(members(&mut stage, 0), [0, 1, 2, 3]);
+}
+
+#[test]
 fn a_participant_finds_a_birth_group_that_has_none_of_its_first_members_left() {
     let mut stage = Stage::new(12);
     let (_, leaf) = leave_in_doubt(&mut stage);
