@@ -71,3 +71,14 @@ Three seeds in ten now have an operator, and most of those a short grace. None o
 
 Reading found the worst: the last resort was announced before it was durable. A crash then would have voided every replica,
 the survivor's too.
+
+## Planted bugs
+| | caught by |
+| --- | --- |
+| the ward writes on after a handover | Atomicity, seed 361 |
+| recovery keeps the entries of an ended epoch | Conduct, seed 33 |
+| a member with no replica takes itself for a new one | `an_added_host_founds_its_group_only_…` |
+| a replica with a handover vouches | `a_guardian_that_holds_a_handover_…` |
+| a group is dissolved while a host is in doubt | `a_removed_hosts_group_answers_…` |
+
+The stories ran first. Nothing but the model holds the rules for amnesia and for a voter's own handover.

@@ -12,6 +12,7 @@ mod directory;
 mod disk;
 mod group;
 mod inspect;
+mod operator;
 mod parts;
 mod rosters;
 mod store;
@@ -28,7 +29,7 @@ use amalgam_wire::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub use self::inspect::Examined;
-pub use self::rosters::Report;
+pub use self::operator::Report;
 use self::{
     cleaner::Cleaner,
     directory::Directory,

@@ -1,0 +1,129 @@
+//! What an operator sees of the groups, and can ask of them.
+
+use std::fmt::Write;
+
+use amalgam_wire::{
+    HostId,
+    replica::{Position, Roster},
+};
+
+use super::{OWN, Replicas, Standing, WARD, directory::is_sensible, find, group::Group};
+use crate::{Outbox, Placement, State, Time};
+
+/// What an operator sees of one replica.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The epoch that it is in.
+    pub roster: Roster,
+    /// A replica that follows is "campaigning".
+    pub standing: Standing,
+    /// It is copying the log, and has no seat yet.
+    pub is_apprentice: bool,
+    /// It has passed the gate, and its disk is as good as any.
+    pub caught_up: bool,
+    /// Where its log ends.
+    pub last: Position,
+    /// It leads, and has committed in its term.
+    pub leads: bool,
+    /// It is giving the seat of the first host to the second.
+    pub moving: Option<(HostId, HostId)>,
+}
+
+impl Replicas {
+    /// One for each replica that is kept here, the host's own first.
+    pub fn reports(&self) -> Vec<Report> {
+        let report = |group: &Group| Report {
+            roster: group.roster().clone(),
+            standing: group.standing(),
+            is_apprentice: group.is_apprentice(),
+            caught_up: group.is_caught_up(&self.shared.disk),
+            last: group.last(),
+            leads: group.open_term().is_some(),
+            moving: group.moving().map(|it| (group.roster().members[it.seat], it.newcomer)),
+        };
+        self.groups.iter().map(report).collect()
+    }
+
+    /// Takes a later version of the cluster's map.
+    pub fn handle_map(&mut self, now: Time, map: Placement, out: &mut Outbox) {
+        self.shared.directory.map = map;
+        let turn = &mut self.shared.turn(now, out);
+        self.groups.iter_mut().for_each(|group| group.handle_map(turn));
+    }
+
+    /// Begins to move a guardian of a group that this host leads, to the best host if none is named.
+    pub fn move_guardian(
+        &mut self,
+        now: Time,
+        group: HostId,
+        from: HostId,
+        to: Option<HostId>,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        let group =
+            find(&mut self.groups, group).ok_or("this host has no replica of that group")?;
+        group.move_seat(from, to, &mut self.shared.turn(now, out))
+    }
+
+    /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,
+    /// and the other members start from nothing. Returns what may be lost, in plain words.
+    pub fn refound(
+        &mut self,
+        now: Time,
+        ward: HostId,
+        members: Vec<HostId>,
+        out: &mut Outbox,
+    ) -> Result<String, String> {
+        let (host, map) = (self.shared.directory.host, &self.shared.directory.map);
+        let group = find(&mut self.groups, ward).ok_or("this host has no replica of that group")?;
+        let is_there = |&host: &HostId| map.state(host).is_some_and(|it| it != State::Removed);
+        let incarnations = vec![0; members.len()];
+        let draft = Roster { group: ward, members, incarnations, ..Roster::default() };
+        if !is_sensible(&draft)
+            || !draft.members.contains(&host)
+            || !draft.members.iter().all(is_there)
+            || is_there(&ward) && draft.members[WARD] != ward
+        {
+            return Err(
+                "the members must be different hosts of the cluster, this one among them, \
+                        and the ward first unless it is removed"
+                    .into(),
+            );
+        }
+        if group.open_term().is_some() && group.standing() == Standing::Open {
+            // An idle leader does not know. This makes it find out.
+            group.doubt(&mut self.shared.turn(now, out));
+            return Err("this host leads the group, and has not found its majority gone yet".into());
+        }
+        let was_rebuilding = group.standing() == Standing::Rebuilding;
+        let roster = group.refound(draft.members, &mut self.shared.turn(now, out));
+        let Position { term, index } = roster.after;
+        let mut loss = format!(
+            "The log of host {ward} now ends at entry {index}, of term {term}. Whatever only the lost \
+             replicas held is gone: its servers may lack committed updates, and transactions born \
+             there in term {term} or later may be called aborted although some hosts committed them."
+        );
+        if was_rebuilding {
+            let _ = write!(loss, " This replica was being rebuilt, so that may be nearly all.");
+        }
+        tracing::error!("a group is founded anew, with members {:?}. {loss}", roster.members);
+        out.count("refoundings");
+        self.refounded.push((group.store.written, roster));
+        Ok(loss)
+    }
+
+    /// The groups of removed hosts that this one leads as their executor.
+    pub fn estates(&self) -> impl Iterator<Item = HostId> {
+        let is_executor =
+            |group: &&Group| group.roster().members[WARD] == self.shared.directory.host;
+        let estates = self.groups[OWN + 1..].iter().filter(is_executor);
+        estates.filter(|group| group.open_term().is_some()).map(|group| group.store.group)
+    }
+
+    /// Tries to end one of those.
+    pub fn dissolve(&mut self, now: Time, estate: HostId, out: &mut Outbox) {
+        if let Some(group) = find(&mut self.groups, estate) {
+            group.dissolve(&mut self.shared.turn(now, out));
+        }
+    }
+}
