@@ -67,6 +67,8 @@ Three alternating runs on a quiet machine, before any of this and after all of i
 
 **What is left.** The detectors are now three fifths of the messages. With 240 hosts on two cores of a busy machine, 200 of 670
 requests to commit were still late. A host knows that it is behind only once it is.
+It may also shed too much when disks are slow as well: 5 hosts on one shared core, with fsyncs of 90 ms, committed 15, 30 and
+27 thousand, against 33, 27 and 39 before (the first of each with a pause). That was not repeated on a quiet machine.
 
 ## A crowd at a full host
 In seeds 5110 and 9341 a host had room for one transaction, and a crowd of owners woke on the same beat. One began, the rest
