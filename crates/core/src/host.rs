@@ -18,7 +18,7 @@ use crate::{
     peers::Peers,
     replica::{Event, Replicas, Standing},
     servers::{Servers, Streams},
-    txn::Manager,
+    txn::{Intake, Manager},
 };
 
 /// One thing that happened outside.
@@ -174,6 +174,16 @@ impl Host {
         }
     }
 
+    /// Says which new work the host takes from now on.
+    pub fn set_intake(&mut self, intake: Intake) {
+        self.txns.intake = intake;
+    }
+
+    /// Whether it could stop now, and leave nobody waiting and nothing to recover.
+    pub fn is_drained(&self) -> bool {
+        self.txns.len() == 0 && self.cx.replicas.backlog_bytes() == 0
+    }
+
     /// What the driver must do.
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.cx.out
@@ -311,7 +321,7 @@ impl Host {
             Message::Stored(stored) => txns.handle_stored(cx, from, stored),
             Message::Abort(abort) => txns.handle_abort(cx, from, abort),
             Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),
-            Message::Finish(finish) => txns.finish(cx, finish.txn),
+            Message::Finish(finish) => txns.handle_finish(cx, from, finish.txn),
 
             Message::Inquire(inquire) => txns.handle_inquire(cx, from, inquire),
             Message::Verdicts(verdicts) => txns.handle_verdicts(cx, from, verdicts),
@@ -324,9 +334,10 @@ impl Host {
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
             Message::Ping(_) => cx.send(from, Pong {}),
-            Message::Pong(_) => {}
             Message::Digest(digest) if digest.rosters == cx.replicas.digest() => {}
             Message::Digest(_) => cx.replicas.send_rosters(from, &mut cx.out),
+            // The daemon spreads the map itself.
+            Message::Pong(_) | Message::Fleet(_) => {}
             Message::Replica(message) => {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }

@@ -24,3 +24,4 @@ pub use config::{Config, Placement, Site, State};
 pub use host::{Host, Input};
 pub use outbox::{Fatal, Outbox, Output, SessionId};
 pub use time::Time;
+pub use txn::Intake;

@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, BytesMut};
 use prost::Message as _;
 
-use crate::{local, peer};
+use crate::{fleet, local, peer};
 
 /// The largest frame that anybody accepts.
 pub const FRAME_BYTES_MAX: usize = 8 << 20;
@@ -35,28 +35,30 @@ pub trait Framed: Sized {
 }
 
 macro_rules! framed {
-    ($kind:ty, $frame:ty, $field:ident) => {
+    ($kind:ty, $frame:ty, $encode:ident, $open:expr) => {
         impl Framed for $kind {
             fn write(&self, buffer: &mut BytesMut) {
                 let len = self.encoded_len();
                 buffer.reserve(HEADER_BYTES + len);
                 buffer.put_u32_le(len as u32);
-                self.encode(buffer);
+                self.$encode(buffer);
             }
 
             fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError> {
                 let Some(body) = first_body(buffer)? else { return Ok(None) };
                 let frame = <$frame>::decode(body)?;
                 buffer.advance(HEADER_BYTES + body.len());
-                frame.$field.map(Some).ok_or(FrameError::UnknownKind)
+                $open(frame).map(Some).ok_or(FrameError::UnknownKind)
             }
         }
     };
 }
 
-framed!(local::Request, local::RequestFrame, request);
-framed!(local::Notice, local::NoticeFrame, notice);
-framed!(peer::Message, peer::MessageFrame, message);
+framed!(local::Request, local::RequestFrame, encode, |frame: local::RequestFrame| frame.request);
+framed!(local::Notice, local::NoticeFrame, encode, |frame: local::NoticeFrame| frame.notice);
+framed!(peer::Message, peer::MessageFrame, encode, |frame: peer::MessageFrame| frame.message);
+framed!(fleet::Order, Self, encode_raw, Some);
+framed!(fleet::Answer, Self, encode_raw, Some);
 
 fn first_body(buffer: &[u8]) -> Result<Option<&[u8]>, FrameError> {
     let Some(header) = buffer.first_chunk() else { return Ok(None) };

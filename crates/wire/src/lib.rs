@@ -69,3 +69,7 @@ generated!(
     /// Waits, and the search for cycles among them.
     pub deadlock
 );
+generated!(
+    /// Changes to the cluster's map, and an operator's orders.
+    pub fleet: decree_frame::Decree, gossip::News, order::Action
+);

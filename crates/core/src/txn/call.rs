@@ -14,7 +14,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{
-    Manager,
+    Intake, Manager,
     branch::{Asking, Branch, Call, Callee, Caller, Member, Phase, Records, Role, Subordinate},
 };
 use crate::{SessionId, context::Context, servers::ServerId};
@@ -123,7 +123,8 @@ impl Manager {
         if txn.birth == cx.config.host || txn.birth >= cx.config.placement.hosts() {
             return Err(ended());
         }
-        self.admit(cx, self.branches.len() >= JOINED_FACTOR * cx.config.transactions_max)?;
+        let crowded = self.branches.len() >= JOINED_FACTOR * cx.config.transactions_max;
+        self.admit(cx, Intake::Calls, crowded)?;
         let deadline = cx.now + Duration::from_millis(call.timeout_ms.into()) + DEADLINE_SLACK;
         let role = Role::Subordinate { superior: from };
         let branch = Branch::new(txn, self.next_stamp(), call.age, role, cx.now, deadline);

@@ -153,8 +153,14 @@ impl Manager {
         }
     }
 
+    pub fn handle_finish(&mut self, cx: &mut Context, from: HostId, txn: TxnId) {
+        if self.branches.get(&txn).is_some_and(|branch| branch.superior() == Some(from)) {
+            self.finish(cx, txn);
+        }
+    }
+
     /// Everyone has heard of the commit, or has had the time to: now the delayed servers do.
-    pub fn finish(&mut self, cx: &mut Context, txn: TxnId) {
+    pub(super) fn finish(&mut self, cx: &mut Context, txn: TxnId) {
         if self.branches.get(&txn).is_some_and(|branch| branch.phase == Phase::Lingering)
             && let Some(mut branch) = self.remove(cx, txn)
         {

@@ -17,7 +17,7 @@ use amalgam_wire::{
     record::{Forget, Milestone},
 };
 
-use super::{Manager, Proved, branch::Branch};
+use super::{Intake, Manager, Proved, branch::Branch};
 use crate::{Placement, State, Time, context::Context};
 
 /// Milestones in one period of retention.
@@ -128,7 +128,7 @@ impl Manager {
         let MayForget { below, estate } = ask;
         let birth = estate.unwrap_or(from);
         let is_old = |branch: &Branch| branch.txn.birth == birth && branch.txn.stamp() < below;
-        if self.admit(cx, false).is_ok() && !self.branches.values().any(is_old) {
+        if self.admit(cx, Intake::Nothing, false).is_ok() && !self.branches.values().any(is_old) {
             let answer = NoDoubts { below, estate, hosts: cx.config.placement.hosts() };
             self.forces.push(cx.replicas.force(), Proved::EndsAreForced(from, answer));
         }

@@ -37,6 +37,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
+pub use self::owner::Intake;
 use self::{
     branch::{Asking, Branch, Member, Phase, Records, Role},
     forget::Forgetter,
@@ -56,6 +57,7 @@ use crate::{
 
 #[derive(Default)]
 pub(crate) struct Manager {
+    pub intake: Intake,
     branches: FxHashMap<TxnId, Branch>,
     /// The transaction of each outstanding call, by the sequence number of its stamp.
     calls: FxHashMap<u64, TxnId>,

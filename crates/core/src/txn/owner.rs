@@ -18,6 +18,18 @@ const BACKLOG_BYTES_MAX: usize = 64 << 20;
 /// As many may wait to begin as may be under way, and this many in any case.
 const WAITING_ROOM_MIN: usize = 256;
 
+/// Which new work a host takes. What is under way goes on regardless.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Intake {
+    /// It is about to stop.
+    Nothing,
+    /// Only transactions that were born elsewhere.
+    Calls,
+    /// As usual.
+    #[default]
+    All,
+}
+
 impl Manager {
     pub fn begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
         let has_room = self.retries.len() < waiting_room(cx);
@@ -51,7 +63,7 @@ impl Manager {
         while self.has_room(cx)
             && let Some(applicant) = self.lobby.pop(cx.now)
         {
-            match self.admit(cx, false) {
+            match self.admit(cx, Intake::All, false) {
                 Ok(()) => self.start(cx, applicant),
                 Err(abort) => refuse(cx, applicant.session, applicant.begin.tag, abort),
             }
@@ -61,7 +73,7 @@ impl Manager {
     fn apply(&mut self, cx: &mut Context, applicant: Applicant) {
         let waiting =
             self.lobby.len() + if applicant.lane.is_some() { 0 } else { self.retries.len() };
-        if let Err(abort) = self.admit(cx, waiting >= waiting_room(cx)) {
+        if let Err(abort) = self.admit(cx, Intake::All, waiting >= waiting_room(cx)) {
             refuse(cx, applicant.session, applicant.begin.tag, abort);
         } else if self.lobby.is_empty() && self.has_room(cx) {
             self.start(cx, applicant);
@@ -97,11 +109,18 @@ impl Manager {
     }
 
     /// Whether this host takes a new branch. It is cheapest to refuse before any lock is held.
-    pub(super) fn admit(&self, cx: &mut Context, crowded: bool) -> Result<(), Abort> {
+    pub(super) fn admit(
+        &self,
+        cx: &mut Context,
+        needs: Intake,
+        crowded: bool,
+    ) -> Result<(), Abort> {
         let host = cx.config.host;
         let standing = cx.replicas.standing();
         let abort = if standing != Standing::Open || !self.has_opened() {
             Abort::lost(host, format!("host {host} is not open: {standing}"))
+        } else if self.intake < needs {
+            Abort::lost(host, format!("host {host} is draining"))
         } else if cx.replicas.is_short_of_space() {
             Abort::new(Reason::Overload, format!("the disk of host {host} is full"))
         } else if crowded || cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {

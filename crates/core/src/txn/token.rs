@@ -17,7 +17,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{
-    Manager,
+    Intake, Manager,
     branch::{Call, Callee, Caller, Presented},
     call::unreachable,
     owner::refuse,
@@ -113,7 +113,7 @@ impl Manager {
         if cx.servers[server].ready().is_none() {
             return cx.refuse(session, tag, "this server is not ready");
         }
-        if let Err(abort) = self.admit(cx, self.bearers.len() >= BEARERS_MAX) {
+        if let Err(abort) = self.admit(cx, Intake::Calls, self.bearers.len() >= BEARERS_MAX) {
             return refuse(cx, session, tag, abort);
         }
         if token.issuer != cx.config.host && cx.peers.is_down(cx.now, token.issuer) {

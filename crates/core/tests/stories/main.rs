@@ -3,6 +3,7 @@
 
 mod commit;
 mod early;
+mod impostors;
 mod offers;
 mod overload;
 mod pressed;
