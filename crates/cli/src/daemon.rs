@@ -19,19 +19,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    args.with_logs(|| match amalgam_daemon::run(HostConfig::load(&args.config)?)? {})
+    args.with_logs(|| amalgam_daemon::run(HostConfig::load(&args.config)?))
 }
 
 pub fn run_rigged(args: Args) -> Result<ExitCode> {
-    args.with_logs(|| match amalgam_lab::faults::run_rigged_daemon(&args.config)? {})
+    args.with_logs(|| amalgam_lab::faults::run_rigged_daemon(&args.config))
 }
 
 impl Args {
     /// The last words go the way of all lines, so that a blocked pipe cannot keep it from exiting.
-    fn with_logs(&self, run: impl FnOnce() -> Result<ExitCode>) -> Result<ExitCode> {
+    fn with_logs(&self, run: impl FnOnce() -> Result<()>) -> Result<ExitCode> {
         let format = if self.log_format == "json" { LogFormat::Json } else { LogFormat::Text };
         let _logs = Logs::start(self.log_level, format)?;
-        Ok(run().unwrap_or_else(|error| {
+        Ok(run().map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
             tracing::error!("{error:#}");
             ExitCode::FAILURE
         }))

@@ -8,6 +8,7 @@ mod compare;
 mod daemon;
 mod demo;
 mod findings;
+mod fleet;
 mod freight;
 mod help;
 mod init;
@@ -67,6 +68,8 @@ enum Command {
     Log(inspect::log::Command),
     /// Make the files of a new cluster: placement, certificates and a directory for each host
     Init(init::Args),
+    /// Change a running cluster: add, drain, remove and replace hosts, and rotate certificates
+    Fleet(fleet::Args),
     /// Run one host's recovery manager
     Daemon(daemon::Args),
     /// Print the completions for a shell
@@ -127,6 +130,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Log(args) => inspect::exit_code(inspect::log::run(args)),
         Command::Completions(args) => help::completions(args, Command::command()),
         Command::Init(args) => init::run(args),
+        Command::Fleet(args) => fleet::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Bench(args) => bench::run(args),

@@ -92,7 +92,7 @@ fn own_cluster(args: Up) -> Result<ExitCode> {
     let hosts = count(cluster.hosts().len() as u32, "host");
     let mut out = io::stdout();
     writeln!(out, "Up in {}: {hosts} with {}.", args.dir.display(), freight::SERVICES.join(", "))?;
-    writeln!(out, "{}", explain_replicas(cluster.status(0)?.replicas))?;
+    writeln!(out, "{}", explain_replicas(cluster.status(cluster.hosts()[0])?.replicas))?;
     writeln!(out, "Next: `amalgam shell`, `amalgam status` or `amalgam down`.\n")?;
     stop.wait()?;
     Ok(ExitCode::SUCCESS)
@@ -112,14 +112,15 @@ fn spec(args: &Up) -> Result<Spec> {
     let mut spec = Spec::new(env::current_exe()?, &args.dir, args.hosts.unwrap_or(HOSTS_DEFAULT));
     let cluster_file = Layout(args.dir.clone()).cluster_file();
     if cluster_file.exists() {
-        let hosts = Cluster::load(&cluster_file)?.hosts.len() as u32;
+        let present: Vec<_> = Cluster::load(&cluster_file)?.present().collect();
+        let hosts = present.len() as u32;
         ensure!(
             args.hosts.is_none_or(|wanted| wanted == hosts),
             "{} holds a cluster of {}; delete it, or choose another with --dir",
             args.dir.display(),
             count(hosts, "host")
         );
-        spec.hosts = Hosts::Existing((0..hosts).collect());
+        spec.hosts = Hosts::Existing(present);
     }
     Ok(freight::SERVICES.iter().fold(spec, |spec, name| spec.service(name, ["freight", name])))
 }

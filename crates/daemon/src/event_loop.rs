@@ -2,9 +2,10 @@
 //! once to each socket that the core had something for. So the busier a host is, the more each
 //! system call carries, and nothing ever waits for a batch to fill.
 
-use std::{convert::Infallible, fs::File, io, thread, time::Duration};
+use std::{fs::File, io, thread, time::Duration};
 
-use amalgam_core::{Fatal, Host, Output, SessionId, log::Storage};
+use amalgam_core::{Fatal, Host, Intake, Output, SessionId, log::Storage};
+use amalgam_wire::fleet::State;
 use anyhow::{Context, Result};
 use mio::{Events, event::Event};
 use nix::{
@@ -14,18 +15,21 @@ use nix::{
 };
 
 use crate::{
-    Files, HostConfig, Tap,
+    Files, HostConfig, Tap, certificate,
     clock::{self, Clock, Wait},
     disk::{self, Disk},
     links::Links,
     poller::{Source, Turn},
     sessions::Sessions,
+    steward::{Parts, Steward},
+    stop::Stop,
 };
 
 const FILES_EXPECTED: u64 = 4096;
+const REMOVED: &str = "this host has been removed from the cluster, and stops";
 
-/// Is a host's daemon until it cannot go on. There is no orderly way to stop: a kill is one.
-pub fn run(config: HostConfig) -> Result<Infallible> {
+/// Is a host's daemon until it is told to stop, is removed, or cannot go on. A kill is safe too.
+pub fn run(config: HostConfig) -> Result<()> {
     serve(config, |files| (files.clone(), Some(files)), Box::new(()))
 }
 
@@ -34,7 +38,7 @@ pub fn run_with<S: Storage + Clone + Send + 'static>(
     config: HostConfig,
     wrap: impl FnOnce(Files) -> S,
     tap: Box<dyn Tap>,
-) -> Result<Infallible> {
+) -> Result<()> {
     serve(config, |files| (wrap(files), None), tap)
 }
 
@@ -42,7 +46,13 @@ fn serve<S: Storage + Clone + Send + 'static>(
     config: HostConfig,
     open: impl FnOnce(Files) -> (S, Option<Files>),
     tap: Box<dyn Tap>,
-) -> Result<Infallible> {
+) -> Result<()> {
+    if config.cluster.hosts[config.host as usize].state == State::Removed {
+        tracing::warn!("{REMOVED}");
+        return Ok(());
+    }
+    let turn = Turn::new()?;
+    let stop = Stop::listen(&turn.poller)?;
     let log = config.log.display();
     let mut files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
     let lock = disk::lock(&config.log)?;
@@ -51,10 +61,13 @@ fn serve<S: Storage + Clone + Send + 'static>(
 
     let mut may_hold_wreck = Some(config.log.clone());
     let (storage, bare) = open(files);
-    let mut daemon = Daemon::start(config, storage, bare, tap, files_max)?;
+    let mut daemon = Daemon::start(config, storage, bare, tap, files_max, turn, stop)?;
     let mut events = Events::with_capacity(1024);
     loop {
         daemon.turn(&events)?;
+        if daemon.is_done()? {
+            return Ok(());
+        }
         if let Some(log) = may_hold_wreck.take_if(|_| daemon.host.replicas().is_caught_up()) {
             thread::spawn(move || disk::wreck::clear(&log));
         }
@@ -78,6 +91,8 @@ struct Daemon {
     sessions: Sessions,
     links: Links,
     disk: Disk,
+    steward: Steward,
+    stop: Stop,
 }
 
 impl Daemon {
@@ -88,8 +103,11 @@ impl Daemon {
         bare: Option<Files>,
         tap: Box<dyn Tap>,
         files_max: u64,
+        turn: Turn,
+        stop: Stop,
     ) -> Result<Self> {
-        let turn = Turn::new()?;
+        let first_authority = certificate::read(&config.tls.authority)?;
+        disk::name::check(&config.log, &first_authority)?;
         let clock = Clock::new(&turn.poller)?;
         let core = config.settings.core_config(config.host, config.cluster.placement());
         let patience = core.patience;
@@ -103,7 +121,8 @@ impl Daemon {
             crate::telemetry::http::serve(address, config.socket.clone())?;
         }
         tracing::info!(host = config.host, address = %config.listen, "started");
-        Ok(Self { host, turn, clock, sessions, links, disk })
+        let steward = Steward::new(config, first_authority);
+        Ok(Self { host, turn, clock, sessions, links, disk, steward, stop })
     }
 
     fn turn(&mut self, events: &Events) -> Result<()> {
@@ -112,6 +131,9 @@ impl Daemon {
         for event in events {
             self.read(event)?;
         }
+        let Self { host, links, turn, steward, stop, .. } = self;
+        steward.serve(&mut Parts { host, links, turn });
+        host.set_intake(if stop.deadline.is_some() { Intake::Nothing } else { steward.intake() });
         for input in self.turn.inputs.drain(..) {
             self.host.handle(self.turn.now, input);
         }
@@ -125,10 +147,25 @@ impl Daemon {
         Ok(())
     }
 
+    fn is_done(&self) -> Result<bool> {
+        if self.steward.state() == State::Removed {
+            tracing::warn!("{REMOVED}");
+            return Ok(true);
+        }
+        self.steward.check(&self.links)?;
+        let Some(deadline) = self.stop.deadline else { return Ok(false) };
+        let is_done = self.host.is_drained() || deadline <= self.turn.now;
+        if is_done {
+            tracing::info!(unfinished = self.host.status().transactions, "stopped");
+        }
+        Ok(is_done)
+    }
+
     fn read(&mut self, event: &Event) -> io::Result<()> {
         let turn = &mut self.turn;
         match event.token().into() {
             Source::Wake => {}
+            Source::Signal => self.stop.on_signal(turn.now)?,
             Source::SessionListener => self.sessions.accept(&turn.poller)?,
             Source::LinkListener => self.links.accept(turn)?,
             Source::Session(id) => self.sessions.on_ready(SessionId(id), event, turn),
@@ -153,9 +190,9 @@ impl Daemon {
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         // A write that failed has left news for the core.
         let mut hurry = !self.turn.inputs.is_empty();
-        if let Some(due) = self.host.wake_at().into_iter().chain(self.links.wake_at()).min() {
-            hurry |= self.clock.wake_by(due)? == Wait::Over;
-        }
+        let times = [self.host.wake_at(), self.links.wake_at(), self.stop.deadline];
+        let due = times.into_iter().flatten().fold(self.steward.wake_at, Ord::min);
+        hurry |= self.clock.wake_by(due)? == Wait::Over;
         self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))
     }
 }

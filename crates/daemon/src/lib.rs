@@ -2,19 +2,24 @@
 //!
 //! [`setup`] makes a cluster's files, [`HostConfig`] reads one host's, and [`run`] is that host's
 //! daemon: one event loop for every socket and timer, and threads that only wait for the disk.
-//! [`Probe`] asks a running daemon a question.
+//! [`Probe`] asks a running daemon a question, and the [`operator`] changes a running cluster.
 
+mod certificate;
 mod clock;
 mod config;
 mod disk;
+mod durably;
 mod event_loop;
 mod examine;
 mod links;
+pub mod operator;
 mod poller;
 mod probe;
 mod sessions;
 pub mod setup;
 mod socket_path;
+mod steward;
+mod stop;
 mod stream;
 mod telemetry;
 

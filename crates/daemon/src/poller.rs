@@ -19,6 +19,7 @@ pub enum Source {
     Wake,
     SessionListener,
     LinkListener,
+    Signal,
     Session(u64),
     Connection(u64),
 }
@@ -29,6 +30,7 @@ impl From<Source> for Token {
             Source::Wake => 0,
             Source::SessionListener => 1,
             Source::LinkListener => 2,
+            Source::Signal => 5,
             Source::Session(number) => (number << 3 | 3) as usize,
             Source::Connection(number) => (number << 3 | 4) as usize,
         })
@@ -42,6 +44,7 @@ impl From<Token> for Source {
             2 => Source::LinkListener,
             3 => Source::Session(token as u64 >> 3),
             4 => Source::Connection(token as u64 >> 3),
+            5 => Source::Signal,
             _ => Source::Wake,
         }
     }

@@ -1,21 +1,24 @@
-//! The cluster file: every host, and who guards its log.
+//! The cluster's map: the hosts of the cluster file, as the [decrees](super::decrees) have changed them.
 
 use std::{net::SocketAddr, path::Path};
 
-use amalgam_core::Placement;
-use amalgam_wire::HostId;
+use amalgam_core::{Placement, Site};
+use amalgam_wire::{HostId, fleet::State};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use super::Document;
+use super::{Document, decrees::Entry};
 
 /// The hosts of a cluster. A host's id is its place in the list.
 #[derive(Clone, Debug)]
 pub struct Cluster {
-    /// In order of id.
+    /// In order of id, with those that were removed.
     pub hosts: Vec<Member>,
+    pub(super) founders: Vec<Member>,
+    /// In the order of their arrival.
+    pub(super) decrees: Vec<Entry>,
 }
 
 /// One host, as the others know it.
@@ -31,8 +34,14 @@ pub struct Member {
     /// Too flaky to guard the logs of others.
     #[serde(default)]
     pub edge: bool,
-    /// The names of the hosts that keep the other replicas of its log.
+    /// The names of the hosts that kept the other replicas of its log at first.
     pub guardians: Vec<String>,
+    /// What the operator wants of it.
+    #[serde(skip)]
+    pub state: State,
+    /// Its certificates with a lower serial number are void.
+    #[serde(skip)]
+    pub serial_min: u64,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -42,16 +51,21 @@ struct ClusterFile<H> {
 }
 
 impl Cluster {
-    /// Reads and checks a cluster file.
+    pub(crate) fn found(hosts: Vec<Member>) -> Self {
+        Self { founders: hosts.clone(), hosts, decrees: Vec::new() }
+    }
+
+    /// Reads and checks a cluster file, and the changes that are kept beside it.
     pub fn load(path: &Path) -> Result<Self> {
         let document = Document::read(path)?;
         let file: ClusterFile<Spanned<Member>> = document.parse()?;
         let offsets: Vec<usize> = file.host.iter().map(|member| member.span().start).collect();
-        let cluster = Self { hosts: file.host.into_iter().map(Spanned::into_inner).collect() };
+        let mut cluster = Self::found(file.host.into_iter().map(Spanned::into_inner).collect());
         let ids = cluster.ids();
         for (host, offset) in (0..).zip(offsets) {
             cluster.check(host, &ids).map_err(|why| document.error(offset, why))?;
         }
+        cluster.load_changes(path)?;
         Ok(cluster)
     }
 
@@ -60,15 +74,42 @@ impl Cluster {
         self.hosts.iter().position(|member| member.name == name).map(|host| host as HostId)
     }
 
+    /// The hosts that have not been removed.
+    pub fn present(&self) -> impl Iterator<Item = HostId> {
+        let is_present = |(_, member): &(HostId, &Member)| member.state != State::Removed;
+        (0..).zip(&self.hosts).filter(is_present).map(|(host, _)| host)
+    }
+
+    /// Why the holder of this certificate is shut out, if it is.
+    pub(crate) fn objection(&self, host: HostId, serial: u64) -> Option<&'static str> {
+        let member = self.hosts.get(host as usize)?;
+        match member.state {
+            State::Removed => Some("has been removed from the cluster"),
+            _ => (serial < member.serial_min).then_some("has a certificate that was replaced"),
+        }
+    }
+
     pub(crate) fn to_toml(&self) -> Result<String> {
-        let hosts = toml::to_string(&ClusterFile { host: self.hosts.iter().collect() })?;
-        Ok(format!("# The same on every host. Hosts are numbered from 0 in this order.\n\n{hosts}"))
+        let hosts = toml::to_string(&ClusterFile { host: self.founders.iter().collect() })?;
+        Ok(format!(
+            "# The founders, numbered from 0. Never edit it: `amalgam fleet` makes changes.\n\n{hosts}"
+        ))
     }
 
     pub(crate) fn placement(&self) -> Placement {
         let ids = self.ids();
-        let guardians = |ward: &Member| ward.guardians.iter().map(|name| ids[&**name]).collect();
-        Placement::new(self.hosts.iter().map(guardians).collect())
+        let mut domains = FxHashMap::default();
+        let sites = (0..).zip(&self.hosts).map(|(host, member)| Site {
+            guardians: member.guardians.iter().map(|name| ids[&**name]).collect(),
+            domain: *domains.entry(&member.failure_domain).or_insert(host),
+            edge: member.edge,
+            state: match member.state {
+                State::Active => amalgam_core::State::Active,
+                State::Draining | State::Closed => amalgam_core::State::Draining,
+                State::Removed => amalgam_core::State::Removed,
+            },
+        });
+        Placement::of(sites.collect())
     }
 
     fn ids(&self) -> FxHashMap<&str, HostId> {

@@ -2,6 +2,7 @@
 //! Whatever is wrong in them is reported with its line, and unknown keys are refused.
 
 mod cluster;
+mod decrees;
 mod settings;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 use amalgam_wire::HostId;
 use anyhow::{Context, Error, Result, anyhow};
 pub use cluster::{Cluster, Member};
+pub(crate) use decrees::Authorities;
 use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
 use toml::Spanned;
@@ -23,8 +25,9 @@ use toml::Spanned;
 pub struct HostConfig {
     /// Its place in the cluster file.
     pub host: HostId,
-    /// The cluster file.
+    /// The cluster's map.
     pub cluster: Cluster,
+    pub(crate) cluster_file: PathBuf,
     /// The directory of its shared log, which holds nothing else.
     pub log: PathBuf,
     /// Where local processes connect.
@@ -63,7 +66,8 @@ impl HostConfig {
         let document = Document::read(path)?;
         let file: ConfigFile = document.parse()?;
         let base = path.parent().unwrap_or(Path::new(""));
-        let cluster = Cluster::load(&base.join(file.cluster))?;
+        let cluster_file = base.join(file.cluster);
+        let cluster = Cluster::load(&cluster_file)?;
         let name = file.host.get_ref();
         let Some(host) = cluster.find(name) else {
             let why = format!("the cluster file has no host named {name:?}");
@@ -82,6 +86,7 @@ impl HostConfig {
             },
             settings: file.settings,
             cluster,
+            cluster_file,
         })
     }
 }

@@ -28,6 +28,9 @@ pub struct Settings {
     /// See [`Config::outcome_retention`].
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
     pub outcome_retention_s: Option<u64>,
+    /// See [`Config::grace`].
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
+    pub grace_s: Option<u64>,
 }
 
 impl Settings {
@@ -42,6 +45,7 @@ impl Settings {
             outcome_retention: self
                 .outcome_retention_s
                 .map_or(default.outcome_retention, Duration::from_secs),
+            grace: self.grace_s.map_or(default.grace, Duration::from_secs),
             ..default
         }
     }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, fleet::State};
 
 use super::{Links, Timer};
 use crate::{HostConfig, poller::Turn};
@@ -32,6 +32,7 @@ impl Ahead {
         let in_turn = (config.host..members.len() as HostId).chain(0..config.host);
         let (here, mut untried): (Vec<_>, Vec<_>) =
             in_turn.partition(|&host| machine(host) == machine(config.host));
+        untried.retain(|&host| members[host as usize].state != State::Removed);
         untried.truncate(if members.len() > LINKS_MAX { LINKS_MAX / 2 } else { LINKS_MAX });
         untried.reverse();
         Self { untried, pace: MACHINE_PACE * here.len() as u32 }

@@ -20,9 +20,8 @@ use amalgam_wire::{
 };
 
 use super::{
-    ConnectionId, Links,
+    ConnectionId, Links, Mail,
     connection::{Greeting, Stage, invalid},
-    tls,
 };
 use crate::poller::Turn;
 
@@ -42,20 +41,27 @@ impl Links {
                     return Err(invalid("it sends on a connection that is not the link"));
                 }
                 Stage::Spare(_) => return Ok(()),
-                Stage::Linked(host) => match connection.take_message()? {
+                Stage::Linked(host) => match connection.take_frame()? {
+                    Some(Message::Fleet(gossip)) => self.on_gossip(id, host, gossip)?,
+                    // Until gossip has brought its admission, it has nothing else to say.
+                    Some(_) if host as usize >= self.cluster.hosts.len() => {}
                     Some(message) => turn.inputs.push(Input::Message(host, message)),
                     None => return Ok(()),
                 },
+                Stage::Operator => match connection.take_frame()? {
+                    Some(order) => self.mail.push(Mail::Order(id, order)),
+                    None => return Ok(()),
+                },
+                Stage::ShutOut => {
+                    connection.drop_unread();
+                    return Ok(());
+                }
             }
         }
     }
 
     fn on_handshake(&mut self, id: ConnectionId, turn: &mut Turn) -> io::Result<()> {
-        let host = tls::identify(&self.connection(id).tls)?;
-        let expected = self.connection(id).stage.peer().is_none_or(|dialled| dialled == host);
-        if !expected || host == self.host || host as usize >= self.peers.len() {
-            return Err(invalid(format!("it is host {host}, which has no business here")));
-        }
+        let Some(host) = self.admit(id, turn)? else { return Ok(()) };
         let peer = &self.peers[host as usize];
         if let Some((link, _)) = peer.link.filter(|_| peer.dial == Some(id)) {
             if !self.connection(link).is_stuck() {
@@ -94,6 +100,10 @@ impl Links {
         }
         self.connection(id).stage = Stage::Linked(host);
         self.addressed.push(host);
+        if id <= self.opened_before_change {
+            self.show_certificate(host);
+        }
+        self.announce([host]);
         if chooses { self.greet(id, host) } else { Ok(()) }
     }
 

@@ -2,15 +2,17 @@
 
 use std::{
     io::{self, BufRead, ErrorKind, Write},
+    net::IpAddr,
     time::Duration,
 };
 
-use amalgam_wire::{HostId, frame::Framed, peer::Message};
+use amalgam_wire::{HostId, frame::Framed};
 use bytes::{Buf, BufMut, BytesMut};
 use mio::event::Event;
 use nix::sys::socket::getsockopt;
 use socket2::Socket;
 
+use super::tls::{Identity, explain};
 use crate::{
     poller::{Poller, Source},
     stream::{Stream, release_if_empty},
@@ -25,6 +27,10 @@ pub enum Stage {
     /// It lost against another that was made at the same time, and waits to be closed.
     Spare(HostId),
     Linked(HostId),
+    /// It takes orders.
+    Operator,
+    /// It has been told why, and is not listened to.
+    ShutOut,
 }
 
 impl Stage {
@@ -32,6 +38,7 @@ impl Stage {
         match self {
             Self::Handshaking(peer) => peer,
             Self::AwaitingGreeting(peer) | Self::Spare(peer) | Self::Linked(peer) => Some(peer),
+            Self::Operator | Self::ShutOut => None,
         }
     }
 }
@@ -49,6 +56,10 @@ pub struct Connection {
     pub stream: Stream,
     pub tls: rustls::Connection,
     pub stage: Stage,
+    /// Known after the handshake.
+    pub identity: Option<Identity>,
+    /// Where it came from, if it was accepted.
+    pub source: Option<IpAddr>,
     received: BytesMut,
 }
 
@@ -65,16 +76,18 @@ impl Connection {
         socket.set_tcp_user_timeout(Some(silence_max))?;
         // The stream bounds what is unsent.
         tls.set_buffer_limit(None);
+        let address = dialled.is_none().then(|| socket.peer_addr().ok()?.as_socket()).flatten();
         let stream = Stream::new(socket, source, poller)?;
-        Ok(Self { stream, tls, stage: Stage::Handshaking(dialled), received: BytesMut::new() })
+        let (stage, source) = (Stage::Handshaking(dialled), address.map(|it| it.ip()));
+        Ok(Self { stream, tls, stage, identity: None, source, received: BytesMut::new() })
     }
 
     pub fn is_connected(&self) -> bool {
         self.stream.socket.peer_addr().is_ok()
     }
 
-    pub fn is_link(&self) -> bool {
-        matches!(self.stage, Stage::Linked(_))
+    pub fn is_in_use(&self) -> bool {
+        matches!(self.stage, Stage::Linked(_) | Stage::Operator)
     }
 
     /// Whether TCP has had to send something again, and still has no acknowledgement. The kernel of
@@ -96,7 +109,7 @@ impl Connection {
             if self.tls.read_tls(&mut sealed)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            let state = self.tls.process_new_packets().map_err(invalid)?;
+            let state = self.tls.process_new_packets().map_err(explain)?;
             let mut unread = state.plaintext_bytes_to_read();
             while unread > 0 {
                 let mut reader = self.tls.reader();
@@ -116,10 +129,14 @@ impl Connection {
             .then(|| Greeting { run: bytes.get_u64_le(), losses: bytes.get_u64_le() })
     }
 
-    pub fn take_message(&mut self) -> io::Result<Option<Message>> {
-        let message = Message::read(&mut self.received).map_err(invalid)?;
+    pub fn take_frame<T: Framed>(&mut self) -> io::Result<Option<T>> {
+        let message = T::read(&mut self.received).map_err(invalid)?;
         release_if_empty(&mut self.received);
         Ok(message)
+    }
+
+    pub fn drop_unread(&mut self) {
+        self.received = BytesMut::new();
     }
 
     pub fn has_unread(&self) -> bool {

@@ -8,9 +8,11 @@
 //! connection is dialled beside it, which replaces it only by getting through first.
 
 mod acks;
+mod admission;
 mod ahead;
 mod choice;
 mod connection;
+mod gossip;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -19,7 +21,6 @@ use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
     mem,
-    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -27,18 +28,18 @@ use std::{
 use acks::Acks;
 use ahead::Ahead;
 use amalgam_core::{Input, Time};
-use amalgam_wire::{HostId, frame::Framed, peer::Message};
+use amalgam_wire::{HostId, fleet::State, frame::Framed, peer::Message};
 use anyhow::Context as _;
 use bytes::BytesMut;
 use connection::{Connection, Greeting, Stage};
+pub(crate) use gossip::Mail;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
-use tls::Credentials;
-pub(crate) use tls::certified_name;
+pub(crate) use tls::{Credentials, explain};
 
 use crate::{
-    HostConfig, clock,
+    Cluster, HostConfig, clock,
     poller::{Poller, Source, Turn},
     stream::{Listener, UNSENT_BYTES_MAX},
 };
@@ -51,9 +52,6 @@ const INSPECTION_PAUSE: Duration = Duration::from_millis(100);
 
 /// How much longer than a dial a handshake may take, or data may stay unacknowledged.
 const SILENCE_PATIENCES: u32 = 8;
-
-/// Connections beyond the two that each peer can account for.
-const STRANGERS_MAX: usize = 256;
 
 /// Is shown each socket to a peer. The lab cuts the network with it; a real daemon has `()`.
 pub trait Tap {
@@ -71,7 +69,11 @@ pub(crate) struct Links {
     host: HostId,
     run: u64,
     patience: Duration,
-    credentials: Credentials,
+    pub credentials: Credentials,
+    /// The handshakes of these connections may have begun with other credentials.
+    opened_before_change: ConnectionId,
+    cluster: Cluster,
+    pub mail: Vec<Mail>,
     tap: Box<dyn Tap>,
     listener: Listener,
     peers: Vec<Peer>,
@@ -88,8 +90,8 @@ pub(crate) struct Links {
     quiet_until: Time,
 }
 
+#[derive(Default)]
 struct Peer {
-    address: SocketAddr,
     /// With the greeting that came on it.
     link: Option<(ConnectionId, Greeting)>,
     dial: Option<ConnectionId>,
@@ -102,6 +104,7 @@ struct Peer {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Ahead,
+    Announce,
     Redial(HostId),
     Connect(ConnectionId),
     Handshake(ConnectionId),
@@ -114,24 +117,18 @@ impl Links {
         tap: Box<dyn Tap>,
         poller: &Poller,
     ) -> anyhow::Result<Self> {
-        let peers = config.cluster.hosts.iter().map(|member| Peer {
-            address: member.address,
-            link: None,
-            dial: None,
-            dial_from: Time(0),
-            inspect_from: Time(0),
-            losses: 0,
-            queued: BytesMut::new(),
-        });
         Ok(Self {
             host: config.host,
             run: clock::unique_seed(),
             patience,
-            credentials: Credentials::load(config.host, &config.tls)?,
+            credentials: Credentials::load(config)?,
+            opened_before_change: 0,
+            cluster: config.cluster.clone(),
+            mail: Vec::new(),
             tap,
             listener: Listener::bind(&config.listen.into(), Source::LinkListener, poller)
                 .with_context(|| format!("cannot listen at {}", config.listen))?,
-            peers: peers.collect(),
+            peers: config.cluster.hosts.iter().map(|_| Peer::default()).collect(),
             connections: FxHashMap::default(),
             opened: 0,
             timers: BTreeSet::from([(Time(0), Timer::Ahead)]),
@@ -156,9 +153,8 @@ impl Links {
 
     pub fn accept(&mut self, turn: &mut Turn) -> io::Result<()> {
         for socket in self.listener.accept(&turn.poller)? {
-            if self.connections.len() < 2 * self.peers.len() + STRANGERS_MAX
-                && let Err(error) = self.open(socket, None, turn)
-            {
+            self.make_room();
+            if let Err(error) = self.open(socket, None, turn) {
                 self.complain(None, &error, turn.now);
             }
         }
@@ -213,9 +209,10 @@ impl Links {
         let connection = |id| self.connections.get(&id);
         match timer {
             Timer::Ahead => self.dial_ahead(turn),
+            Timer::Announce => self.announce(0..self.peers.len() as HostId),
             Timer::Redial(host) => self.addressed.push(host),
             Timer::Connect(id) if connection(id).is_none_or(Connection::is_connected) => {}
-            Timer::Handshake(id) if connection(id).is_none_or(Connection::is_link) => {}
+            Timer::Handshake(id) if connection(id).is_none_or(Connection::is_in_use) => {}
             Timer::Connect(id) | Timer::Handshake(id) => {
                 self.fail(id, &ErrorKind::TimedOut.into(), turn);
             }
@@ -260,7 +257,11 @@ impl Links {
     fn dial(&mut self, host: HostId, turn: &mut Turn) -> io::Result<()> {
         let peer = &mut self.peers[host as usize];
         peer.dial_from = turn.now + REDIAL_PAUSE;
-        let address = peer.address;
+        let member = self.cluster.hosts.get(host as usize);
+        let Some(address) = member.filter(|it| it.state != State::Removed).map(|it| it.address)
+        else {
+            return Err(io::Error::other("it is not in the cluster"));
+        };
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         let id = self.open(socket, Some(host), turn)?;
         self.peers[host as usize].dial = Some(id);
@@ -285,8 +286,8 @@ impl Links {
         self.opened += 1;
         let (id, source) = (self.opened, Source::Connection(self.opened));
         let tls = match dialled {
-            Some(peer) => self.credentials.dial(peer)?,
-            None => self.credentials.accept()?,
+            Some(peer) => self.credentials.dial(peer)?.into(),
+            None => self.credentials.accept()?.into(),
         };
         let silence_max = self.patience * SILENCE_PATIENCES;
         let connection = Connection::new(socket, tls, dialled, source, silence_max, &turn.poller);

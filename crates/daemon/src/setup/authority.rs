@@ -1,42 +1,107 @@
-//! A cluster's own certificate authority. Its signature is what makes a host a member.
+//! A cluster's own certificate authority. Its signature is what makes a host a member, and what
+//! changes the map.
 
-use amalgam_wire::HostId;
-use anyhow::Result;
+use std::{path::Path, time::Duration};
+
+use amalgam_wire::{
+    HostId,
+    fleet::{Decree, DecreeFrame, Renew, Signed, Trust},
+};
+use anyhow::{Context, Result};
+use prost::Message;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, PKCS_ECDSA_P256_SHA256,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    PKCS_ECDSA_P256_SHA256, SigningKey,
 };
 
-use crate::links::certified_name;
+use crate::{
+    Cluster,
+    certificate::{self, Der, Holder},
+};
 
-/// Everything goes in and out as PEM.
-pub(crate) struct Authority(CertifiedIssuer<'static, KeyPair>);
+/// How long a host's certificate lasts, unless the operator says otherwise.
+pub const VALID_DAYS_DEFAULT: u32 = 3 * 365;
+
+/// How many changes of the authority a host can miss. TLS libraries follow no longer a chain.
+const LINEAGE_MAX: usize = 5;
+
+pub(crate) struct Authority {
+    pub generation: u32,
+    issuer: Issuer<'static, KeyPair>,
+    /// Its own certificate and those of its predecessors, without the first, as PEM.
+    lineage: String,
+}
 
 impl Authority {
-    pub fn new() -> Result<Self> {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "Amalgam cluster");
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        Ok(Self(CertifiedIssuer::self_signed(params, new_key()?)?))
+    /// The first authority of a new cluster, and its certificate.
+    pub fn found() -> Result<(Self, String)> {
+        let (params, key) = (params(0), new_key()?);
+        let certificate = params.self_signed(&key)?.pem();
+        Ok((
+            Self { generation: 0, issuer: Issuer::new(params, key), lineage: String::new() },
+            certificate,
+        ))
     }
 
-    pub fn certificate(&self) -> String {
-        self.0.pem()
+    /// The latest authority of the map, if its key is in this file.
+    pub fn load(key_file: &Path, cluster: &Cluster, first: &Der) -> Result<Self> {
+        let trusted = cluster.authorities(first);
+        let generation = trusted.last().context("no authority is trusted")?.0;
+        let mut key = None;
+        for (_, certificate) in trusted.iter().filter(|(other, _)| *other == generation) {
+            key = key.or(certificate::read_key(key_file, certificate)?);
+        }
+        let outdated = || format!("{} is not the key of the latest authority", key_file.display());
+        let issuer = Issuer::new(params(generation), key.with_context(outdated)?);
+        let later = cluster.decrees().rev().filter_map(|decree| match decree {
+            Decree::Trust(trust) => Some(pem::Pem::new("CERTIFICATE", trust.certificate.to_vec())),
+            _ => None,
+        });
+        let lineage = pem::encode_many(&later.take(LINEAGE_MAX).collect::<Vec<_>>());
+        Ok(Self { generation, issuer, lineage })
     }
 
+    /// As PEM.
     pub fn key(&self) -> String {
-        self.0.key().serialize_pem()
+        self.issuer.key().serialize_pem()
     }
 
-    /// A certificate for one host, and its key.
-    pub fn issue(&self, host: HostId) -> Result<(String, String)> {
-        let mut params = CertificateParams::new([certified_name(host)])?;
-        params.distinguished_name.push(DnType::CommonName, certified_name(host));
+    /// The decree that makes a successor, and that one's key.
+    pub fn beget(&self) -> Result<(Trust, String)> {
+        let (generation, key) = (self.generation + 1, new_key()?);
+        let certificate = params(generation).signed_by(&key, &self.issuer)?.der().to_vec().into();
+        Ok((Trust { generation, certificate }, key.serialize_pem()))
+    }
+
+    pub fn sign(&self, decree: impl Into<Decree>) -> Result<Signed> {
+        let decree = DecreeFrame { decree: Some(decree.into()) }.encode_to_vec();
+        Ok(Signed { signature: self.issuer.key().sign(&decree)?.into(), decree: decree.into() })
+    }
+
+    pub fn issue(&self, host: HostId, serial: u64, days: u32) -> Result<Renew> {
+        self.certify(Holder::Host(host), serial, days)
+    }
+
+    pub fn certify(&self, holder: Holder, serial: u64, days: u32) -> Result<Renew> {
+        let mut params = CertificateParams::new([holder.name()])?;
+        params.distinguished_name.push(DnType::CommonName, holder.name());
+        params.serial_number = Some(serial.into());
+        // It is valid from long ago, so a clock that is behind shuts nobody out.
+        params.not_after =
+            (std::time::SystemTime::now() + Duration::from_secs(86_400) * days).into();
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = new_key()?;
-        Ok((params.signed_by(&key, &self.0)?.pem(), key.serialize_pem()))
+        let chain = params.signed_by(&key, &self.issuer)?.pem() + &self.lineage;
+        Ok(Renew { chain, key: key.serialize_pem() })
     }
+}
+
+fn params(generation: u32) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, format!("Amalgam authority {generation}"));
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params
 }
 
 /// The library's default, P-384, makes a handshake many times dearer.

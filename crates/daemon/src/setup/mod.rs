@@ -13,20 +13,23 @@ mod placement;
 
 use std::{
     fs::{self, File},
-    io::Write,
     net::{Ipv4Addr, SocketAddr, TcpListener},
-    os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     thread,
 };
 
 use amalgam_core::{Host, Placement};
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, fleet::Renew};
 use anyhow::{Context, Result, ensure};
 pub(crate) use authority::Authority;
+pub use authority::VALID_DAYS_DEFAULT;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{Cluster, Files, Member, Settings, clock};
+use crate::{
+    Cluster, Files, Member, Settings, certificate, clock,
+    disk::name,
+    durably::{PUBLIC, SECRET, write},
+};
 
 /// How many replicas a log has, if there are that many hosts.
 pub const REPLICAS_DEFAULT: u32 = 4;
@@ -53,6 +56,16 @@ impl Layout {
     /// The cluster file.
     pub fn cluster_file(&self) -> PathBuf {
         self.0.join("cluster.toml")
+    }
+
+    /// The certificate of its first authority.
+    pub(crate) fn authority(&self) -> PathBuf {
+        self.0.join("authority.pem")
+    }
+
+    /// The key of its present authority.
+    pub(crate) fn authority_key(&self) -> PathBuf {
+        self.0.join("authority.key")
     }
 
     /// A host's directory.
@@ -103,12 +116,12 @@ pub fn init(
     ensure!(!sites.is_empty(), "a cluster needs a host");
     ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
     let cluster = plan(sites, replicas.unwrap_or(REPLICAS_DEFAULT.min(sites.len() as u32)))?;
-    let authority = Authority::new()?;
+    let (authority, certificate) = Authority::found()?;
     fs::create_dir_all(directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
     write(&layout.cluster_file(), &cluster.to_toml()?, PUBLIC)?;
-    write(&directory.join("authority.pem"), &authority.certificate(), PUBLIC)?;
-    write(&directory.join("authority.key"), &authority.key(), SECRET)?;
+    write(&layout.authority(), &certificate, PUBLIC)?;
+    write(&layout.authority_key(), &authority.key(), SECRET)?;
 
     let placement = cluster.placement();
     let prepare = |host| {
@@ -142,7 +155,7 @@ pub fn what_replicas_buy(replicas: u32) -> &'static str {
     }
 }
 
-fn host_name(host: HostId) -> String {
+pub(crate) fn host_name(host: HostId) -> String {
     format!("host-{host}")
 }
 
@@ -154,8 +167,10 @@ fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
         failure_domain: site.failure_domain.clone(),
         edge: site.edge,
         guardians: guardians.into_iter().map(host_name).collect(),
+        state: Default::default(),
+        serial_min: 0,
     });
-    Ok(Cluster { hosts: members.collect() })
+    Ok(Cluster::found(members.collect()))
 }
 
 fn init_host(
@@ -165,18 +180,23 @@ fn init_host(
     placement: &Placement,
     settings: &Settings,
 ) -> Result<()> {
+    equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, settings)?;
+    let config = settings.core_config(host, placement.clone());
+    Ok(Host::init(&config, &mut Files::open(&layout.log(host))?)?)
+}
+
+/// Makes a host's directory, with an empty log.
+pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, settings: &Settings) -> Result<()> {
     let directory = layout.host(host);
     fs::create_dir(&directory)?;
     for shared in ["cluster.toml", "authority.pem"] {
         fs::hard_link(layout.0.join(shared), directory.join(shared))?;
     }
-    let (certificate, key) = authority.issue(host)?;
-    write(&directory.join("host.pem"), &certificate, PUBLIC)?;
-    write(&directory.join("host.key"), &key, SECRET)?;
+    write(&directory.join("host.pem"), &pass.chain, PUBLIC)?;
+    write(&directory.join("host.key"), &pass.key, SECRET)?;
     write(&layout.config(host), &config_text(host, settings)?, PUBLIC)?;
-    let config = settings.core_config(host, placement.clone());
-    Host::init(&config, &mut Files::open(&layout.log(host))?)?;
-    Ok(File::open(directory)?.sync_all()?)
+    Files::open(&layout.log(host))?;
+    name::check(&layout.log(host), &certificate::read(&layout.authority())?)
 }
 
 fn config_text(host: HostId, settings: &Settings) -> Result<String> {
@@ -196,16 +216,4 @@ key = "host.key"
 [settings]
 {settings}"#
     ))
-}
-
-const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
-
-fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -2,7 +2,6 @@
 //! the conditions in force, as one line of JSON, whenever they change. It answers each with a byte.
 
 use std::{
-    convert::Infallible,
     io::{self, BufRead, BufReader, Read, Write},
     os::{
         fd::{AsFd, OwnedFd},
@@ -75,7 +74,7 @@ impl Controller {
 }
 
 /// Is a daemon that a [`crate::cluster::LocalCluster`] can interfere with.
-pub fn run_rigged_daemon(config: &Path) -> Result<Infallible> {
+pub fn run_rigged_daemon(config: &Path) -> Result<()> {
     let config = HostConfig::load(config)?;
     let (disk, network) = (DiskState::default(), CutNetwork::new(config.host));
     let line = BufReader::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));

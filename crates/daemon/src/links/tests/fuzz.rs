@@ -33,12 +33,12 @@ struct Rogue {
 }
 
 impl Rogue {
-    fn new(socket: TcpStream, tls: io::Result<rustls::Connection>) -> Self {
+    fn new(socket: TcpStream, tls: io::Result<impl Into<rustls::Connection>>) -> Self {
         socket.set_nonblocking(true).unwrap();
         socket.set_nodelay(true).unwrap();
         // Millions of orderly closes would use up the ports.
         SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
-        Self { socket, tls: tls.unwrap(), has_greeted: false }
+        Self { socket, tls: tls.unwrap().into(), has_greeted: false }
     }
 
     /// Fails once the victim has hung up.
@@ -117,7 +117,7 @@ fn moved(layout: &Layout) -> Vec<HostConfig> {
 }
 
 fn besiege(victim: &mut End, configs: &[HostConfig], rng: &mut SmallRng) {
-    let identity = |host: usize| Credentials::load(host as HostId, &configs[host].tls).unwrap();
+    let identity = |host: usize| Credentials::load(&configs[host]).unwrap();
     let identities = [0, 0, 0, 2, 2, 2, VICTIM, OUTSIDER].map(identity);
     let listeners = IMPERSONATED.map(|host| TcpListener::bind(configs[host].listen).unwrap());
     listeners.iter().for_each(|listener| listener.set_nonblocking(true).unwrap());

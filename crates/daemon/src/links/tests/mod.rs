@@ -1,5 +1,6 @@
 //! Real sockets and real TLS, on one thread, so that a test chooses whose turn it is.
 
+mod admission;
 mod fuzz;
 
 use std::{fs, path::Path, time::Instant};
@@ -246,9 +247,9 @@ fn a_host_at_the_address_of_another_cannot_speak_for_it() {
 fn a_certificate_from_another_authority_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let configs = cluster(directory.path(), 2);
-    let (certificate, key) = Authority::new().unwrap().issue(1).unwrap();
-    fs::write(&configs[1].tls.certificate, certificate).unwrap();
-    fs::write(&configs[1].tls.key, key).unwrap();
+    let pass = Authority::found().unwrap().0.issue(1, 1, 1).unwrap();
+    fs::write(&configs[1].tls.certificate, pass.chain).unwrap();
+    fs::write(&configs[1].tls.key, pass.key).unwrap();
     for (from, to) in [(0, 1), (1, 0)] {
         let mut ends: Vec<End> = configs.iter().map(End::start).collect();
         ends[from].say(to as HostId, 1);

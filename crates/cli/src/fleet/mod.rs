@@ -1,0 +1,296 @@
+//! `amalgam fleet`
+
+mod table;
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    process::ExitCode,
+    time::Duration,
+};
+
+use amalgam_daemon::{
+    operator::{Fleet, Survey, list},
+    setup::{Layout, Site, VALID_DAYS_DEFAULT},
+};
+use amalgam_wire::HostId;
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The directory that `amalgam init` made, with authority.key
+    #[arg(long, global = true, default_value = crate::DEFAULT_DIRECTORY)]
+    dir: PathBuf,
+    /// How long to wait for a change to take effect. It goes on regardless
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 600)]
+    timeout: u32,
+    /// Print JSON: what was done, and the fleet as it is then
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show every host, its guardians and its certificate; exits 1 if anything is wrong
+    Show {
+        /// Until nothing is wrong. Then any one host may be stopped
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Put a new host into the map, and make its directory
+    Add {
+        /// Where its peers reach it, such as m5:7400
+        #[arg(value_parser = look_up)]
+        address: Address,
+        /// Hosts that may fail together share one [default: its machine]
+        #[arg(long)]
+        failure_domain: Option<String>,
+        /// It is too flaky to guard the logs of others
+        #[arg(long)]
+        edge: bool,
+    },
+    /// Let no transaction begin on a host, and move the replicas that it guards. It still takes calls
+    Drain { host: HostId },
+    /// Undo a drain
+    Resume { host: HostId },
+    /// Drain a host and take it out for ever, with the data of its services
+    Remove {
+        host: HostId,
+        /// It does not answer, and never will again
+        #[arg(long)]
+        dead: bool,
+        /// Do it. Otherwise this only says what would happen, and exits 1
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Shut a dead machine out, and make the directory of one that takes over its host and its data
+    Replace {
+        host: HostId,
+        /// Where the new machine is [default: where the old one was]
+        #[arg(long, value_parser = look_up)]
+        address: Option<Address>,
+    },
+    /// Give the seat of one of a host's guardians to another host
+    Move {
+        /// The host whose log it is
+        host: HostId,
+        /// The guardian that leaves
+        #[arg(long)]
+        from: HostId,
+        /// Its successor [default: the least busy]
+        #[arg(long)]
+        to: Option<HostId>,
+    },
+    /// Give hosts new keys and certificates, and void the old ones; exits 1 if a host was missed
+    Rotate {
+        /// [default: all]
+        hosts: Vec<HostId>,
+        /// Make a new authority first. This replaces authority.key
+        #[arg(long, conflicts_with = "hosts")]
+        authority: bool,
+        /// How long the certificates last
+        #[arg(long, default_value_t = VALID_DAYS_DEFAULT, value_parser = clap::value_parser!(u32).range(1..=36_500))]
+        days: u32,
+    },
+    /// The last resort for a log whose majority is gone for good. Commits may be lost
+    Refound {
+        /// The host whose log it is
+        host: HostId,
+        /// Do it. Otherwise this only says what would happen, and exits 1
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(Clone)]
+struct Address {
+    machine: String,
+    socket: SocketAddr,
+}
+
+/// Names are looked up now, so that no daemon depends on a name server.
+fn look_up(text: &str) -> Result<Address> {
+    let socket = text.to_socket_addrs()?.next().context("it has no address")?;
+    let machine = text.rsplit_once(':').map_or(text, |(machine, _)| machine);
+    Ok(Address { machine: machine.trim_matches(['[', ']']).into(), socket })
+}
+
+#[derive(Default, Serialize)]
+struct Effect {
+    done: bool,
+    message: String,
+    /// The host that was added, or that took a seat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    host: Option<HostId>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    result: Effect,
+    #[serde(flatten)]
+    fleet: Survey,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (layout, patience) = (Layout(args.dir), Duration::from_secs(args.timeout.into()));
+    let mut fleet = Fleet::open(layout.clone(), patience, |news| eprintln!("{news}"))?;
+    let shows = matches!(args.command, Command::Show { .. });
+    if !shows {
+        fleet.ensure_answers()?;
+    }
+    let report =
+        Report { result: execute(args.command, &mut fleet, &layout)?, fleet: fleet.survey() };
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        if shows {
+            table::print(&report.fleet);
+        }
+        println!("{}", report.result.message);
+    }
+    Ok(if report.result.done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effect> {
+    let done = |message| Effect { done: true, message, host: None };
+    let start = |host| {
+        let directory = layout.host(host);
+        format!(
+            "Move {} to its machine and start `amalgam daemon` there. `amalgam fleet show --wait` \
+             returns once it is in service.",
+            directory.display()
+        )
+    };
+    Ok(match command {
+        Command::Show { wait } => {
+            let gave_up = wait.then(|| fleet.wait_until_sound().err()).flatten();
+            gave_up.inspect(|error| eprintln!("{error:#}"));
+            match fleet.survey().problems {
+                problems if problems.is_empty() => done("All is well.".into()),
+                problems => not_done(problems.join("\n")),
+            }
+        }
+        Command::Add { address, failure_domain, edge } => {
+            let failure_domain = failure_domain.unwrap_or_else(|| domain_of(&address, fleet));
+            let host = fleet.add(&Site { address: address.socket, failure_domain, edge })?;
+            Effect { host: Some(host), ..done(format!("Added host {host}.\n{}", start(host))) }
+        }
+        Command::Drain { host } => {
+            fleet.drain(host)?;
+            done(format!(
+                "Host {host} is drained: nothing begins there, and it guards nobody. Its services \
+                 still take calls, so that their data can be moved."
+            ))
+        }
+        Command::Resume { host } => {
+            fleet.resume(host).map(|()| done(format!("Host {host} is active.")))?
+        }
+        Command::Remove { host, dead, yes } => remove(fleet, host, dead, yes)?,
+        Command::Replace { host, address } => {
+            let aside = fleet.replace(host, address.map(|it| it.socket))?;
+            let aside = aside.map(|it| format!(" Its directory is kept as {}.", it.display()));
+            done(format!(
+                "The old machine of host {host} is shut out.{} The new one rebuilds its services' \
+                 data from the guardians.\n{}",
+                aside.unwrap_or_default(),
+                start(host)
+            ))
+        }
+        Command::Move { host, from, to } => {
+            let to = fleet.move_guardian(host, from, to)?;
+            Effect {
+                host: Some(to),
+                ..done(format!("Host {to} guards host {host} in place of host {from}."))
+            }
+        }
+        Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
+        Command::Refound { host, accept_data_loss } => refound(fleet, host, accept_data_loss)?,
+    })
+}
+
+fn not_done(message: String) -> Effect {
+    Effect { message, ..Effect::default() }
+}
+
+/// A machine that has hosts already keeps their domain, by whatever name it is called now.
+fn domain_of(address: &Address, fleet: &Fleet) -> String {
+    let ip = address.socket.ip();
+    if ip.is_loopback() {
+        return address.socket.to_string();
+    }
+    let neighbour = fleet.survey().hosts.into_iter().rfind(|host| host.address.ip() == ip);
+    neighbour.map_or(address.machine.clone(), |host| host.failure_domain)
+}
+
+fn remove(fleet: &mut Fleet, host: HostId, is_dead: bool, is_sure: bool) -> Result<Effect> {
+    fleet.check_removal(host, is_dead)?;
+    let services = &fleet.survey().hosts[host as usize].services;
+    let names =
+        if services.is_empty() { String::new() } else { format!(" ({})", services.join(", ")) };
+    if !is_sure {
+        return Ok(not_done(format!(
+            "This would remove host {host} for ever. The data of its services{names} is NOT moved to \
+             another host, and no transaction can reach it afterwards.\nTo keep the data, copy it out \
+             after `amalgam fleet drain`, or give the host a new machine with `amalgam fleet replace`.\n\
+             Nothing was changed. To go ahead, say --yes."
+        )));
+    }
+    fleet.remove(host, is_dead)?;
+    let message = format!(
+        "Host {host} is removed and shut out, and the data of its services{names} is out of reach. \
+         Other hosts answer for the transactions that it began."
+    );
+    Ok(Effect { done: true, message, host: None })
+}
+
+fn rotate(fleet: &mut Fleet, hosts: &[HostId], authority: bool, days: u32) -> Result<Effect> {
+    let mut lines = Vec::new();
+    if authority {
+        fleet.renew_authority()?;
+        lines.push("There is a new authority. Other operators need authority.key and cluster.changes from here.".into());
+    }
+    let renewed = fleet.renew(hosts, days)?;
+    let survey = fleet.survey();
+    let present = survey.hosts.iter().filter(|it| it.state != "removed").map(|it| it.host);
+    let is_missed =
+        |host: &HostId| (hosts.is_empty() || hosts.contains(host)) && !renewed.contains(host);
+    let missed: Vec<_> = present.filter(is_missed).collect();
+    let count = crate::init::count(renewed.len() as u32, "host");
+    lines.push(format!("Gave {count} a certificate for {days} days. The old ones are void."));
+    if !missed.is_empty() {
+        lines.push(format!(
+            "Missed: {0}. Later, run `amalgam fleet rotate` for them.",
+            list(&missed)
+        ));
+    }
+    if survey.authorities.len() > 1 {
+        lines.push(
+            "The old authority is trusted until a rotation finds every host with the new one."
+                .into(),
+        );
+    }
+    Ok(Effect { done: missed.is_empty(), message: lines.join("\n"), host: None })
+}
+
+fn refound(fleet: &mut Fleet, host: HostId, is_sure: bool) -> Result<Effect> {
+    let (best, members) = fleet.plan_refounding(host)?;
+    let members = list(&members);
+    if !is_sure {
+        return Ok(not_done(format!(
+            "This would declare the replica on host {best} to be the whole log of host {host}, with \
+             the members {members}.\nWhatever only the lost replicas held is lost. Transactions that \
+             were told \"committed\" may vanish from host {host}, and stay on the other hosts that \
+             took part.\nIf a lost host can come back, or `amalgam fleet replace` can rebuild it, \
+             do that instead.\nNothing was changed. To go ahead, say --accept-data-loss."
+        )));
+    }
+    let lost = fleet.refound(host)?;
+    let message = format!(
+        "The log of host {host} is on {members} again. Host {best} has logged this:\n{lost}"
+    );
+    Ok(Effect { done: true, message, host: None })
+}

@@ -1,0 +1,203 @@
+//! How the map changes: by decrees, which the cluster's authority signs and anybody may pass on.
+//!
+//! None is ever dropped, and what they add up to does not depend on their order. So two hosts agree
+//! once each has told the other what it lacks, however long either was away. Each tells all that it
+//! has, in the order of arrival, so nobody hears of a decree before those that its signer knew.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use amalgam_wire::fleet::{Admit, Decree, DecreeFrame, Decrees, Held, Signed, State};
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+use rustc_hash::FxHashSet;
+
+use super::{Cluster, Member};
+use crate::{
+    certificate::{self, Der},
+    durably,
+    setup::host_name,
+};
+
+/// The file is this line, a CRC-32C of the rest, and a `Decrees`.
+const FORMAT: &[u8] = b"amalgam changes 1\n";
+
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    name: u64,
+    signed: Signed,
+    decree: Decree,
+}
+
+impl Entry {
+    fn open(signed: Signed) -> Result<Self> {
+        let decree = DecreeFrame::decode(&*signed.decree)?.decree;
+        let decree = decree.context("a change to the map is of a kind that needs a newer build")?;
+        Ok(Self { name: certificate::fingerprint(&signed.decree), signed, decree })
+    }
+}
+
+/// Those that are trusted, with their generations, the oldest first.
+pub(crate) type Authorities = Vec<(u32, Der)>;
+
+fn changes_file(cluster_file: &Path) -> PathBuf {
+    cluster_file.with_extension("changes")
+}
+
+impl Cluster {
+    /// How many decrees it holds. That is also a clock: a decree's signer had fewer than its readers.
+    pub fn changes(&self) -> u64 {
+        self.decrees.len() as u64
+    }
+
+    pub(crate) fn decrees(&self) -> impl DoubleEndedIterator<Item = &Decree> {
+        self.decrees.iter().map(|entry| &entry.decree)
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        self.decrees.iter().fold(0, |sum, entry| sum.wrapping_add(entry.name))
+    }
+
+    pub(crate) fn held(&self) -> Held {
+        Held { names: self.decrees.iter().map(|entry| entry.name).collect() }
+    }
+
+    pub(crate) fn beyond(&self, held: &Held) -> Decrees {
+        let held: FxHashSet<_> = held.names.iter().collect();
+        let rest = self.decrees.iter().filter(|entry| !held.contains(&entry.name));
+        Decrees { signed: rest.map(|entry| entry.signed.clone()).collect() }
+    }
+
+    /// The decrees up to the one that shut this certificate out. The rest is not its business.
+    pub(crate) fn until_shut_out(&self, host: u32, serial: u64) -> Decrees {
+        let last = self.decrees().position(|decree| match decree {
+            Decree::Restate(it) => it.host == host && it.state() == State::Removed,
+            Decree::Revoke(it) => it.hosts.iter().any(|it| it.host == host && it.serial > serial),
+            _ => false,
+        });
+        let entries = self.decrees.iter().take(last.map_or(0, |last| last + 1));
+        Decrees { signed: entries.map(|entry| entry.signed.clone()).collect() }
+    }
+
+    pub(crate) fn authorities(&self, first: &Der) -> Authorities {
+        let (mut all, mut oldest) = (vec![(0, first.clone())], 0);
+        for decree in self.decrees() {
+            match decree {
+                Decree::Trust(it) => all.push((it.generation, it.certificate.to_vec().into())),
+                Decree::Retire(it) => oldest = oldest.max(it.generation),
+                _ => {}
+            }
+        }
+        all.retain(|(generation, _)| *generation >= oldest);
+        all.sort_by(|a, b| (a.0, &*a.1).cmp(&(b.0, &*b.1)));
+        all
+    }
+
+    /// The map with these decrees too, if any of them is new. One that is forged spoils them all.
+    pub(crate) fn with(&self, decrees: Decrees, first_authority: &Der) -> Result<Option<Self>> {
+        if decrees.signed.is_empty() {
+            return Ok(None);
+        }
+        let mut next = self.clone();
+        let mut held: FxHashSet<u64> = self.held().names.into_iter().collect();
+        // Not what these very decrees retire: their sender may have heard of that before the rest.
+        let mut signers = self.authorities(first_authority);
+        for signed in decrees.signed {
+            let entry = Entry::open(signed)?;
+            if held.insert(entry.name) {
+                let Signed { decree, signature } = &entry.signed;
+                let is_signed =
+                    |(_, it): &(u32, Der)| certificate::has_signed(it, decree, signature);
+                ensure!(
+                    signers.iter().rev().any(is_signed),
+                    "no trusted authority signed a change"
+                );
+                if let Decree::Trust(trust) = &entry.decree {
+                    signers.push((trust.generation, trust.certificate.to_vec().into()));
+                }
+                next.decrees.push(entry);
+            }
+        }
+        next.fold()?;
+        Ok((next.changes() > self.changes()).then_some(next))
+    }
+
+    pub(crate) fn save(&self, cluster_file: &Path) -> Result<()> {
+        let body = self.beyond(&Held::default()).encode_to_vec();
+        let bytes = [FORMAT, &crc32c::crc32c(&body).to_le_bytes(), &body].concat();
+        durably::write(&changes_file(cluster_file), &bytes, durably::PUBLIC)
+    }
+
+    pub(super) fn load_changes(&mut self, cluster_file: &Path) -> Result<()> {
+        let path = changes_file(cluster_file);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            read => read,
+        };
+        let load = || {
+            let bytes = bytes?;
+            let rest = bytes.strip_prefix(FORMAT).context("this build reads only format 1")?;
+            let is_intact =
+                |(sum, body): &(&[u8; 4], &[u8])| **sum == crc32c::crc32c(body).to_le_bytes();
+            let (_, body) = (rest.split_first_chunk().filter(is_intact))
+                .context("it is damaged; copy it from any other host")?;
+            let signed = Decrees::decode(body)?.signed;
+            self.decrees = signed.into_iter().map(Entry::open).collect::<Result<_>>()?;
+            self.fold()
+        };
+        load().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn fold(&mut self) -> Result<()> {
+        let (mut admits, mut restates, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
+        for decree in self.decrees() {
+            match decree {
+                Decree::Admit(admit) => admits.push(admit),
+                Decree::Restate(restate) => restates.push(restate),
+                Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
+                Decree::Bid(_) | Decree::Trust(_) | Decree::Retire(_) => {}
+            }
+        }
+        // Of those that concern one host, the last counts.
+        admits.sort_by_key(|it| it.serial);
+        restates.sort_by_key(|it| (it.state() == State::Removed, it.clock, it.state));
+        revocations.sort_by_key(|it| (it.serial, &it.address));
+
+        let mut hosts = self.founders.clone();
+        let admits: BTreeMap<_, _> = admits.into_iter().map(|it| (it.host as usize, it)).collect();
+        while let Some(admit) = admits.get(&hosts.len()) {
+            hosts.push(newcomer(admit, &hosts)?);
+        }
+        for restate in restates {
+            hosts.get_mut(restate.host as usize).context(UNKNOWN)?.state = restate.state();
+        }
+        for revocation in revocations {
+            let member = hosts.get_mut(revocation.host as usize).context(UNKNOWN)?;
+            member.serial_min = member.serial_min.max(revocation.serial);
+            if let Some(address) = &revocation.address {
+                member.address = address.parse()?;
+            }
+        }
+        self.hosts = hosts;
+        Ok(())
+    }
+}
+
+const UNKNOWN: &str = "a change names a host that is not in the map";
+
+fn newcomer(admit: &Admit, hosts: &[Member]) -> Result<Member> {
+    let name = |&host: &u32| Ok(hosts.get(host as usize).context(UNKNOWN)?.name.clone());
+    Ok(Member {
+        name: host_name(admit.host),
+        address: admit.address.parse()?,
+        failure_domain: admit.failure_domain.clone(),
+        edge: admit.edge,
+        guardians: admit.guardians.iter().map(name).collect::<Result<_>>()?,
+        state: State::Active,
+        serial_min: admit.serial,
+    })
+}

@@ -1,0 +1,77 @@
+//! The map spreads along the links that there are anyway. A host sends its digest on each new link
+//! and after each change, and one that has another asks for what it lacks. At rest nothing is sent.
+
+use std::{io, time::Duration};
+
+use amalgam_wire::{
+    HostId,
+    fleet::{Answer, Decrees, Gossip, News, Order},
+    frame::Framed,
+    peer::Message,
+};
+use bytes::BytesMut;
+
+use super::{ConnectionId, Links, Timer};
+use crate::poller::Turn;
+
+/// The operator tells all hosts at once. After this pause, gossip finds only those that it missed.
+const ANNOUNCEMENT_PAUSE: Duration = Duration::from_millis(500);
+
+/// What has come for the daemon itself, and not for its core.
+pub enum Mail {
+    Decrees(HostId, Decrees),
+    Order(ConnectionId, Order),
+}
+
+pub(super) fn message(news: impl Into<News>) -> Message {
+    Gossip { news: Some(news.into()) }.into()
+}
+
+impl Links {
+    pub(super) fn on_gossip(
+        &mut self,
+        id: ConnectionId,
+        host: HostId,
+        gossip: Gossip,
+    ) -> io::Result<()> {
+        match gossip.news {
+            Some(News::Digest(digest)) if digest != self.cluster.digest() => {
+                self.gossip(host, self.cluster.held());
+            }
+            Some(News::Held(held)) => self.gossip(host, self.cluster.beyond(&held)),
+            Some(News::Decrees(decrees)) => self.mail.push(Mail::Decrees(host, decrees)),
+            Some(News::Renewed(proof)) => return self.on_renewed(id, host, &proof),
+            Some(News::Digest(_)) | None => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn announce_soon(&mut self, turn: &Turn) {
+        if self.timers.iter().all(|(_, timer)| *timer != Timer::Announce) {
+            self.timers.insert((turn.now + ANNOUNCEMENT_PAUSE, Timer::Announce));
+        }
+    }
+
+    pub(super) fn announce(&mut self, hosts: impl IntoIterator<Item = HostId>) {
+        let digest = self.cluster.digest();
+        for host in hosts {
+            if self.cluster.changes() > 0 && self.peers[host as usize].link.is_some() {
+                self.gossip(host, News::Digest(digest));
+            }
+        }
+    }
+
+    pub(super) fn gossip(&mut self, host: HostId, news: impl Into<News>) {
+        message(news).write(&mut self.peers[host as usize].queued);
+        self.addressed.push(host);
+    }
+
+    /// If that fails, the operator asks again.
+    pub fn answer(&mut self, id: ConnectionId, answer: &Answer) {
+        let mut frame = BytesMut::new();
+        answer.write(&mut frame);
+        if self.connections.get_mut(&id).is_some_and(|it| it.encrypt(&frame).is_ok()) {
+            self.due.push(id);
+        }
+    }
+}

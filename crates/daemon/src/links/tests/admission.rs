@@ -1,0 +1,131 @@
+//! Who is refused, and who is not.
+
+use std::net::TcpStream;
+
+use amalgam_wire::fleet::{Decree, Decrees, News, Restate, Revocation, Revoke};
+
+use super::*;
+use crate::{certificate, links::admission::STRANGERS_MAX};
+
+fn decreed(
+    directory: &Path,
+    config: &HostConfig,
+    decree: Decree,
+) -> anyhow::Result<Option<Cluster>> {
+    let layout = Layout(directory.to_owned());
+    let signer = certificate::read(&layout.authority()).unwrap();
+    let authority = Authority::load(&layout.authority_key(), &config.cluster, &signer).unwrap();
+    let signed = vec![authority.sign(decree).unwrap()];
+    config.cluster.with(Decrees { signed }, &certificate::read(&config.tls.authority).unwrap())
+}
+
+fn removal(host: HostId) -> Decree {
+    Restate { host, state: State::Removed.into(), clock: 1 }.into()
+}
+
+#[test]
+fn a_removed_host_and_a_replaced_machine_lose_their_live_links_and_get_no_new_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    let revoke =
+        |host| Revoke { hosts: vec![Revocation { host, serial: 2, address: None }] }.into();
+    for (stays, goes) in [(0, 1), (1, 0)] {
+        for decree in [removal(goes as HostId), revoke(goes as HostId)] {
+            let mut ends: Vec<End> = configs.iter().map(End::start).collect();
+            ends[goes].say(stays as HostId, 1);
+            run_until(&mut ends, |ends| ends[stays].heard.len() == 1);
+
+            let map = decreed(directory.path(), &configs[stays], decree).unwrap().unwrap();
+            let End { links, turn, .. } = &mut ends[stays];
+            links.adopt(&map, links.credentials.authorities.clone(), turn).unwrap();
+            run_until(&mut ends, |ends| ends[goes].losses == 1);
+
+            ends.iter_mut().for_each(|end| end.turn.now = end.turn.now + REDIAL_PAUSE);
+            ends[stays].say(goes as HostId, 2);
+            run_until(&mut ends, |ends| ends[stays].losses == 2);
+            ends[goes].say(stays as HostId, 3);
+            run_until(&mut ends, |ends| !ends[goes].links.mail.is_empty());
+            (0..10).for_each(|_| ends.iter_mut().for_each(End::take_turn));
+            assert_eq!((ends[stays].heard.len(), ends[goes].heard.len()), (1, 0));
+        }
+    }
+}
+
+#[test]
+fn only_the_clusters_own_authority_changes_its_map() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (configs, _) = (cluster(ours.path(), 2), cluster(theirs.path(), 2));
+    assert!(decreed(ours.path(), &configs[0], removal(1)).unwrap().is_some());
+    let error = decreed(theirs.path(), &configs[0], removal(1)).unwrap_err();
+    assert!(error.to_string().contains("no trusted authority"), "{error}");
+}
+
+#[test]
+fn decrees_add_up_alike_in_any_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    let restate = |host, state: State, clock| Restate { host, state: state.into(), clock }.into();
+    let moved = |serial, to: Option<&str>| {
+        Revoke { hosts: vec![Revocation { host: 0, serial, address: to.map(Into::into) }] }.into()
+    };
+    let mut decrees: Vec<Decree> = vec![
+        removal(1),
+        restate(1, State::Active, 9),
+        restate(0, State::Draining, 5),
+        restate(0, State::Active, 5),
+        restate(0, State::Closed, 4),
+        moved(7, Some("10.0.0.7:1")),
+        moved(8, Some("10.0.0.8:1")),
+        moved(9, None),
+    ];
+    for seed in 0..20 {
+        rand::seq::SliceRandom::shuffle(&mut decrees[..], &mut SmallRng::seed_from_u64(seed));
+        let mut config = HostConfig::load(&Layout(directory.path().into()).config(0)).unwrap();
+        for decree in &decrees {
+            config.cluster = decreed(directory.path(), &config, decree.clone()).unwrap().unwrap();
+        }
+        let [first, second] = &config.cluster.hosts[..] else { panic!() };
+        assert_eq!((first.state, second.state), (State::Draining, State::Removed));
+        assert_eq!((first.serial_min, first.address.to_string()), (9, "10.0.0.8:1".into()));
+        assert_ne!(config.cluster.digest(), configs[0].cluster.digest());
+    }
+}
+
+#[test]
+fn a_live_link_cannot_be_passed_off_as_another_hosts_or_as_a_certificate_without_its_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 3);
+    for (shown, signer) in [(2, 2), (1, 2)] {
+        let mut ends: Vec<End> = configs[..2].iter().map(End::start).collect();
+        ends[1].say(0, 1);
+        run_until(&mut ends, |ends| ends[0].heard.len() == 1);
+        let tls = &only_connection(&ends[1]).tls;
+        let prove = |host: usize| Credentials::load(&configs[host]).unwrap().prove(tls).unwrap();
+        let mut proof = prove(shown);
+        proof.signature = prove(signer).signature;
+        ends[1].links.gossip(0, News::Renewed(proof));
+        run_until(&mut ends, |ends| ends[0].losses == 1);
+    }
+}
+
+#[test]
+fn a_flood_of_connections_is_bounded_and_keeps_no_peer_out() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 3);
+    let mut ends: Vec<End> = configs.iter().map(End::start).collect();
+    ends[1].say(0, 1);
+    run_until(&mut ends, |ends| ends[0].heard.len() == 1);
+
+    let mut flood = std::collections::VecDeque::new();
+    for count in 0..4 * STRANGERS_MAX {
+        flood.push_back(TcpStream::connect(configs[0].listen).unwrap());
+        flood.drain(..flood.len().saturating_sub(STRANGERS_MAX + 32));
+        if count == 2 * STRANGERS_MAX {
+            ends[2].say(0, 2);
+        }
+        ends.iter_mut().for_each(End::take_turn);
+        assert!(ends[0].links.connections.len() <= STRANGERS_MAX + 6);
+    }
+    run_until(&mut ends, |ends| ends[0].heard.len() == 2);
+    assert!(ends.iter().all(|end| end.losses == 0));
+}

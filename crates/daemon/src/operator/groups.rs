@@ -1,0 +1,119 @@
+//! Who guards whom. The groups see to that themselves, unless they are told otherwise or cannot.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    HostId,
+    fleet::{MoveGuardian, Refound, Replica, State},
+};
+use anyhow::{Context, Result, ensure};
+
+use super::{Fleet, GroupView, list};
+
+const DOUBT_TIME: Duration = Duration::from_secs(3);
+
+impl Fleet {
+    /// Gives the seat of one of `ward`'s guardians to another host, and returns which.
+    pub fn move_guardian(
+        &mut self,
+        ward: HostId,
+        from: HostId,
+        to: Option<HostId>,
+    ) -> Result<HostId> {
+        let mut others = self.group(ward)?.members;
+        ensure!(from != ward && others.contains(&from), "host {from} does not guard host {ward}");
+        others.retain(|&host| host != from);
+        let is_wanted = |host: &HostId| *host != from && to.is_none_or(|to| to == *host);
+        let to = self.spares(&others, None).into_iter().find(is_wanted).context(
+            "a new guardian must answer, be active, be no edge host, and be alone in its failure domain",
+        )?;
+        self.wait(|fleet| {
+            let Ok(group) = fleet.group(ward) else { return Some("its group is gone".into()) };
+            if !group.members.contains(&from) && group.sound.contains(&to) {
+                return None;
+            }
+            let Some(leader) = group.leader else { return Some("its group has no leader".into()) };
+            // A leader forgets a move that fails, and refuses a second while one goes on.
+            let _ = fleet.order(leader, MoveGuardian { group: ward, from, to });
+            Some(format!("host {to} is copying the log of host {ward}"))
+        })?;
+        Ok(to)
+    }
+
+    /// What the last resort would do: whose log would count, and who the members would be.
+    pub fn plan_refounding(&self, ward: HostId) -> Result<(HostId, Vec<HostId>)> {
+        let group = self.group(ward)?;
+        ensure!(
+            !group.has_majority(),
+            "the log of host {ward} has a majority, so nothing need be lost"
+        );
+        let survivors = self.replicas().filter(|(_, it)| it.group == ward);
+        let (best, _) = (survivors
+            .max_by_key(|&(host, it)| (it.epoch, it.term, it.index, host == ward)))
+        .with_context(|| format!("no host that answers has a replica of the log of host {ward}"))?;
+        // A ward keeps its seat even if it is dead. It can then be replaced or removed as usual.
+        let mut members = Vec::from_iter((self.state(ward)? != State::Removed).then_some(ward));
+        let alive = group.members.iter().copied().filter(|&host| self.reply(host).is_some());
+        for host in [best].into_iter().chain(alive) {
+            if !members.contains(&host) && members.len() < group.members.len() {
+                members.push(host);
+            }
+        }
+        while members.len() < group.members.len() {
+            members.push(*self.spares(&members, None).first().with_context(|| {
+                format!(
+                    "its group needs a host in a failure domain other than those of {}",
+                    list(&members)
+                )
+            })?);
+        }
+        Ok((best, members))
+    }
+
+    /// The last resort, for a group whose majority is gone for good. Returns what may be lost.
+    pub fn refound(&mut self, ward: HostId) -> Result<String> {
+        let before = self.group(ward)?.epoch;
+        let attempt = |fleet: &Self| {
+            let (best, members) = fleet.plan_refounding(ward)?;
+            fleet.order(best, Refound { group: ward, members })
+        };
+        // An idle leader refuses at first, and then finds out for itself that it has no majority.
+        let reply = attempt(self).or_else(|_| {
+            std::thread::sleep(DOUBT_TIME);
+            self.canvass().and_then(|()| attempt(self))
+        });
+        let lost = reply?.answer.remark.unwrap_or_default();
+        (self.narrate)(&lost);
+        self.wait(|fleet| {
+            let is_back = fleet.group(ward).is_ok_and(|it| it.epoch > before && it.has_majority());
+            (!is_back).then(|| format!("the new members are copying the log of host {ward}"))
+        })?;
+        Ok(lost)
+    }
+
+    /// It was added, but its guardians have never heard from it. So it has no data.
+    pub(super) fn has_never_started(&self, host: HostId) -> bool {
+        let guardians = self.cluster.placement().guardians(host).to_vec();
+        let has_replica = |(_, it): (_, &Replica)| it.group == host;
+        guardians.iter().all(|&it| self.reply(it).is_some()) && !self.replicas().any(has_replica)
+    }
+
+    fn group(&self, ward: HostId) -> Result<GroupView> {
+        let group = self.groups().into_iter().find(|group| group.ward == ward);
+        group.with_context(|| format!("there is no log of a host {ward}"))
+    }
+
+    /// The hosts that could sit beside these, and beside one in this domain, the least busy first.
+    pub(super) fn spares(&self, others: &[HostId], domain: Option<&str>) -> Vec<HostId> {
+        let member = |host: HostId| &self.cluster.hosts[host as usize];
+        let taken = others.iter().map(|&host| member(host).failure_domain.as_str()).chain(domain);
+        let taken: Vec<_> = taken.collect();
+        let is_spare = |&host: &HostId| {
+            let it = member(host);
+            it.state == State::Active && !it.edge && !taken.contains(&it.failure_domain.as_str())
+        };
+        let mut spares: Vec<_> = self.answering().filter(is_spare).collect();
+        spares.sort_by_key(|&host| self.reply(host).map(|it| it.answer.replicas.len()));
+        spares
+    }
+}

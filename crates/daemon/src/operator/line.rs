@@ -1,0 +1,115 @@
+//! An operator's connection to one host, on the peers' port.
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::TcpStream,
+    sync::Arc,
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId,
+    fleet::{Answer, Order},
+    frame::Framed,
+};
+use anyhow::{Context, Error, Result, anyhow, bail};
+use bytes::BytesMut;
+use rustls::{ClientConnection, StreamOwned, pki_types::UnixTime, time_provider::TimeProvider};
+
+use crate::{
+    Cluster,
+    certificate::{Facts, Holder},
+    config::Authorities,
+    links::{Credentials, explain},
+    setup::{Authority, VALID_DAYS_DEFAULT},
+};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Reply {
+    pub answer: Answer,
+    /// Of the host's certificate.
+    pub facts: Facts,
+    /// Of the authority that signed it.
+    pub generation: u32,
+}
+
+/// Stands in 1980, so that a host whose certificate has expired can still be given a new one.
+#[derive(Debug)]
+struct StoppedClock;
+
+impl TimeProvider for StoppedClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(10 * 365 * 86_400)))
+    }
+}
+
+/// Its key is never written down.
+pub fn credentials(authority: &Authority, authorities: Authorities) -> Result<Credentials> {
+    let pass = authority.certify(Holder::Operator, 1, VALID_DAYS_DEFAULT)?;
+    Credentials::parse(&pass.chain, &pass.key, authorities, Arc::new(StoppedClock))
+}
+
+/// Brings the host's map up to date, and then gives it the order.
+pub fn ask(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    host: HostId,
+    order: Order,
+) -> Result<Reply> {
+    let address = cluster.hosts[host as usize].address;
+    let socket =
+        TcpStream::connect_timeout(&address, PATIENCE).map_err(|it| plainly(it, address))?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_write_timeout(Some(PATIENCE))?;
+    let mut line = StreamOwned::new(credentials.dial(host)?, socket);
+    line.conn.complete_io(&mut line.sock).map_err(|it| plainly(it, address))?;
+    let leaf = line.conn.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
+    let facts = Facts::of(leaf).context("its certificate names no host")?;
+    let generation = credentials.issuer_of(leaf).unwrap_or(0);
+    if let Some(why) = cluster.objection(host, facts.serial) {
+        bail!("the daemon at {address} {why}");
+    }
+
+    let mut exchange =
+        |order| match exchange(&mut line, order).map_err(|it| plainly(it, address))? {
+            Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
+            answer => Ok(answer),
+        };
+    let mut answer = exchange(Order { held: cluster.held(), ..Order::default() })?;
+    let mut decrees = cluster.beyond(&answer.held);
+    decrees.signed.extend(order.decrees.signed);
+    if !decrees.signed.is_empty() || order.action.is_some() {
+        answer = exchange(Order { held: cluster.held(), decrees, action: order.action })?;
+    }
+    Ok(Reply { answer, facts, generation })
+}
+
+fn exchange(
+    line: &mut StreamOwned<ClientConnection, TcpStream>,
+    order: Order,
+) -> io::Result<Answer> {
+    let (mut bytes, mut chunk) = (BytesMut::new(), [0; 16 << 10]);
+    order.write(&mut bytes);
+    line.write_all(&bytes.split())?;
+    loop {
+        if let Some(answer) = Answer::read(&mut bytes).map_err(io::Error::other)? {
+            return Ok(answer);
+        }
+        match line.read(&mut chunk)? {
+            0 => return Err(ErrorKind::UnexpectedEof.into()),
+            len => bytes.extend_from_slice(&chunk[..len]),
+        }
+    }
+}
+
+fn plainly(error: io::Error, address: std::net::SocketAddr) -> Error {
+    match (error.kind(), error.downcast::<rustls::Error>()) {
+        (_, Ok(tls)) => anyhow!("no agreement with {address}: {}", explain(tls)),
+        (ErrorKind::ConnectionRefused, _) => anyhow!("nothing listens at {address}"),
+        (ErrorKind::TimedOut | ErrorKind::WouldBlock, _) => anyhow!("{address} is silent"),
+        (ErrorKind::UnexpectedEof, _) => anyhow!("{address} hung up"),
+        (_, Err(other)) => anyhow!("{address}: {other}"),
+    }
+}

@@ -1,0 +1,197 @@
+//! Changes a running cluster, from any machine that has the authority's key and reaches the hosts.
+//!
+//! A [`Fleet`] asks all hosts at once, and each time both sides learn the decrees that they lack. A
+//! command is a decree or two, and then a wait until the hosts' answers show that it has taken
+//! effect. All progress is in the map, so a command that was interrupted can simply be run again.
+
+mod certificates;
+mod groups;
+mod hosts;
+mod line;
+mod numbering;
+mod survey;
+
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
+
+use amalgam_wire::{
+    HostId,
+    fleet::{Action, Decree, Decrees, Order, State},
+};
+use anyhow::{Context, Result, bail, ensure};
+use line::Reply;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+pub use survey::{GroupView, HostView, Survey};
+
+use crate::{
+    Cluster,
+    certificate::{self, Der},
+    links::Credentials,
+    setup::{Authority, Layout},
+};
+
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+
+/// A cluster, as its operator sees it.
+pub struct Fleet {
+    layout: Layout,
+    cluster: Cluster,
+    first_authority: Der,
+    authority: Authority,
+    credentials: Credentials,
+    /// The last from each host that is not removed.
+    replies: BTreeMap<HostId, Result<Reply>>,
+    deadline: Instant,
+    narrate: Box<dyn Fn(&str) + Sync>,
+}
+
+impl Fleet {
+    /// From the directory that `init` made. It waits for `patience` in all, and says what for.
+    pub fn open(
+        layout: Layout,
+        patience: Duration,
+        narrate: impl Fn(&str) + Sync + 'static,
+    ) -> Result<Self> {
+        // It dials all hosts at once.
+        let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)?;
+        let cluster = Cluster::load(&layout.cluster_file())
+            .context("found no cluster; name the directory that `amalgam init` made with --dir")?;
+        let first_authority = certificate::read(&layout.authority())?;
+        let authority = Authority::load(&layout.authority_key(), &cluster, &first_authority)?;
+        let mut fleet = Self {
+            credentials: line::credentials(&authority, cluster.authorities(&first_authority))?,
+            replies: BTreeMap::new(),
+            deadline: Instant::now() + patience,
+            narrate: Box::new(narrate),
+            layout,
+            cluster,
+            first_authority,
+            authority,
+        };
+        fleet.canvass()?;
+        Ok(fleet)
+    }
+
+    /// Fails unless some host answers, and says why not.
+    pub fn ensure_answers(&self) -> Result<()> {
+        match self.replies.first_key_value() {
+            Some((host, Err(why))) if self.answering().next().is_none() => {
+                bail!("no host answers; host {host}: {why:#}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Waits until [`Survey::problems`] is empty.
+    pub fn wait_until_sound(&mut self) -> Result<()> {
+        self.wait(|fleet| fleet.survey().problems.into_iter().next())
+    }
+
+    /// Asks every host, until none has told of another change.
+    fn canvass(&mut self) -> Result<()> {
+        loop {
+            let changes = self.cluster.changes();
+            let mut replies = self.tell(self.cluster.present().map(|host| (host, None)));
+            for reply in replies.values_mut() {
+                let Ok(Reply { answer, .. }) = reply else { continue };
+                match self.cluster.with(answer.decrees.clone(), &self.first_authority) {
+                    Ok(later) => self.adopt(later)?,
+                    Err(forged) => *reply = Err(forged),
+                }
+            }
+            self.replies = replies;
+            if self.cluster.changes() == changes {
+                return Ok(());
+            }
+        }
+    }
+
+    /// All at once, so that any number of silent hosts cost one wait.
+    fn tell(
+        &self,
+        orders: impl IntoIterator<Item = (HostId, Option<Action>)>,
+    ) -> BTreeMap<HostId, Result<Reply>> {
+        thread::scope(|scope| {
+            let ask = |(host, action)| {
+                let order = Order { action, ..Order::default() };
+                (
+                    host,
+                    scope.spawn(move || line::ask(&self.cluster, &self.credentials, host, order)),
+                )
+            };
+            let asking: Vec<_> = orders.into_iter().map(ask).collect();
+            asking
+                .into_iter()
+                .map(|(host, it)| (host, it.join().expect("it does not panic")))
+                .collect()
+        })
+    }
+
+    fn order(&self, host: HostId, action: impl Into<Action>) -> Result<Reply> {
+        let reply = self.tell([(host, Some(action.into()))]).remove(&host).expect("it was asked");
+        reply.with_context(|| format!("host {host}"))
+    }
+
+    fn adopt(&mut self, later: Option<Cluster>) -> Result<()> {
+        let Some(cluster) = later else { return Ok(()) };
+        cluster.save(&self.layout.cluster_file())?;
+        let authorities = cluster.authorities(&self.first_authority);
+        if authorities != self.credentials.authorities {
+            let key = self.layout.authority_key();
+            self.authority = Authority::load(&key, &cluster, &self.first_authority)?;
+            self.credentials = line::credentials(&self.authority, authorities)?;
+        }
+        self.cluster = cluster;
+        Ok(())
+    }
+
+    /// Returns once it is on the disk of every host that answers. The others hear of it by gossip.
+    fn decree(&mut self, decree: impl Into<Decree>) -> Result<()> {
+        self.ensure_answers()?;
+        let signed = vec![self.authority.sign(decree)?];
+        self.adopt(self.cluster.with(Decrees { signed }, &self.first_authority)?)?;
+        self.canvass()?;
+        self.ensure_answers().context("the change is kept, and the next command delivers it")
+    }
+
+    fn wait(&mut self, mut obstacle: impl FnMut(&Self) -> Option<String>) -> Result<()> {
+        let mut last = String::new();
+        while let Some(obstacle) = obstacle(self) {
+            ensure!(Instant::now() < self.deadline, "gave up waiting: {obstacle}");
+            if obstacle != last {
+                (self.narrate)(&format!("waiting: {obstacle}"));
+                last = obstacle;
+            }
+            thread::sleep(POLL_PAUSE);
+            self.canvass()?;
+        }
+        Ok(())
+    }
+
+    fn answering(&self) -> impl Iterator<Item = HostId> {
+        self.replies.iter().filter(|(_, reply)| reply.is_ok()).map(|(&host, _)| host)
+    }
+
+    fn reply(&self, host: HostId) -> Option<&Reply> {
+        self.replies.get(&host)?.as_ref().ok()
+    }
+
+    fn state(&self, host: HostId) -> Result<State> {
+        let member = self.cluster.hosts.get(host as usize);
+        Ok(member.with_context(|| format!("there is no host {host}"))?.state)
+    }
+
+    fn ensure_present(&self, host: HostId) -> Result<()> {
+        ensure!(self.state(host)? != State::Removed, "host {host} has been removed");
+        Ok(())
+    }
+}
+
+/// "1, 2, 3"
+pub fn list(hosts: &[HostId]) -> String {
+    hosts.iter().map(HostId::to_string).collect::<Vec<_>>().join(", ")
+}

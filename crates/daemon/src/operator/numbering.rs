@@ -1,0 +1,66 @@
+//! Who gets the next id, when operators add hosts at the same time.
+//!
+//! Other decrees commute, but two hosts with one id would be two logs with one name. So this one
+//! choice is Paxos, with the hosts as mere disks (Gafni and Lamport's Disk Paxos): a bid is written to a
+//! majority, all bids are read back, and a higher ballot among them spoils the attempt.
+
+use std::{thread, time::Duration};
+
+use amalgam_wire::fleet::{Admit, Bid, Decree};
+use anyhow::{Result, ensure};
+
+use super::Fleet;
+use crate::clock;
+
+impl Fleet {
+    /// Puts a host under this id into the map. It may be another operator's.
+    pub(super) fn admit(&mut self, ours: &Admit) -> Result<()> {
+        while self.cluster.hosts.len() <= ours.host as usize {
+            let ballot = self.next_number();
+            if self.bid(Bid { host: ours.host, ballot, admit: None })? {
+                let last =
+                    self.bids(ours.host).filter(|it| it.admit.is_some()).max_by_key(|it| it.ballot);
+                let admit = last.and_then(|bid| bid.admit.clone()).unwrap_or_else(|| ours.clone());
+                if self.bid(Bid { host: ours.host, ballot, admit: Some(admit.clone()) })? {
+                    return self.decree(admit);
+                }
+            }
+            thread::sleep(Duration::from_millis(clock::unique_seed() % 500));
+            self.canvass()?;
+        }
+        Ok(())
+    }
+
+    /// Greater than any that went with an earlier map, and unlike any other operator's.
+    pub(super) fn next_number(&self) -> u64 {
+        self.first_number() + 1 + u64::from(clock::unique_seed() as u32 >> 1)
+    }
+
+    pub(super) fn first_number(&self) -> u64 {
+        (self.cluster.changes() + 1) << 32
+    }
+
+    /// Whether it is the highest that a majority has.
+    fn bid(&mut self, bid: Bid) -> Result<bool> {
+        self.ensure_majority()?;
+        self.decree(bid.clone())?;
+        self.ensure_majority()?;
+        Ok(self.bids(bid.host).all(|other| other.ballot <= bid.ballot))
+    }
+
+    fn ensure_majority(&self) -> Result<()> {
+        let (answering, hosts) = (self.answering().count(), self.replies.len());
+        ensure!(
+            2 * answering > hosts,
+            "a new host needs most hosts to answer, and only {answering} of {hosts} do"
+        );
+        Ok(())
+    }
+
+    fn bids(&self, host: u32) -> impl Iterator<Item = &Bid> {
+        self.cluster.decrees().filter_map(move |decree| match decree {
+            Decree::Bid(bid) if bid.host == host => Some(bid),
+            _ => None,
+        })
+    }
+}

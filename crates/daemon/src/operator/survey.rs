@@ -1,0 +1,163 @@
+//! What the hosts' answers add up to.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use amalgam_wire::{
+    HostId,
+    fleet::{Replica, State},
+};
+use serde::Serialize;
+
+use super::{Fleet, list};
+use crate::certificate::{self, WARNING_DAYS};
+
+/// The whole cluster at one moment.
+#[derive(Serialize)]
+pub struct Survey {
+    /// As its logs name it.
+    pub cluster: String,
+    /// How many decrees its map has.
+    pub changes: u64,
+    /// The generations of the authorities that are trusted.
+    pub authorities: Vec<u32>,
+    /// In order of id.
+    pub hosts: Vec<HostView>,
+    /// In order of ward. That of a removed host lasts until its outcomes may be forgotten.
+    pub groups: Vec<GroupView>,
+    /// In plain words. While there is none, any one host may be stopped.
+    pub problems: Vec<String>,
+}
+
+/// One host.
+#[derive(Serialize)]
+#[allow(missing_docs)]
+pub struct HostView {
+    pub host: HostId,
+    pub address: SocketAddr,
+    pub failure_domain: String,
+    pub edge: bool,
+    /// "active", "draining", "closed" or "removed".
+    pub state: String,
+    pub answers: bool,
+    /// What is wrong with it.
+    pub trouble: Option<String>,
+    /// The other hosts whose groups it has a seat in.
+    pub guards: Vec<HostId>,
+    pub transactions: Option<u64>,
+    pub services: Vec<String>,
+    pub certificate_days_left: Option<i64>,
+}
+
+/// The replicas of one host's log.
+#[derive(Clone, Serialize)]
+pub struct GroupView {
+    /// Whose log it is.
+    pub ward: HostId,
+    /// Grows with each change of members.
+    pub epoch: u64,
+    /// The ward or its heir first.
+    pub members: Vec<HostId>,
+    /// Those that answer, and have caught up in this epoch.
+    pub sound: Vec<HostId>,
+    /// If one of those leads.
+    pub leader: Option<HostId>,
+}
+
+impl GroupView {
+    pub(super) fn has_majority(&self) -> bool {
+        2 * self.sound.len() > self.members.len()
+    }
+}
+
+impl Fleet {
+    /// From the last answers.
+    pub fn survey(&self) -> Survey {
+        let groups = self.groups();
+        let hosts: Vec<_> =
+            (0..self.cluster.hosts.len() as HostId).map(|it| self.view(it, &groups)).collect();
+        let mut problems = Vec::new();
+        for HostView { host, trouble, certificate_days_left, .. } in &hosts {
+            problems.extend(trouble.iter().map(|why| format!("host {host}: {why}")));
+            problems.extend(certificate_days_left.filter(|&days| days < WARNING_DAYS).map(
+                |days| {
+                    let when = if days < 0 {
+                        "has expired".into()
+                    } else {
+                        format!("expires in {days} days")
+                    };
+                    format!("host {host}: its certificate {when}; run `amalgam fleet rotate`")
+                },
+            ));
+        }
+        for group in groups.iter().filter(|group| group.sound != group.members) {
+            let missing = group.members.iter().filter(|host| !group.sound.contains(host));
+            let missing = list(&Vec::from_iter(missing.copied()));
+            let stalled = if group.has_majority() { "" } else { ", and has no majority" };
+            problems.push(format!(
+                "the log of host {} lacks its replica on {missing}{stalled}",
+                group.ward
+            ));
+        }
+        Survey {
+            cluster: format!("{:016x}", certificate::fingerprint(&self.first_authority)),
+            changes: self.cluster.changes(),
+            authorities: self.credentials.authorities.iter().map(|it| it.0).collect(),
+            hosts,
+            groups,
+            problems,
+        }
+    }
+
+    fn view(&self, host: HostId, groups: &[GroupView]) -> HostView {
+        let (member, reply) = (&self.cluster.hosts[host as usize], self.reply(host));
+        let guarded = groups.iter().filter(|it| it.ward != host && it.members.contains(&host));
+        HostView {
+            host,
+            address: member.address,
+            failure_domain: member.failure_domain.clone(),
+            edge: member.edge,
+            state: format!("{:?}", member.state).to_lowercase(),
+            answers: reply.is_some(),
+            trouble: self.replies.get(&host).and_then(|reply| match reply {
+                Ok(reply) => (!reply.answer.open).then(|| reply.answer.standing.clone()),
+                Err(error) => Some(format!("{error:#}")),
+            }),
+            guards: guarded.map(|group| group.ward).collect(),
+            transactions: reply.map(|it| it.answer.transactions),
+            services: reply.map(|it| it.answer.servers.clone()).unwrap_or_default(),
+            certificate_days_left: reply.map(|it| it.facts.days_left()),
+        }
+    }
+
+    /// Each replica that a host has reported, with that host.
+    pub(super) fn replicas(&self) -> impl Iterator<Item = (HostId, &Replica)> {
+        let replies = self.answering().filter_map(|host| Some((host, self.reply(host)?)));
+        replies.flat_map(|(host, reply)| reply.answer.replicas.iter().map(move |it| (host, it)))
+    }
+
+    /// The latest epoch that anybody reports counts. If nobody does, the founders are all we know.
+    pub(super) fn groups(&self) -> Vec<GroupView> {
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        self.replicas()
+            .for_each(|(host, it)| reports.entry(it.group).or_default().push((host, it)));
+        let placement = self.cluster.placement();
+        let view = |ward| {
+            let reports = reports.get(&ward).map_or(&[][..], Vec::as_slice);
+            let (epoch, members) = match reports.iter().max_by_key(|(_, it)| it.epoch) {
+                Some((_, latest)) => (latest.epoch, latest.members.clone()),
+                None if self.cluster.hosts[ward as usize].state == State::Removed => return None,
+                None => (0, [&[ward], placement.guardians(ward)].concat()),
+            };
+            let current = |host| reports.iter().find(|it| it.0 == host && it.1.epoch == epoch);
+            let those = |wanted: fn(&Replica) -> bool| {
+                members
+                    .iter()
+                    .copied()
+                    .filter(move |&host| current(host).is_some_and(|it| wanted(it.1)))
+            };
+            let (sound, leader) = (those(|it| it.caught_up).collect(), those(|it| it.leads).next());
+            Some(GroupView { ward, epoch, members, sound, leader })
+        };
+        (0..placement.hosts()).filter_map(view).collect()
+    }
+}

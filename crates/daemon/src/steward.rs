@@ -1,0 +1,169 @@
+//! Keeps one host's map and certificate, and carries out the operator's orders.
+//!
+//! Its few small files are written on the event loop. That costs a force or two for each change to
+//! the fleet, and means that nobody ever sees a map that is not on the disk.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use amalgam_core::{Host, Input, Intake, Time};
+use amalgam_wire::fleet::{Action, Answer, Decrees, Order, Renew, Replica, State};
+use anyhow::{Error, Result, ensure};
+use rustls::time_provider::DefaultTimeProvider;
+
+use crate::{
+    HostConfig,
+    certificate::{Der, Holder, WARNING_DAYS},
+    durably::{self, PUBLIC, SECRET},
+    links::{Credentials, Links, Mail},
+    poller::Turn,
+};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+pub struct Steward {
+    config: HostConfig,
+    first_authority: Der,
+    /// When to look at the certificate's expiry.
+    pub wake_at: Time,
+}
+
+/// The rest of the daemon.
+pub struct Parts<'a> {
+    pub host: &'a mut Host,
+    pub links: &'a mut Links,
+    pub turn: &'a mut Turn,
+}
+
+impl Steward {
+    pub fn new(config: HostConfig, first_authority: Der) -> Self {
+        Self { config, first_authority, wake_at: Time(0) }
+    }
+
+    pub fn state(&self) -> State {
+        self.config.cluster.hosts[self.config.host as usize].state
+    }
+
+    pub fn intake(&self) -> Intake {
+        match self.state() {
+            State::Active => Intake::All,
+            State::Draining => Intake::Calls,
+            State::Closed | State::Removed => Intake::Nothing,
+        }
+    }
+
+    /// Fails if another machine has taken this one's place.
+    pub fn check(&self, links: &Links) -> Result<()> {
+        let serial_min = self.config.cluster.hosts[self.config.host as usize].serial_min;
+        ensure!(
+            links.credentials.facts.serial >= serial_min,
+            "this host has been replaced by a newer copy: its certificate is void"
+        );
+        Ok(())
+    }
+
+    pub fn serve(&mut self, parts: &mut Parts) {
+        if self.wake_at <= parts.turn.now {
+            self.wake_at = parts.turn.now + DAY;
+            let days = parts.links.credentials.facts.days_left();
+            if days < WARNING_DAYS {
+                tracing::warn!(days, "this host's certificate expires; run `amalgam fleet rotate`");
+            }
+        }
+        for mail in std::mem::take(&mut parts.links.mail) {
+            match mail {
+                Mail::Decrees(peer, decrees) => {
+                    if let Err(error) = self.learn(decrees, parts) {
+                        tracing::warn!(peer, "cannot take changes to the map: {error:#}");
+                    }
+                }
+                Mail::Order(id, order) if parts.links.may_give_orders(id) => {
+                    let answer = self.answer(order, parts);
+                    parts.links.answer(id, &answer);
+                }
+                Mail::Order(id, _) => {
+                    let refusal =
+                        Some("the authority has been rotated, and this is its old key".into());
+                    parts.links.answer(id, &Answer { refusal, ..Answer::default() });
+                }
+            }
+        }
+    }
+
+    fn learn(&mut self, decrees: Decrees, parts: &mut Parts) -> Result<()> {
+        let Some(cluster) = self.config.cluster.with(decrees, &self.first_authority)? else {
+            return Ok(());
+        };
+        cluster.save(&self.config.cluster_file)?;
+        parts.links.adopt(&cluster, cluster.authorities(&self.first_authority), parts.turn)?;
+        self.config.cluster = cluster;
+        // A removed host stops with this turn, which is no error.
+        if self.state() != State::Removed {
+            parts.host.handle(parts.turn.now, Input::Map(self.config.cluster.placement()));
+        }
+        let changes = self.config.cluster.changes();
+        tracing::info!(changes, state = ?self.state(), "the map has changed");
+        Ok(())
+    }
+
+    fn answer(&mut self, order: Order, parts: &mut Parts) -> Answer {
+        let done = self.learn(order.decrees, parts).and_then(|()| self.act(order.action, parts));
+        let (status, cluster) = (parts.host.status(), &self.config.cluster);
+        Answer {
+            refusal: done.as_ref().err().map(|error| format!("{error:#}")),
+            remark: done.ok().flatten(),
+            held: cluster.held(),
+            decrees: cluster.beyond(&order.held),
+            open: status.open,
+            standing: status.standing,
+            transactions: status.transactions,
+            servers: status.servers,
+            replicas: replicas(parts.host),
+        }
+    }
+
+    fn act(&mut self, action: Option<Action>, parts: &mut Parts) -> Result<Option<String>> {
+        let (host, now) = (&mut *parts.host, parts.turn.now);
+        match action {
+            None => {}
+            Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,
+            Some(Action::MoveGuardian(it)) => {
+                host.move_guardian(now, it.group, it.from, Some(it.to)).map_err(Error::msg)?;
+                tracing::info!(it.group, it.from, it.to, "the operator moves a guardian");
+            }
+            Some(Action::Refound(it)) => {
+                return host.refound(now, it.group, it.members).map(Some).map_err(Error::msg);
+            }
+        }
+        Ok(None)
+    }
+
+    fn renew(&mut self, Renew { chain, key }: &Renew, links: &mut Links) -> Result<()> {
+        let authorities = links.credentials.authorities.clone();
+        let new = Credentials::parse(chain, key, authorities, Arc::new(DefaultTimeProvider))?;
+        let HostConfig { host, tls, .. } = &self.config;
+        ensure!(new.verify_own()?.facts.holder == Holder::Host(*host), "it is not for this host");
+        // Or another operator, who rotates at the same time, would void it.
+        ensure!(new.facts.serial >= links.credentials.facts.serial, "it has a later certificate");
+        // Wherever a crash falls, the certificate on the disk has its key there.
+        durably::write(&tls.key, &(fs::read_to_string(&tls.key)? + key), SECRET)?;
+        durably::write(&tls.certificate, chain, PUBLIC)?;
+        durably::write(&tls.key, key, SECRET)?;
+        tracing::info!(days = new.facts.days_left(), "took a new certificate");
+        links.renew(new);
+        Ok(())
+    }
+}
+
+fn replicas(host: &Host) -> Vec<Replica> {
+    let reports = host.replicas().reports().into_iter().filter(|report| !report.is_apprentice);
+    let replica = |report: amalgam_core::replica::Report| Replica {
+        group: report.roster.group,
+        epoch: report.roster.epoch,
+        members: report.roster.members,
+        caught_up: report.caught_up,
+        leads: report.leads,
+        term: report.last.term,
+        index: report.last.index,
+    };
+    reports.map(replica).collect()
+}
