@@ -5,6 +5,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     os::unix::net::UnixStream,
+    path::{Path, PathBuf},
     process::{Child, Command},
     sync::Arc,
 };
@@ -144,8 +145,21 @@ fn a_wrong_config_is_refused_with_its_line() {
     }
 }
 
-/// Dials host 1, trusting it, and waits for its greeting.
 fn knock(cluster: &Fixture, identity: Option<&Fixture>, protocol: &str) -> std::io::Result<()> {
+    greeting(cluster, identity.map(|of| of.layout().host(0)), protocol).map(drop)
+}
+
+/// Whether host 1 greets the holder of host 0's certificate in this directory as one who is shut out.
+pub fn is_turned_away(cluster: &Fixture, directory: &Path) -> bool {
+    greeting(cluster, Some(directory.into()), "amalgam/1").unwrap() == [0; 16]
+}
+
+/// Dials host 1, trusting it, and waits for its greeting.
+fn greeting(
+    cluster: &Fixture,
+    identity: Option<PathBuf>,
+    protocol: &str,
+) -> std::io::Result<[u8; 16]> {
     let mut roots = RootCertStore::empty();
     let authority = CertificateDer::from_pem_file(cluster.directory().join("authority.pem"));
     roots.add(authority.unwrap()).unwrap();
@@ -154,7 +168,7 @@ fn knock(cluster: &Fixture, identity: Option<&Fixture>, protocol: &str) -> std::
     let config =
         ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
     let config = config.unwrap().with_root_certificates(roots);
-    let mut config = match identity.map(|of| of.layout().host(0)) {
+    let mut config = match identity {
         None => config.with_no_client_auth(),
         Some(host) => {
             let certificate = CertificateDer::from_pem_file(host.join("host.pem")).unwrap();
@@ -164,7 +178,8 @@ fn knock(cluster: &Fixture, identity: Option<&Fixture>, protocol: &str) -> std::
     };
     config.alpn_protocols = vec![protocol.into()];
     let tls = ClientConnection::new(Arc::new(config), "host-1.amalgam".try_into().unwrap());
-    StreamOwned::new(tls.unwrap(), dial(cluster)).read_exact(&mut [0; 16])
+    let mut greeting = [0; 16];
+    StreamOwned::new(tls.unwrap(), dial(cluster)).read_exact(&mut greeting).map(|()| greeting)
 }
 
 fn dial(cluster: &Fixture) -> TcpStream {

@@ -5,5 +5,7 @@ mod bad_input;
 mod commands;
 mod faults;
 mod fixture;
+mod fleet;
 mod seeing;
 mod telemetry;
+mod upheaval;

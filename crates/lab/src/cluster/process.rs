@@ -80,6 +80,13 @@ impl Process {
         self.kills += 1;
     }
 
+    /// Like a kill, but it may take its time.
+    pub fn terminate(&mut self) -> Result<ExitStatus> {
+        self.signal(Signal::SIGTERM);
+        self.kills += 1;
+        Ok(self.child.take().context("it is not running")?.wait()?)
+    }
+
     /// After a kill: waits until it has let go of its files and ports.
     pub fn wait_until_dead(&mut self) {
         if let Some(mut child) = self.child.take() {

@@ -103,6 +103,16 @@ impl LocalCluster {
         Ok(Applied { landed_at, hosts: hosts.to_vec(), effect })
     }
 
+    /// Sends a daemon SIGTERM, and waits until it has ended well. Healing starts it again.
+    pub fn terminate(&self, host: HostId) -> Result<Applied> {
+        self.each(&[host], |host| {
+            let status = host.daemon().terminate()?;
+            ensure!(status.success(), "the daemon of host {} ended with {status}", host.id);
+            Ok(())
+        })?;
+        Ok(Applied { landed_at: Instant::now(), hosts: vec![host], effect: Effect::Killed(0..1) })
+    }
+
     /// Ends a fault, and does not wait for recovery. What another fault holds down stays down.
     pub fn heal(&self, applied: Applied) -> Result<()> {
         let hosts = &applied.hosts;

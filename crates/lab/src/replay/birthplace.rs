@@ -35,8 +35,10 @@ pub struct Birthplace {
 }
 
 impl Birthplace {
+    /// A host that has no socket has yet to be added, and counts as silent until then.
     pub async fn connect(socket: PathBuf) -> Result<Self> {
-        let host = Mutex::new(Some(Host::connect(&socket).await?));
+        let host =
+            Mutex::new(if socket.exists() { Some(Host::connect(&socket).await?) } else { None });
         Ok(Self { socket, host, heard: AtomicBool::new(true) })
     }
 
@@ -61,6 +63,10 @@ impl Birthplace {
     /// Runs for ever. `busy` says whether anybody is waiting for this host.
     pub async fn watch(&self, busy: impl Fn() -> bool) {
         loop {
+            if self.slot().is_none() {
+                let host = self.reconnect().await;
+                *self.slot() = Some(host);
+            }
             sleep(QUIET).await;
             if self.heard.swap(false, Relaxed) || !busy() {
                 continue;
@@ -71,8 +77,6 @@ impl Birthplace {
             {
                 *self.slot() = None;
                 let _ = timeout(TICK, host.disconnect()).await;
-                let host = self.reconnect().await;
-                *self.slot() = Some(host);
             }
         }
     }

@@ -224,7 +224,9 @@ impl Driver<'_> {
         }
     }
 
-    fn read_finals(&self, written: Written, sink: &mut impl Sink) -> Result<()> {
+    fn read_finals(&self, mut written: Written, sink: &mut impl Sink) -> Result<()> {
+        let absent = self.stage.absent()?;
+        written.retain(|(host, _), _| !absent.contains(host));
         let quiet = self.stage.wait_until_quiet(RECOVERY_PATIENCE);
         // A cluster that has stalled is still asked, briefly, since it must never answer wrongly.
         let patience = if quiet.is_ok() { RECOVERY_PATIENCE / 3 } else { Duration::from_secs(1) };

@@ -40,6 +40,9 @@ pub struct Options {
     /// Run only the owners, against machines that run --hosts-only and may be broken from outside
     #[arg(long, requires = "cluster", conflicts_with = "hosts_only", help_heading = SEVERAL)]
     pub owners_only: bool,
+    /// Run only the owners, against hosts that run on this machine and may be added and removed
+    #[arg(long, requires = "cluster", conflicts_with_all = ["hosts_only", "owners_only", "share"])]
+    pub attach: bool,
 
     /// The most transactions a second that the whole trace has, for choosing the number of threads.
     #[arg(skip)]

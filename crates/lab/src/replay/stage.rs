@@ -35,6 +35,8 @@ pub struct Stage {
     /// For each host, the hosts that hold its log.
     pub replica_groups: Vec<Vec<u16>>,
     services: usize,
+    /// The directory of a cluster that somebody else runs and changes.
+    attached: Option<PathBuf>,
     /// Declared after the cluster, so that it is removed once the processes are gone.
     scratch: Option<Scratch>,
 }
@@ -57,9 +59,10 @@ impl Stage {
             sockets: Vec::new(),
             replica_groups: Vec::new(),
             services,
+            attached: options.attach.then(|| directory.clone()),
             scratch,
         };
-        if options.cluster.is_some() {
+        if options.cluster.is_some() && !options.attach {
             let hosts = load_cluster(&directory)?.hosts.len();
             ensure!(
                 hosts == usize::from(header.hosts),
@@ -67,7 +70,11 @@ impl Stage {
                 header.hosts
             );
         }
-        if options.owners_only {
+        if options.attach {
+            ensure!(faults.is_empty(), "faults cannot be applied to hosts that others run");
+            let layout = Layout(directory.clone());
+            stage.sockets = share.iter().map(|&host| (host, layout.socket(host.into()))).collect();
+        } else if options.owners_only {
             ensure!(faults.is_empty(), "faults cannot be applied to hosts on other machines");
             let scratch = &stage.scratch.insert(Scratch::new()?).path;
             stage.sockets =
@@ -98,6 +105,13 @@ impl Stage {
         self.sockets.iter().map(|&(host, _)| host).collect()
     }
 
+    /// Those that are not in the cluster yet, or no longer.
+    pub fn absent(&self) -> Result<Vec<u16>> {
+        let Some(directory) = &self.attached else { return Ok(Vec::new()) };
+        let present: Vec<_> = load_cluster(directory)?.present().collect();
+        Ok(self.hosts().into_iter().filter(|&host| !present.contains(&host.into())).collect())
+    }
+
     /// Fails if a process has ended by itself.
     pub fn check(&self) -> Result<()> {
         self.cluster.as_ref().map_or(Ok(()), LocalCluster::check)
@@ -106,7 +120,8 @@ impl Stage {
     /// Waits until every host is open, has all its services, and has no transaction in doubt.
     pub fn wait_until_quiet(&self, limit: Duration) -> Result<()> {
         let deadline = Instant::now() + limit;
-        for (host, socket) in &self.sockets {
+        let absent = self.absent()?;
+        for (host, socket) in self.sockets.iter().filter(|(host, _)| !absent.contains(host)) {
             while let Err(error) = self.is_quiet(socket) {
                 self.check()?;
                 if Instant::now() > deadline {

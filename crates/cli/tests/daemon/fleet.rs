@@ -1,0 +1,281 @@
+//! `amalgam fleet` and SIGTERM, one change at a time. `upheaval.rs` has them all at once, under load.
+
+use std::{fs, path::Path, thread};
+
+use amalgam_daemon::{Cluster, setup};
+use amalgam_lab::{
+    cluster::{Hosts, LocalCluster, Spec},
+    faults::Fault,
+};
+use amalgam_wire::{HostId, Outcome};
+use anyhow::ensure;
+use serde_json::Value;
+
+use crate::fixture::*;
+
+/// Whether `amalgam fleet` succeeds in this directory, and all that it says.
+fn try_fleet(directory: &Path, args: &str) -> (bool, String) {
+    let args = format!("fleet {args} --dir . --timeout 90");
+    amalgam(directory, &args.split(' ').collect::<Vec<_>>())
+}
+
+#[track_caller]
+pub fn fleet(directory: &Path, args: &str) -> Value {
+    let (succeeded, said) = try_fleet(directory, &format!("{args} --json"));
+    assert!(succeeded, "fleet {args}: {said}");
+    serde_json::Deserializer::from_str(&said).into_iter().next().unwrap().unwrap()
+}
+
+#[track_caller]
+fn refused(directory: &Path, args: &str, why: &str) {
+    let (succeeded, said) = try_fleet(directory, args);
+    assert!(!succeeded, "fleet {args}: {said}");
+    assert_says(said, why);
+}
+
+pub fn free_address() -> String {
+    setup::loopback_sites(1).unwrap()[0].address.to_string()
+}
+
+pub fn add(directory: &Path) -> HostId {
+    fleet(directory, &format!("add {}", free_address()))["host"].as_u64().unwrap() as HostId
+}
+
+pub fn members(report: &Value, ward: HostId) -> Vec<HostId> {
+    let group = report["groups"].as_array().unwrap().iter().find(|group| group["ward"] == ward);
+    serde_json::from_value(group.unwrap()["members"].clone()).unwrap()
+}
+
+fn start(directory: &Path, host: HostId) -> LocalCluster {
+    let spec = Spec { hosts: Hosts::Existing(vec![host]), ..Spec::new(BINARY, directory, 0) };
+    LocalCluster::start(spec.service("billing", ["freight", "billing"])).unwrap()
+}
+
+fn copy(from: &Path, files: &[&str]) -> tempfile::TempDir {
+    let to = tempfile::tempdir().unwrap();
+    files.iter().for_each(|file| _ = fs::copy(from.join(file), to.path().join(file)).unwrap());
+    to
+}
+
+fn another_operator(cluster: &Fixture) -> tempfile::TempDir {
+    copy(cluster.directory(), &["cluster.toml", "authority.pem", "authority.key"])
+}
+
+fn map(directory: &Path) -> String {
+    format!("{:?}", Cluster::load(&directory.join("cluster.toml")).unwrap().hosts)
+}
+
+#[test]
+fn operators_who_add_hosts_at_the_same_time_get_different_ones() {
+    let cluster = Fixture::plain(4);
+    let operators = [(); 4].map(|()| another_operator(&cluster));
+    let added: Vec<_> = thread::scope(|scope| {
+        let adding = operators.each_ref().map(|it| scope.spawn(|| (add(it.path()), it.path())));
+        adding.map(|thread| thread.join().unwrap()).into()
+    });
+    let mut ids: Vec<_> = added.iter().map(|&(host, _)| host).collect();
+    ids.sort_unstable();
+    assert_eq!(ids, [4, 5, 6, 7]);
+
+    let _running: Vec<_> = added.iter().map(|&(host, directory)| start(directory, host)).collect();
+    fleet(cluster.directory(), "show --wait");
+    cluster.deposit(0, &ids);
+    for (host, directory) in added {
+        assert_eq!(map(&directory.join(format!("host-{host}"))), map(cluster.directory()));
+    }
+}
+
+#[test]
+fn a_host_that_was_down_through_many_changes_learns_them_from_its_peers_even_on_an_empty_disk() {
+    let cluster = Fixture::plain(5);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[4]);
+    let wiped = cluster.apply(Fault::Wipe, &[4]).unwrap();
+    let _added = start(directory, add(directory));
+    for _ in 0..2 {
+        refused(directory, "rotate --authority", "Missed: 4");
+    }
+    let missed = map(directory);
+    assert_ne!(map(&cluster.layout().host(4)), missed);
+
+    cluster.heal(wiped).unwrap();
+    cluster.wait_ready(LIMIT).unwrap();
+    cluster.deposit(4, &[4, 5]);
+    assert_eq!((map(&cluster.layout().host(4)), cluster.balance(4)), (missed, 2));
+    assert_eq!(fleet(directory, "show --wait")["authorities"].to_string(), "[0,1,2]");
+    assert_eq!(fleet(directory, "rotate 4")["authorities"].to_string(), "[2]");
+}
+
+#[test]
+fn rotation_breaks_no_link_and_shuts_out_the_old_keys() {
+    let cluster = Fixture::plain(4);
+    let (directory, outdated) = (cluster.directory(), another_operator(&cluster));
+    let stolen = |host| copy(&cluster.layout().host(host), &["host.pem", "host.key"]);
+    let mut txn = cluster.begin(0).unwrap();
+    (1..4).for_each(|host| _ = txn.call(host, "billing", "deposit acme 1").unwrap());
+
+    let first = stolen(0);
+    fleet(directory, "rotate --days 10");
+    refused(directory, "show", "host 2: its certificate expires in 9 days");
+    assert!(crate::bad_input::is_turned_away(&cluster, first.path()));
+
+    assert_eq!(fleet(directory, "rotate --authority")["authorities"].to_string(), "[1]");
+    fleet(directory, "show --wait");
+    refused(outdated.path(), "drain 0", "no agreement");
+    txn.commit().unwrap();
+
+    // What is on the disks is enough to start from.
+    cluster.during(Fault::Kill, &[0, 1, 2, 3], || ());
+    cluster.deposit(0, &[1, 2, 3]);
+}
+
+#[test]
+fn the_old_authority_gives_no_orders_while_it_is_still_trusted() {
+    let cluster = Fixture::plain(2);
+    let outdated = another_operator(&cluster);
+    let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    refused(cluster.directory(), "rotate --authority", "Missed: 1");
+    refused(outdated.path(), "resume 0", "this is its old key");
+}
+
+#[test]
+fn a_host_is_drained_and_removed_and_others_answer_for_it() {
+    let cluster = Fixture::plain(4);
+    let directory = cluster.directory();
+    refused(directory, "drain 0", "add a host first");
+    let _added = start(directory, add(directory));
+    let committed = cluster.deposit(0, &[0, 1]);
+    let mut under_way = cluster.begin(0).unwrap();
+
+    assert_eq!(fleet(directory, "drain 0")["hosts"][0]["guards"].to_string(), "[]");
+    assert_says(cluster.begin(0).err().unwrap(), "host 0 is draining");
+    under_way.call(1, "billing", "deposit acme 1").unwrap();
+    under_way.commit().unwrap();
+    cluster.deposit(1, &[0]);
+    fleet(directory, "resume 0");
+    cluster.deposit(0, &[0]);
+
+    refused(directory, "remove 0", "The data of its services (billing) is NOT moved");
+    refused(directory, "remove 0 --dead --yes", "it answers");
+    assert!(!members(&fleet(directory, "remove 0 --yes"), 0).contains(&0));
+    let exit = cluster.wait_for_exit();
+    assert!(exit.status.success() && exit.last_words.contains("has been removed"), "{exit}");
+    assert!(crate::bad_input::is_turned_away(&cluster, &cluster.layout().host(0)));
+    let outcome = eventually(|| decided(cluster.probe(4).outcome(committed)?));
+    assert_eq!(outcome, Outcome::Committed);
+    cluster.deposit(4, &[1, 2, 3]);
+    refused(directory, "resume 0", "has been removed");
+}
+
+#[test]
+fn a_host_that_was_removed_for_dead_is_told_so_if_it_returns() {
+    let cluster = Fixture::plain(5);
+    let dead = cluster.apply(Fault::Kill, &[2]).unwrap();
+    refused(cluster.directory(), "remove 2 --yes", "say --dead");
+    fleet(cluster.directory(), "remove 2 --dead --yes");
+    fleet(cluster.directory(), "show --wait");
+    cluster.heal(dead).unwrap();
+    assert_says(cluster.wait_for_exit(), "has been removed");
+}
+
+#[test]
+fn a_new_machine_takes_over_a_host_at_another_address_and_the_old_one_is_shut_out() {
+    let cluster = Fixture::plain(4);
+    let operator = another_operator(&cluster);
+    cluster.deposit(3, &[3]);
+    refused(operator.path(), "replace 3", "stop its daemon first");
+    let pause = cluster.apply(Fault::Pause, &[3]).unwrap();
+    fleet(operator.path(), &format!("replace 3 --address {}", free_address()));
+    let _successor = start(operator.path(), 3);
+    cluster.deposit(0, &[3]);
+
+    cluster.heal(pause).unwrap();
+    assert!(cluster.try_deposit(3, &[3]).is_err());
+    assert_says(cluster.wait_for_exit(), "its certificate is void");
+    assert_eq!(eventually(|| cluster.begin(0)?.call(3, "billing", "balance acme")), "2");
+}
+
+#[test]
+fn a_guardian_moves_to_a_host_that_runs_and_one_that_never_did_can_be_removed() {
+    let cluster = Fixture::plain(5);
+    cluster.deposit(0, &[0]);
+    let before = members(&fleet(cluster.directory(), "show --wait"), 0);
+    let (from, to) = (before[1], (0..5).find(|host| !before.contains(host)).unwrap());
+    // The least busy host is one that never starts.
+    let absent = add(cluster.directory());
+    let twice = format!("move 0 --from {from} --to {}", before[2]);
+    refused(cluster.directory(), &twice, "alone in its failure domain");
+    let moved = fleet(cluster.directory(), &format!("move 0 --from {from}"));
+    assert_eq!(members(&moved, 0), [0, to, before[2], before[3]]);
+    refused(cluster.directory(), &format!("replace {absent}"), "has never run");
+    fleet(cluster.directory(), &format!("remove {absent} --dead --yes"));
+    fleet(cluster.directory(), "show --wait");
+
+    let _dead = cluster.apply(Fault::Kill, &[from]).unwrap();
+    cluster.during(Fault::Wipe, &[0], || ());
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn the_last_resort_is_only_for_a_lost_majority_and_says_what_it_costs() {
+    let cluster = Fixture::plain(6);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[0]);
+    let lost = members(&fleet(directory, "show --wait"), 0)[1..3].to_vec();
+    refused(directory, "refound 0 --accept-data-loss", "has a majority");
+    let _dead = cluster.apply(Fault::Kill, &lost).unwrap();
+    refused(directory, "show", "and has no majority");
+    refused(directory, &format!("remove {} --dead --yes", lost[0]), "has no majority");
+    refused(directory, "refound 0", "Nothing was changed");
+
+    let report = fleet(directory, "refound 0 --accept-data-loss");
+    assert_says(&report["message"], "may lack committed updates");
+    let log = |host| fs::read_to_string(cluster.layout().host(host).join("daemon.out")).unwrap();
+    assert!((0..6).any(|host| log(host).contains("founded anew")));
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn sigterm_refuses_new_work_and_lets_the_old_end() {
+    let cluster = Fixture::plain(4);
+    let mut txn = cluster.begin(1).unwrap();
+    txn.call(0, "billing", "deposit acme 1").unwrap();
+    let stopped = thread::scope(|scope| {
+        let stopping = scope.spawn(|| cluster.terminate(0).unwrap());
+        eventually(|| {
+            let refusal = cluster.begin(0).err().map(|error| error.to_string());
+            ensure!(refusal.is_some_and(|why| why.contains("draining")));
+            Ok(())
+        });
+        assert_says(cluster.try_deposit(2, &[0]).unwrap_err(), "draining");
+        txn.call(0, "billing", "deposit acme 1").unwrap();
+        txn.commit().unwrap();
+        stopping.join().unwrap()
+    });
+    cluster.heal(stopped).unwrap();
+    assert_eq!(cluster.balance(0), 2);
+    assert!(!cluster.status(0).unwrap().counters.contains_key("recovered_in_doubt"));
+
+    // One that never ends does not keep it.
+    let mut endless = cluster.begin(0).unwrap();
+    endless.call(1, "billing", "deposit acme 1").unwrap();
+    cluster.terminate(0).unwrap();
+    assert_eq!(cluster.balance(1), 0);
+}
+
+#[test]
+fn files_of_another_cluster_or_a_later_build_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |args: &str| amalgam(directory.path(), &args.split(' ').collect::<Vec<_>>()).1;
+    let path = |file: &str| directory.path().join(file);
+    run("init --hosts 1 --dir a");
+    run("init --hosts 1 --dir b");
+    fs::remove_dir_all(path("a/host-0/log")).unwrap();
+    fs::rename(path("b/host-0/log"), path("a/host-0/log")).unwrap();
+    assert_says(run("daemon a/host-0/amalgam.toml"), "belongs to the cluster");
+
+    fs::write(path("a/host-0/cluster.changes"), "amalgam changes 2\n").unwrap();
+    assert_says(run("daemon a/host-0/amalgam.toml"), "this build reads only format 1");
+    fs::write(path("a/host-0/cluster.changes"), "amalgam changes 1\nnonsense").unwrap();
+    assert_says(run("daemon a/host-0/amalgam.toml"), "it is damaged");
+}
