@@ -14,6 +14,12 @@ use crate::poller::{Poller, Source};
 /// What takes longer is left to recovery, as after a crash.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
 
+/// Must come before any other thread starts, or that one would get the signal and die of it.
+pub fn hold_signal() -> io::Result<SigSet> {
+    let set = SigSet::from_iter([Signal::SIGTERM]);
+    Ok(set.thread_block().map(|()| set)?)
+}
+
 pub struct Stop {
     signals: SignalFd,
     /// Set once it has been asked to stop.
@@ -21,10 +27,8 @@ pub struct Stop {
 }
 
 impl Stop {
-    /// Must come before any other thread starts, or that one would get the signal and die of it.
     pub fn listen(poller: &Poller) -> io::Result<Self> {
-        let set = SigSet::from_iter([Signal::SIGTERM]);
-        set.thread_block()?;
+        let set = hold_signal()?;
         let signals = SignalFd::with_flags(&set, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
         poller.watch(signals.as_fd(), Source::Signal)?;
         Ok(Self { signals, deadline: None })

@@ -54,6 +54,7 @@ impl Logs {
         let (lines, queued) = mpsc::sync_channel::<Vec<u8>>(QUEUED_MAX);
         let queue = Arc::new(Queue { lines, unwritten: AtomicU64::new(0) });
         let written = queue.clone();
+        crate::stop::hold_signal()?;
         thread::Builder::new().name("log lines".into()).spawn(move || {
             for line in queued {
                 if io::stderr().write_all(&line).is_err() {
