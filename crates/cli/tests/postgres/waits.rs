@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use amalgam::{Abort, Caller, Error, HostId, Reason, Result};
 use futures::future::join_all;
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
 use crate::fleet::{BANKS, Fleet, bump, sql};
@@ -165,5 +166,42 @@ async fn hot_rows_a_small_pool_and_quitters_make_no_victim() {
     for bank in BANKS {
         assert_eq!(fleet.read(bank, 0).await, commits);
     }
+    fleet.settle().await;
+}
+
+/// A cycle that nobody saw would end as a timeout.
+#[tokio::test]
+async fn every_knot_of_rows_tables_pools_and_a_store_comes_undone() {
+    let (fleet, rows) =
+        (Fleet::start(4).await, [bump(0), bump(1), "LOCK cells IN SHARE MODE".into()]);
+    let steps: Vec<Step> = BANKS
+        .iter()
+        .flat_map(|&bank| rows.iter().map(move |it| (bank, &**it)))
+        .chain([TEA])
+        .collect();
+    let owner = async |who: u64| {
+        let (mut random, mut victims) = (SmallRng::seed_from_u64(who), 0);
+        let host = fleet.hosts[who as usize % 4].with_timeout(Duration::from_secs(20));
+        for _ in 0..20 {
+            let txn = host.begin().await.unwrap();
+            let work = async {
+                for &step in steps.choose_multiple(&mut random, 3) {
+                    take(&txn, step).await?;
+                }
+                txn.commit().await
+            };
+            match work.await.map_err(|error| (error.reason(), error)) {
+                // The store turns newcomers away from a key that has fallen behind.
+                Ok(()) | Err((Some(Reason::Overload), _)) => {}
+                Err((Some(Reason::Deadlock), _)) => victims += 1,
+                Err((_, error)) => panic!("{error}"),
+            }
+        }
+        victims
+    };
+    let started = Instant::now();
+    let victims: u32 = join_all((0..12).map(owner)).await.into_iter().sum();
+    println!("{victims} victims of 240, in {:?}", started.elapsed());
+    assert!(victims > 0);
     fleet.settle().await;
 }
