@@ -63,10 +63,12 @@ Three seeds in ten now have an operator, and most of those a short grace. None o
 
 | seed (at the time) | | fix |
 | --- | --- | --- |
-| 41 | a host that missed an announcement stayed behind for minutes, since gossip slowed down to a quarter of the grace | every 2 s |
+| 41 | a host that missed an announcement stayed behind for minutes, since gossip slowed down to a quarter of the grace | every 2 s. That broke the budget of `stories::overload`, so now only once some group has changed, and in both directions |
 | 1757 | a wiped guardian of a removed host made no replica until somebody asked | every start makes those that are missing |
 | 7082 | guardians waited patiently for a removed ward | they take over at once |
 | 5004 | each pass of the cleaner wrote all rosters again, which was enough garbage for the next pass | only those below the horizon |
+| 217081 | a guardian held a handover whose leader was gone, and nobody looked for minutes | it looks within 2 s |
+| 212535 | on hundreds of hosts, the rosters alone outgrew what the judge allows a disk | the judge counts them as live |
 | 1302, 16767 | a new host's disk, or its guardian's, was spoilt before the group was founded, and the group stalled | none: these are limits, now in the fault model, and the simulator keeps to them |
 
 Reading found the worst: the last resort was announced before it was durable. A crash then would have voided every replica,

@@ -1,12 +1,13 @@
 //! Rosters spread lazily: every few seconds a host compares what it knows with one peer.
 //!
 //! Whoever ends an epoch tells everybody, and hosts that meet in different epochs correct each other.
-//! So this is for a host that was away, or lost its disk, and whose old contacts may be gone.
+//! So this is for a host that was away, or lost its disk, and whose old contacts may be gone. While
+//! no group has ever changed, a host asks once after its start and is then silent.
 
 use std::time::Duration;
 
-use amalgam_wire::peer::Digest;
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use amalgam_wire::{HostId, peer::Digest};
+use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::{State, Time, context::Context};
 
@@ -15,38 +16,56 @@ const WAIT: Duration = Duration::from_secs(2);
 /// The wait while something stalls that a later roster might explain.
 const WAIT_IN_NEED: Duration = Duration::from_millis(250);
 
-/// Mostly it asks a guardian, to which it has a link.
-const STRANGER_SHARE: f64 = 0.125;
+/// Among slow hosts that is stretched to so many round trips.
+const ROUND_TRIPS_IN_NEED: u32 = 16;
 
 pub(crate) struct Gossip {
     rng: SmallRng,
-    at: Time,
+    at: Option<Time>,
+    turns: usize,
 }
 
 impl Gossip {
     pub fn new(now: Time, seed: u64) -> Self {
-        Self { rng: SmallRng::seed_from_u64(!seed), at: now + WAIT }
+        Self { rng: SmallRng::seed_from_u64(!seed), at: Some(now + WAIT), turns: 0 }
     }
 
-    pub fn wake_at(&self) -> Time {
+    pub fn wake_at(&self) -> Option<Time> {
         self.at
     }
 
     pub fn flush(&mut self, cx: &mut Context, is_in_need: bool) {
-        if self.at <= cx.now {
-            self.at = cx.now + WAIT;
-            let (host, map) = (cx.config.host, &cx.config.placement);
-            let is_there = |&peer: &_| peer != host && map.state(peer) != Some(State::Removed);
-            let peers: Vec<_> = match is_in_need || self.rng.random_bool(STRANGER_SHARE) {
-                true => (0..map.hosts()).filter(is_there).collect(),
-                false => cx.replicas.guardians(host).iter().copied().filter(is_there).collect(),
-            };
-            if let Some(&peer) = peers.choose(&mut self.rng) {
-                cx.send(peer, Digest { rosters: cx.replicas.digest() });
+        if self.at.take_if(|at| *at <= cx.now).is_some()
+            && let Some(peer) = self.pick(cx, is_in_need)
+        {
+            cx.send(peer, Digest { rosters: cx.replicas.digest(), is_answer: false });
+        }
+        let wait = match is_in_need {
+            true => Some(WAIT_IN_NEED.max(ROUND_TRIPS_IN_NEED * cx.peers.answer_time())),
+            false => cx.replicas.knows_changes().then_some(WAIT),
+        };
+        self.at = self.at.into_iter().chain(wait.map(|wait| cx.now + wait)).min();
+    }
+
+    pub fn handle_digest(cx: &mut Context, from: HostId, digest: Digest) {
+        let rosters = cx.replicas.digest();
+        if digest.rosters != rosters {
+            cx.replicas.send_rosters(from, &mut cx.out);
+            if !digest.is_answer {
+                cx.send(from, Digest { rosters, is_answer: true });
             }
         }
-        if is_in_need {
-            self.at = self.at.min(cx.now + WAIT_IN_NEED);
-        }
+    }
+
+    /// Each of its wards in turn, to which it has links, and then anybody.
+    fn pick(&mut self, cx: &Context, is_in_need: bool) -> Option<HostId> {
+        let (host, map) = (cx.config.host, &cx.config.placement);
+        let peers =
+            (0..map.hosts()).filter(|&it| it != host && map.state(it) != Some(State::Removed));
+        let wards =
+            Vec::from_iter(peers.clone().filter(|&it| cx.replicas.guardians(it).contains(&host)));
+        let ward = wards.get(self.turns % (wards.len() + 1)).filter(|_| !is_in_need);
+        self.turns += 1;
+        ward.copied().or_else(|| peers.choose(&mut self.rng))
     }
 }

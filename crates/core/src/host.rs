@@ -198,7 +198,7 @@ impl Host {
             .flatten()
             .chain(cx.servers.wake_at())
             .chain(cx.replicas.look_at())
-            .chain([self.gossip.wake_at()])
+            .chain(self.gossip.wake_at())
             .min()
     }
 
@@ -334,8 +334,7 @@ impl Host {
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
             Message::Ping(_) => cx.send(from, Pong {}),
-            Message::Digest(digest) if digest.rosters == cx.replicas.digest() => {}
-            Message::Digest(_) => cx.replicas.send_rosters(from, &mut cx.out),
+            Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
             // The daemon spreads the map itself.
             Message::Pong(_) | Message::Fleet(_) => {}
             Message::Replica(message) => {

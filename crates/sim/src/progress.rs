@@ -71,7 +71,10 @@ impl World {
             // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
             records + 32 * ledger.decisions().milestones().len() as u64
         });
-        3 * live.sum::<u64>() + 16 * u64::from(self.mix.config.segment_bytes)
+        // So is the roster of every group that has changed.
+        let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);
+        3 * (live.sum::<u64>() + 128 * changed.count() as u64)
+            + 16 * u64::from(self.mix.config.segment_bytes)
     }
 
     pub fn judge_timeliness(&self) {

@@ -40,6 +40,11 @@ impl Replicas {
         self.shared.directory.is_dissolved(group)
     }
 
+    /// Whether any group has left its first roster.
+    pub fn knows_changes(&self) -> bool {
+        self.shared.directory.changed().next().is_some()
+    }
+
     /// Equal on hosts that know the same rosters.
     pub fn digest(&self) -> u64 {
         self.shared.directory.digest()

@@ -39,7 +39,7 @@ use super::{
     consensus::{NUMBER_MAX, Node, Role},
     directory::is_sensible,
     disk::Disk,
-    store::Store,
+    store::{Store, handover},
 };
 use crate::{Fatal, Output, Time, log::Location};
 
@@ -295,6 +295,9 @@ impl Group {
             self.post.term_frame = self.store.written;
         }
         for (index, entry) in self.node.take_appended() {
+            if handover::is_one(&entry) {
+                self.reconsider_look();
+            }
             self.store.write_entry(index, entry, turn.disk);
         }
         if self.store.promises.amnesic && !self.store.has_handover() {

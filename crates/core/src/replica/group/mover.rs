@@ -25,7 +25,7 @@ use crate::{
 
 const LOOKS_PER_GRACE: u32 = 4;
 
-/// Between looks while the map wants a member out.
+/// Between looks while the map wants a member out, or a handover waits for a leader.
 const LOOK_SOON: Duration = Duration::from_secs(1);
 
 const INVITE_INTERVAL: Duration = Duration::from_millis(250);
@@ -81,8 +81,12 @@ impl Group {
         !is_held && !self.store.has_handover()
     }
 
-    pub fn handle_map(&mut self, turn: &mut Turn) {
+    pub(super) fn reconsider_look(&mut self) {
         self.mover.look_at = None;
+    }
+
+    pub fn handle_map(&mut self, turn: &mut Turn) {
+        self.reconsider_look();
         self.mend(turn);
     }
 
@@ -120,7 +124,8 @@ impl Group {
         }
         if self.mover.look_at.is_none() {
             let usual = turn.directory.grace / LOOKS_PER_GRACE;
-            let is_wanted = turn.directory.seat_to_vacate(self.roster()).is_some();
+            let is_wanted =
+                self.store.has_handover() || turn.directory.seat_to_vacate(self.roster()).is_some();
             let wait = if is_wanted { usual.min(LOOK_SOON) } else { usual };
             // At random, so that the groups of one dead host do not all begin to copy at once.
             self.mover.look_at = Some(turn.now + wait.mul_f32(turn.rng.random_range(1.0..2.0)));
