@@ -1,5 +1,6 @@
 //! The one binary. Each command lives in a module of its own.
 
+mod admin;
 mod bench;
 mod cells;
 mod chaos;
@@ -74,6 +75,10 @@ enum Command {
     Daemon(daemon::Args),
     /// Print the completions for a shell
     Completions(help::Completions),
+    /// Make a daemon read the [access] and [limits] of its config again
+    Reload(inspect::Daemons),
+    /// Delete the records of a service that is gone for good
+    Retire(admin::Retire),
     /// Run a trace on a new local cluster, with its faults, and record the history
     Replay(replay::Args),
     /// Measure the standard mix on a new local cluster, and check every answer
@@ -132,6 +137,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(args) => init::run(args),
         Command::Fleet(args) => fleet::run(args),
         Command::Daemon(args) => daemon::run(args),
+        Command::Reload(args) => admin::reload(args),
+        Command::Retire(args) => admin::retire(args),
         Command::Replay(args) => replay::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Compare(args) => compare::run(args),

@@ -231,6 +231,16 @@ impl Host {
         leftovers
     }
 
+    /// How much of the log a session's server takes, with what is on its way there.
+    pub fn log_bytes(&self, session: SessionId) -> u64 {
+        self.streams.log_bytes(session)
+    }
+
+    /// How many queues and claims the detector holds.
+    pub fn reported_waits(&self) -> usize {
+        self.detector.entries()
+    }
+
     /// The replicas that this host keeps.
     pub fn replicas(&self) -> &Replicas {
         &self.cx.replicas
@@ -276,6 +286,8 @@ impl Host {
             Request::Redeem(redeem) => txns.redeem(cx, session, redeem),
 
             Request::Attach(attach) => streams.attach(cx, txns, session, attach),
+            Request::Seize(seize) => streams.seize(cx, txns, session, seize),
+            Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Reply(reply) => txns.reply(cx, session, reply),
             Request::Ballot(ballot) => txns.handle_ballot(cx, session, ballot),

@@ -20,9 +20,11 @@ use crate::{
     disk::{self, Disk},
     links::Links,
     poller::{Source, Turn},
+    privacy,
     sessions::Sessions,
     steward::{Parts, Steward},
     stop::Stop,
+    supervisor::Supervisor,
 };
 
 const FILES_EXPECTED: u64 = 4096;
@@ -55,6 +57,7 @@ fn serve<S: Storage + Clone + Send + 'static>(
     let stop = Stop::listen(&turn.poller)?;
     let log = config.log.display();
     let mut files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
+    privacy::enforce(&config)?;
     let lock = disk::lock(&config.log)?;
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
@@ -63,11 +66,13 @@ fn serve<S: Storage + Clone + Send + 'static>(
     let (storage, bare) = open(files);
     let mut daemon = Daemon::start(config, storage, bare, tap, files_max, turn, stop)?;
     let mut events = Events::with_capacity(1024);
+    let mut supervisor = Supervisor::default();
     loop {
         daemon.turn(&events)?;
         if daemon.is_done()? {
             return Ok(());
         }
+        supervisor.tell(daemon.host.replicas().standing());
         if let Some(log) = may_hold_wreck.take_if(|_| daemon.host.replicas().is_caught_up()) {
             thread::spawn(move || disk::wreck::clear(&log));
         }
@@ -110,11 +115,11 @@ impl Daemon {
         disk::name::check(&config.log, &first_authority)?;
         let clock = Clock::new(&turn.poller)?;
         let core = config.settings.core_config(config.host, config.cluster.placement());
-        let patience = core.patience;
+        let (patience, transactions_max) = (core.patience, core.transactions_max);
         let host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         let links = Links::listen(&config, patience, tap, &turn.poller)?;
-        let sessions = Sessions::listen(&config.socket, files_max, &turn.poller)
+        let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, bare, &turn.poller)?;
         if let Some(address) = config.metrics {
@@ -137,6 +142,7 @@ impl Daemon {
         for input in self.turn.inputs.drain(..) {
             self.host.handle(self.turn.now, input);
         }
+        self.sessions.serve(&mut self.host, &self.turn);
         self.host.flush(self.turn.now);
         self.route_outputs()?;
         let packets = self.links.flush(&mut self.turn);
@@ -166,7 +172,7 @@ impl Daemon {
         match event.token().into() {
             Source::Wake => {}
             Source::Signal => self.stop.on_signal(turn.now)?,
-            Source::SessionListener => self.sessions.accept(&turn.poller)?,
+            Source::SessionListener => self.sessions.accept(turn)?,
             Source::LinkListener => self.links.accept(turn)?,
             Source::Session(id) => self.sessions.on_ready(SessionId(id), event, turn),
             Source::Connection(id) => self.links.on_ready(id, event, turn),
@@ -189,7 +195,7 @@ impl Daemon {
 
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         // A write that failed has left news for the core.
-        let mut hurry = !self.turn.inputs.is_empty();
+        let mut hurry = !self.turn.inputs.is_empty() || self.sessions.has_work(&self.host);
         let times = [self.host.wake_at(), self.links.wake_at(), self.stop.deadline];
         let due = times.into_iter().flatten().fold(self.steward.wake_at, Ord::min);
         hurry |= self.clock.wake_by(due)? == Wait::Over;

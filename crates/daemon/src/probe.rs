@@ -126,7 +126,8 @@ impl Probe {
     }
 }
 
-fn unexpected<T>(notice: Notice) -> Result<T> {
+/// The error for an answer that is not the one hoped for.
+pub fn unexpected<T>(notice: Notice) -> Result<T> {
     match notice {
         Notice::Refused(refused) => bail!("the daemon refuses: {}", refused.why),
         other => bail!("the daemon answers with {other:?}"),

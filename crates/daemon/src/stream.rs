@@ -83,9 +83,14 @@ impl Stream {
             result => result?,
         };
         if len == scratch.len() || event.is_read_closed() {
-            poller.rewatch(self.socket.as_fd(), self.source, self.interest)?;
+            self.watch_again(poller)?;
         }
         Ok(&scratch[..len])
+    }
+
+    /// Has it reported once more, if something is left to read.
+    pub fn watch_again(&self, poller: &Poller) -> io::Result<()> {
+        poller.rewatch(self.socket.as_fd(), self.source, self.interest)
     }
 
     pub fn flush(&mut self, poller: &Poller) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::{
     net::TcpStream,
     os::unix::net::UnixStream,
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::Command,
     sync::Arc,
 };
 
@@ -18,7 +18,7 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 
-use crate::fixture::*;
+use crate::{access::Process, fixture::*};
 
 #[track_caller]
 fn assert_thrown_out(mut probe: Probe, why: &str) {
@@ -52,19 +52,13 @@ fn a_bad_frame_ends_its_own_session_and_no_other() {
 
 #[test]
 fn a_flood_of_connections_leaves_the_log_some_open_files() {
-    struct Daemon(Child);
-    impl Drop for Daemon {
-        fn drop(&mut self) {
-            let _ = self.0.kill().and_then(|()| self.0.wait());
-        }
-    }
     let cluster = Fixture::start(1, |spec| spec.service("files", ["freight", "files"]));
     let _killed = cluster.apply(Fault::KillManager, &[0]).unwrap();
     // The lock is free once the kill has taken effect.
     fs::File::open(cluster.layout().log(0)).unwrap().lock().unwrap();
     let mut limited = Command::new("sh");
     limited.args(["-c", r#"ulimit -n 256 && exec "$0" daemon "$1""#, BINARY]);
-    let _daemon = Daemon(limited.arg(cluster.layout().config(0)).spawn().unwrap());
+    let _daemon = Process(limited.arg(cluster.layout().config(0)).spawn().unwrap());
     let append = format!("append papers {}", "x".repeat(256 << 10));
     let mut txn = eventually(|| {
         let mut txn = cluster.begin(0)?;

@@ -1,11 +1,13 @@
 //! Real daemons against bad input, bad disks and bad networks, and the commands that run them.
 
+mod access;
 mod bad_disks;
 mod bad_input;
 mod commands;
 mod faults;
 mod fixture;
 mod fleet;
+mod greed;
 mod seeing;
 mod telemetry;
 mod upheaval;

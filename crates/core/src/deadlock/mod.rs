@@ -117,6 +117,11 @@ impl Detector {
         }
     }
 
+    /// How many queues and claims it holds.
+    pub fn entries(&self) -> usize {
+        self.queues.entries()
+    }
+
     /// Forgets the waits of a session that has closed.
     pub fn handle_disconnected(&mut self, session: SessionId) {
         self.queues.forget(self.reporter(session));

@@ -2,7 +2,7 @@
 
 use amalgam_wire::{
     Lsn, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Write},
+    local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Seize, Write},
     record::{Data, Tail},
 };
 use rustc_hash::FxHashMap;
@@ -18,6 +18,8 @@ use crate::{
 /// Only a server that ignores the rule to wait for its forces can make this much pile up.
 const BACKLOG_BYTES_MAX: usize = 256 << 20;
 const FORCES_MAX: usize = 1 << 16;
+/// About what a record takes besides its data.
+const RECORD_OVERHEAD_BYTES: u64 = 64;
 const SCANS_MAX: usize = 16;
 const SCAN_RECORDS_MAX: u32 = 4096;
 
@@ -54,6 +56,23 @@ impl Streams {
             Ok(()) if txns.has_opened() => self.settle(cx, txns, session, attach.tag),
             Ok(()) => self.early.push((session, attach.tag)),
         }
+    }
+
+    /// An attachment like any other, but a mistyped name must not become a server.
+    pub fn seize(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, seize: Seize) {
+        let Seize { tag, name } = seize;
+        if !txns.has_opened() {
+            cx.refuse(session, tag, "this host is not open");
+        } else if stream(cx, &name).is_none() {
+            cx.refuse(session, tag, "this host has never had a server of that name");
+        } else {
+            self.attach(cx, txns, session, Attach { tag, name, ..Attach::default() });
+        }
+    }
+
+    pub fn log_bytes(&self, session: SessionId) -> u64 {
+        let Some(Cursor { tail, next, bytes, .. }) = self.cursors.get(&session) else { return 0 };
+        bytes.saturating_add(next.saturating_sub(*tail).saturating_mul(RECORD_OVERHEAD_BYTES))
     }
 
     pub fn handle_opened(&mut self, cx: &mut Context, txns: &Manager) {

@@ -1,8 +1,10 @@
 //! The two files that a daemon starts from: its own config, and the cluster file that all share.
 //! Whatever is wrong in them is reported with its line, and unknown keys are refused.
 
+mod access;
 mod cluster;
 mod decrees;
+mod limits;
 mod settings;
 
 use std::{
@@ -12,10 +14,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub(crate) use access::{Access, Peer, Rights};
 use amalgam_wire::HostId;
 use anyhow::{Context, Error, Result, anyhow};
 pub use cluster::{Cluster, Member};
 pub(crate) use decrees::Authorities;
+pub(crate) use limits::{Amounts, Limits, Resource};
 use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
 use toml::Spanned;
@@ -36,6 +40,10 @@ pub struct HostConfig {
     pub(crate) metrics: Option<SocketAddr>,
     pub(crate) tls: TlsFiles,
     pub(crate) settings: Settings,
+    pub(crate) access: Access,
+    pub(crate) limits: Limits,
+    /// Where all this was read.
+    pub(crate) path: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -50,6 +58,10 @@ struct ConfigFile {
     tls: TlsFiles,
     #[serde(default)]
     settings: Settings,
+    #[serde(default)]
+    access: Access,
+    #[serde(default)]
+    limits: Limits,
 }
 
 #[derive(Debug, Deserialize)]
@@ -85,6 +97,9 @@ impl HostConfig {
                 key: base.join(file.tls.key),
             },
             settings: file.settings,
+            access: file.access,
+            limits: file.limits,
+            path: path.to_owned(),
             cluster,
             cluster_file,
         })

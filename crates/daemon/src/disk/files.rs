@@ -156,7 +156,8 @@ pub(crate) fn list(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
 /// A page at a time, because the kernel caches a longer write as one unit, and writes it as one.
 fn fill(path: &Path, len: u64) -> io::Result<()> {
     let zeros = [0; 4096];
-    let mut file = File::create(path)?;
+    let mut file =
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     for offset in (0..len).step_by(zeros.len()) {
         if offset > 0 && offset.is_multiple_of(FILL_STEP_BYTES) {
             write_out(&file)?;

@@ -88,7 +88,7 @@ impl Queues {
         let mut moved = Vec::new();
         for change in changes {
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
-            let full = self.copies.len() + self.claims >= ENTRIES_MAX;
+            let full = self.entries() >= ENTRIES_MAX;
             match change.kind {
                 // The whole queue goes: a pool that lacks a holder would look more stuck than it is.
                 Some(Kind::Open(_) | Kind::Put(_)) if full => {
@@ -111,6 +111,10 @@ impl Queues {
         for id in ids.take_while(|id| id.reporter == reporter).collect::<Vec<_>>() {
             self.close(id);
         }
+    }
+
+    pub fn entries(&self) -> usize {
+        self.copies.len() + self.claims
     }
 
     pub fn is_empty(&self) -> bool {

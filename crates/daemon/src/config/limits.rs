@@ -1,0 +1,96 @@
+//! The `[limits]` table: how much of the daemon one connection, or one user, may take.
+//! The defaults are parts of what the core allows a whole host.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub connections_per_process: usize,
+    pub connections_per_user: usize,
+    transaction_s: u32,
+    log_mib: u64,
+    connection: Shares,
+    user: Shares,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Shares {
+    transactions: Option<usize>,
+    requests: Option<usize>,
+    call_mib: Option<usize>,
+    buffer_mib: Option<usize>,
+    waits: Option<usize>,
+}
+
+/// What a connection holds of the daemon.
+#[derive(Clone, Copy, Debug)]
+pub enum Resource {
+    Transactions,
+    Requests,
+    CallBytes,
+    BufferBytes,
+    Waits,
+}
+
+/// An amount of each [`Resource`].
+pub type Amounts = [usize; 5];
+
+impl Resource {
+    /// What it is, and its key.
+    pub fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Transactions => ("unfinished transactions", "transactions"),
+            Self::Requests => ("unanswered requests", "requests"),
+            Self::CallBytes => ("bytes in unanswered calls", "call_mib"),
+            Self::BufferBytes => ("bytes unread or half sent", "buffer_mib"),
+            Self::Waits => ("reported queues and claims", "waits"),
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections_per_process: 2048,
+            connections_per_user: 1024,
+            transaction_s: 3600,
+            log_mib: 16 << 10,
+            connection: Shares::default(),
+            user: Shares::default(),
+        }
+    }
+}
+
+impl Limits {
+    pub fn per_connection(&self, transactions_max: usize) -> Amounts {
+        self.connection.or([transactions_max.max(256) / 4 * 3, 8192, 32, 64, 3 << 15])
+    }
+
+    pub fn per_user(&self, transactions_max: usize) -> Amounts {
+        self.user.or([transactions_max.max(256) / 2, 8192, 32, 128, 1 << 16])
+    }
+
+    pub fn transaction_time(&self) -> Duration {
+        Duration::from_secs(self.transaction_s.into())
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log_mib.saturating_mul(1 << 20)
+    }
+}
+
+impl Shares {
+    fn or(&self, [transactions, requests, call_mib, buffer_mib, waits]: Amounts) -> Amounts {
+        [
+            self.transactions.unwrap_or(transactions),
+            self.requests.unwrap_or(requests),
+            self.call_mib.unwrap_or(call_mib).saturating_mul(1 << 20),
+            self.buffer_mib.unwrap_or(buffer_mib).saturating_mul(1 << 20),
+            self.waits.unwrap_or(waits),
+        ]
+    }
+}

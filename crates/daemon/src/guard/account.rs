@@ -1,0 +1,176 @@
+//! What each connection and each user holds of the daemon, kept from the requests and notices that pass.
+
+use amalgam_core::Time;
+use amalgam_wire::{Outcome, TxnId, local::Notice};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::config::{Amounts, Resource};
+
+const AGES_MAX: usize = 1 << 14;
+
+/// All the connections of one user together.
+#[derive(Default)]
+pub struct User {
+    /// Then only each of its connections is bounded, and it is believed about ages.
+    pub is_trusted: bool,
+    pub connections: usize,
+    pub used: Amounts,
+    /// How much of the event loop it has had, and in which turn.
+    pub effort: (u64, usize),
+    /// The ages of its tries that failed. Each is good for one more.
+    pub ages: FxHashSet<u64>,
+    /// What it has handed over and nobody has taken, each with a time by which it has surely ended.
+    pub offered: FxHashMap<TxnId, Time>,
+}
+
+/// One connection.
+#[derive(Default)]
+pub struct Account {
+    pub used: Amounts,
+    /// Its transactions that it has not yet asked to end, with their ages.
+    owned: FxHashMap<TxnId, u64>,
+    unanswered: FxHashMap<u64, Debt>,
+}
+
+/// What a request holds until it is answered.
+#[derive(Clone, Copy)]
+pub enum Debt {
+    Request {
+        call_bytes: usize,
+    },
+    /// It may bring a transaction.
+    Begin {
+        age: Option<u64>,
+    },
+    /// It ends one, unless it is refused.
+    End {
+        txn: TxnId,
+        age: u64,
+    },
+    HandOver {
+        txn: TxnId,
+        age: u64,
+        until: Time,
+    },
+}
+
+impl User {
+    fn allow_retry(&mut self, age: u64) {
+        if self.ages.len() == AGES_MAX {
+            self.ages.clear();
+        }
+        if !self.is_trusted {
+            self.ages.insert(age);
+        }
+    }
+
+    pub fn note_taken(&mut self, txn: TxnId) {
+        self.used[Resource::Transactions as usize] -= self.offered.remove(&txn).iter().count();
+    }
+
+    pub fn expire_offers(&mut self, now: Time) {
+        let expired = self.offered.extract_if(|_, until| *until <= now).count();
+        self.used[Resource::Transactions as usize] -= expired;
+    }
+}
+
+impl Account {
+    pub fn set(&mut self, user: &mut User, resource: Resource, amount: usize) {
+        let before = std::mem::replace(&mut self.used[resource as usize], amount);
+        user.used[resource as usize] = user.used[resource as usize] - before + amount;
+    }
+
+    pub fn add(&mut self, user: &mut User, resource: Resource, amount: isize) {
+        self.set(user, resource, self.used[resource as usize].strict_add_signed(amount));
+    }
+
+    /// False if the tag is in use: then one answer could settle another request's debt.
+    pub fn charge(&mut self, user: &mut User, tag: u64, debt: Debt) -> bool {
+        let is_new = !self.unanswered.contains_key(&tag);
+        if is_new {
+            self.unanswered.insert(tag, debt);
+            self.count(user, debt, 1);
+        }
+        is_new
+    }
+
+    /// Takes a transaction out of its hands, and gives its age.
+    pub fn disown(&mut self, user: &mut User, txn: TxnId) -> Option<u64> {
+        let age = self.owned.remove(&txn)?;
+        self.add(user, Resource::Transactions, -1);
+        Some(age)
+    }
+
+    pub fn cancel(&mut self, user: &mut User, txn: TxnId) {
+        if let Some(age) = self.disown(user, txn) {
+            user.allow_retry(age);
+        }
+    }
+
+    pub fn settle(&mut self, user: &mut User, notice: &Notice) {
+        let Some(debt) = tag_of(notice).and_then(|tag| self.unanswered.remove(&tag)) else {
+            return;
+        };
+        self.count(user, debt, -1);
+        match (debt, notice) {
+            (_, Notice::Begun(begun)) => self.own(user, begun.txn, begun.age),
+            (Debt::End { txn, age } | Debt::HandOver { txn, age, .. }, Notice::Refused(_)) => {
+                self.own(user, txn, age);
+            }
+            (Debt::HandOver { txn, until, .. }, Notice::Issued(_)) if !user.is_trusted => {
+                let is_new = user.offered.insert(txn, until).is_none();
+                user.used[Resource::Transactions as usize] += usize::from(is_new);
+            }
+            (_, Notice::Finished(it)) if it.outcome() == Outcome::Committed => {}
+            _ => debt.age().into_iter().for_each(|age| user.allow_retry(age)),
+        }
+    }
+
+    pub fn close(self, user: &mut User) {
+        user.connections -= 1;
+        user.used.iter_mut().zip(self.used).for_each(|(total, own)| *total -= own);
+        self.owned.into_values().for_each(|age| user.allow_retry(age));
+    }
+
+    fn own(&mut self, user: &mut User, txn: TxnId, age: u64) {
+        let is_new = self.owned.insert(txn, age).is_none();
+        self.add(user, Resource::Transactions, is_new.into());
+    }
+
+    fn count(&mut self, user: &mut User, debt: Debt, sign: isize) {
+        if let Debt::Request { call_bytes } = debt {
+            self.add(user, Resource::Requests, sign);
+            self.add(user, Resource::CallBytes, sign * call_bytes as isize);
+        } else {
+            self.add(user, Resource::Transactions, sign);
+        }
+    }
+}
+
+impl Debt {
+    fn age(self) -> Option<u64> {
+        match self {
+            Self::Request { .. } => None,
+            Self::Begin { age } => age,
+            Self::End { age, .. } | Self::HandOver { age, .. } => Some(age),
+        }
+    }
+}
+
+fn tag_of(notice: &Notice) -> Option<u64> {
+    match notice {
+        Notice::Refused(it) => Some(it.tag),
+        Notice::Begun(it) => Some(it.tag),
+        Notice::Returned(it) => Some(it.tag),
+        Notice::Finished(it) => Some(it.tag),
+        Notice::Known(it) => Some(it.tag),
+        Notice::Issued(it) => Some(it.tag),
+        Notice::Attached(it) => Some(it.tag),
+        Notice::Forced(it) => Some(it.tag),
+        Notice::Scanned(it) => Some(it.tag),
+        Notice::Status(it) => Some(it.tag),
+        Notice::Reloaded(it) => Some(it.tag),
+        Notice::Invoke(it) => it.tag,
+        _ => None,
+    }
+}

@@ -1,0 +1,164 @@
+//! What becomes of one request. Whether it fits the transaction that it names is for the core to say.
+
+use amalgam_core::Time;
+use amalgam_wire::{
+    Abort, Outcome, Reason, TxnId,
+    local::{Finished, Notice, Refused, Request},
+};
+
+use super::{Client, Guard, Role, account::Debt};
+use crate::config::Resource;
+
+const PLAIN: Debt = Debt::Request { call_bytes: 0 };
+
+#[derive(Debug)]
+pub enum Ruling {
+    /// This notice answers it in the core's place, and the connection goes on.
+    Refuse(Box<Notice>),
+    /// It has no answer, so the only way to refuse it is to close the connection.
+    Expel(String),
+}
+
+impl Guard {
+    /// May amend the request. `log_bytes` tells how much of the log the client's server takes.
+    pub fn judge(
+        &mut self,
+        client: &mut Client,
+        request: &mut Request,
+        now: Time,
+        log_bytes: impl FnOnce() -> u64,
+    ) -> Result<(), Ruling> {
+        let tag = self.charge(client, request, now)?;
+        let verdict = self.permit(client, request).and_then(|()| match request {
+            Request::Write(write) => {
+                let fits = log_bytes() + write.data.len() as u64 <= self.limits.log_bytes();
+                fits.then_some(()).ok_or_else(|| {
+                    let limit = self.limits.log_bytes();
+                    format!("a server may keep {limit} bytes in the log (limits.log_mib)")
+                })
+            }
+            Request::Call(_) => self
+                .check(client, Resource::Requests)
+                .and_then(|()| self.check(client, Resource::CallBytes)),
+            Request::Issue(_) | Request::Redeem(_) | Request::AskOutcome(_) | Request::Force(_) => {
+                self.check(client, Resource::Requests)
+            }
+            Request::TakeOver(_) => self.check_transactions(client, now),
+            _ => Ok(()),
+        });
+        match (verdict, &*request, tag) {
+            (Ok(()), Request::Begin(begin), _) => {
+                self.check_transactions(client, now).map_err(|why| {
+                    let abort = Some(Abort::new(Reason::Overload, why));
+                    let outcome = Outcome::Aborted.into();
+                    Ruling::Refuse(Box::new(Finished { tag: begin.tag, outcome, abort }.into()))
+                })
+            }
+            (Ok(()), ..) => Ok(()),
+            (Err(why), request, Some(tag)) => {
+                // A token that was never issued has no return.
+                if let Request::Issue(issue) = request {
+                    self.note(client, &Refused { tag: issue.returned_tag, why: "".into() }.into());
+                }
+                Err(Ruling::Refuse(Box::new(Refused { tag, why }.into())))
+            }
+            (Err(why), _, None) => Err(Ruling::Expel(why)),
+        }
+    }
+
+    fn permit(&self, client: &mut Client, request: &Request) -> Result<(), String> {
+        let Client { peer, rights, role, .. } = client;
+        let uid = peer.uid;
+        let need = |has: bool, list| {
+            has.then_some(()).ok_or_else(|| format!("user {uid} is not among access.{list}"))
+        };
+        match (request, &*role) {
+            (Request::Hello(_) | Request::AskOutcome(_), _) => Ok(()),
+            (Request::MoveTail(_) | Request::Force(_), Role::Executor) => Ok(()),
+            (_, Role::Executor) => Err("a seized name's records can only be dropped".into()),
+            (Request::Attach(again), Role::Holder(name)) if again.name == *name => Ok(()),
+            (Request::Attach(_) | Request::Seize(_), Role::Holder(name)) => {
+                Err(format!("this connection has asked to be the server {name:?}"))
+            }
+            (Request::Attach(attach), _) => {
+                let name = &attach.name;
+                if !self.access.may_hold(peer, name) {
+                    return Err(format!("access.services does not give {name:.128} to user {uid}"));
+                }
+                *role = Role::Holder(name.clone());
+                Ok(())
+            }
+            (Request::Seize(_), _) => {
+                need(rights.administer, "admins").map(|()| *role = Role::Executor)
+            }
+            (Request::Reload(_), _) => need(rights.administer, "admins"),
+            (Request::AskStatus(_) | Request::Inspect(_), _) => need(rights.inspect, "inspectors"),
+            _ => need(rights.transact, "clients"),
+        }
+    }
+
+    /// Every request with a tag is charged, also one that will be refused, and its answer settles it.
+    fn charge(
+        &mut self,
+        client: &mut Client,
+        request: &mut Request,
+        now: Time,
+    ) -> Result<Option<u64>, Ruling> {
+        let longest = self.limits.transaction_time();
+        let shorten = |ms: &mut u32| *ms = longest.as_millis().min((*ms).into()) as u32;
+        let (user, account) = (self.user(client), &mut client.account);
+        let mut end = |txn: TxnId| account.disown(user, txn).map(|age| (txn, age));
+        let ending = |(txn, age)| Debt::End { txn, age };
+        let mut second_tag = None;
+        let (tag, debt) = match request {
+            Request::Begin(begin) => {
+                shorten(&mut begin.timeout_ms);
+                // An old age goes first in queues and survives deadlocks, so it must be earned.
+                begin.age = begin.age.filter(|age| user.is_trusted || user.ages.remove(age));
+                (begin.tag, Debt::Begin { age: begin.age })
+            }
+            Request::TakeOver(it) => (it.tag, Debt::Begin { age: None }),
+            Request::Commit(it) => (it.tag, end(it.txn).map_or(PLAIN, ending)),
+            Request::Checkpoint(it) => {
+                shorten(&mut it.timeout_ms);
+                (it.tag, end(it.txn).map_or(PLAIN, ending))
+            }
+            Request::HandOver(it) => {
+                let offering = |(txn, age)| Debt::HandOver { txn, age, until: now + longest };
+                (it.tag, end(it.txn).map_or(PLAIN, offering))
+            }
+            Request::Cancel(it) => {
+                account.cancel(user, it.txn);
+                return Ok(None);
+            }
+            Request::Call(it) => {
+                (it.tag, Debt::Request { call_bytes: it.payload.len() + it.service.len() })
+            }
+            Request::Issue(it) => {
+                second_tag = Some(it.returned_tag);
+                (it.tag, PLAIN)
+            }
+            Request::Redeem(it) => (it.tag, PLAIN),
+            Request::AskOutcome(it) => (it.tag, PLAIN),
+            Request::Attach(it) => (it.tag, PLAIN),
+            Request::Seize(it) => (it.tag, PLAIN),
+            Request::Force(it) => (it.tag, PLAIN),
+            Request::Scan(it) => (it.tag, PLAIN),
+            Request::AskStatus(it) => (it.tag, PLAIN),
+            Request::Reload(it) => (it.tag, PLAIN),
+            // One that is let pass may never be answered, and the core bounds those.
+            Request::Inspect(it) if !client.rights.inspect => (it.tag, PLAIN),
+            _ => return Ok(None),
+        };
+        let is_new = account.charge(user, tag, debt)
+            && second_tag.is_none_or(|tag| account.charge(user, tag, PLAIN));
+        is_new.then_some(Some(tag)).ok_or_else(|| Ruling::Expel(format!("tag {tag} is in use")))
+    }
+
+    fn check_transactions(&mut self, client: &Client, now: Time) -> Result<(), String> {
+        self.check(client, Resource::Transactions).or_else(|_| {
+            self.user(client).expire_offers(now);
+            self.check(client, Resource::Transactions)
+        })
+    }
+}

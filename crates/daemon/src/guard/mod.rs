@@ -1,0 +1,165 @@
+//! Stands between the processes of this host and its core, and does no I/O. It lets pass what the
+//! [policy](crate::config::Access) allows a process, for as long as the process keeps within its
+//! [limits](crate::config::Limits). The core's own bounds are for a whole host, and hit whoever
+//! comes next; these are lower, and hit whoever took too much. `docs/security.md` has the reasons.
+
+mod account;
+mod judge;
+#[cfg(test)]
+mod tests;
+mod turns;
+
+use std::collections::hash_map::Entry;
+
+use amalgam_wire::local::Notice;
+use rustc_hash::FxHashMap;
+
+use self::account::{Account, User};
+pub use self::judge::Ruling;
+use crate::config::{Access, Amounts, Limits, Peer, Resource, Rights};
+
+pub struct Guard {
+    access: Access,
+    limits: Limits,
+    per_connection: Amounts,
+    per_user: Amounts,
+    transactions_max: usize,
+    /// Only those that the policy has admitted, so strangers cannot make it grow.
+    users: FxHashMap<u32, User>,
+    /// The connections of each.
+    processes: FxHashMap<i32, usize>,
+    turn: u64,
+}
+
+/// One admitted connection.
+pub struct Client {
+    pub peer: Peer,
+    rights: Rights,
+    role: Role,
+    account: Account,
+    /// What it has written since the log was last seen to keep up.
+    written_bytes: usize,
+}
+
+enum Role {
+    Plain,
+    Holder(String),
+    /// An admin that has seized a name, and may only drop its records.
+    Executor,
+}
+
+impl Guard {
+    pub fn new(access: Access, limits: Limits, transactions_max: usize) -> Self {
+        Self {
+            per_connection: limits.per_connection(transactions_max),
+            per_user: limits.per_user(transactions_max),
+            users: FxHashMap::default(),
+            processes: FxHashMap::default(),
+            turn: 0,
+            access,
+            limits,
+            transactions_max,
+        }
+    }
+
+    /// Every client must be [reviewed](Self::review) next.
+    pub fn reload(&mut self, access: Access, limits: Limits) {
+        let old = std::mem::replace(self, Self::new(access, limits, self.transactions_max));
+        (self.users, self.processes, self.turn) = (old.users, old.processes, old.turn);
+    }
+
+    pub fn review(&self, client: &mut Client) -> Result<(), String> {
+        let (had, has) = (client.rights, self.access.rights(&client.peer));
+        client.rights = has;
+        let keeps_name = match &client.role {
+            Role::Holder(name) => self.access.may_hold(&client.peer, name),
+            Role::Executor => has.administer,
+            Role::Plain => true,
+        };
+        match keeps_name && has.transact >= had.transact && has != Rights::default() {
+            true => Ok(()),
+            false => Err(format!("user {} has lost the right to this", client.peer.uid)),
+        }
+    }
+
+    /// `room` is how many connections the daemon can have. Nobody gets more than half of them.
+    pub fn admit(&mut self, peer: Peer, room: usize) -> Result<Client, String> {
+        let Peer { pid, uid, is_trusted, .. } = peer;
+        let rights = self.access.rights(&peer);
+        if rights == Rights::default() {
+            return Err(format!("user {uid} is not named in this host's [access]"));
+        }
+        let user = self.users.entry(uid).or_insert_with(|| User { is_trusted, ..User::default() });
+        if !is_trusted && user.connections >= self.limits.connections_per_user.min(room / 2) {
+            return Err(format!("user {uid} has {} connections already", user.connections));
+        }
+        let of_process = self.processes.get(&pid).copied().unwrap_or(0);
+        if pid != 0 && of_process >= self.limits.connections_per_process.min(room / 2) {
+            return Err(format!("this process has {of_process} connections already"));
+        }
+        user.connections += 1;
+        self.processes.insert(pid, of_process + 1);
+        let (role, account) = (Role::Plain, Account::default());
+        Ok(Client { peer, rights, role, account, written_bytes: 0 })
+    }
+
+    pub fn forget(&mut self, client: Client) {
+        if let Entry::Occupied(mut connections) = self.processes.entry(client.peer.pid) {
+            *connections.get_mut() -= 1;
+            if *connections.get() == 0 {
+                connections.remove();
+            }
+        }
+        let user = self.user(&client);
+        client.account.close(user);
+    }
+
+    /// Sees a notice on its way to the client.
+    pub fn note(&mut self, client: &mut Client, notice: &Notice) {
+        if let Notice::Begun(taken_over) = notice
+            && taken_over.timeout_ms.is_some()
+        {
+            self.users.values_mut().for_each(|user| user.note_taken(taken_over.txn));
+        }
+        let user = self.user(client);
+        client.account.settle(user, notice);
+    }
+
+    /// Fails if the buffers have grown past a limit.
+    pub fn note_buffers(&mut self, client: &mut Client, bytes: usize) -> Result<(), String> {
+        self.remeasure(client, Resource::BufferBytes, bytes)
+    }
+
+    /// A report has changed how much the detector holds. Fails if that is too much: to drop the
+    /// waits would hide a deadlock, while closing the connection ends them.
+    pub fn note_waits(&mut self, client: &mut Client, change: isize) -> Result<(), String> {
+        let waits = client.account.used[Resource::Waits as usize].saturating_add_signed(change);
+        self.remeasure(client, Resource::Waits, waits)
+    }
+
+    fn remeasure(&mut self, client: &mut Client, it: Resource, now: usize) -> Result<(), String> {
+        let before = client.account.used[it as usize];
+        if now != before {
+            let user = self.user(client);
+            client.account.set(user, it, now);
+        }
+        if now > before { self.check(client, it) } else { Ok(()) }
+    }
+
+    fn check(&self, client: &Client, resource: Resource) -> Result<(), String> {
+        let (at, user) = (resource as usize, &self.users[&client.peer.uid]);
+        let (scope, limit) = if client.account.used[at] > self.per_connection[at] {
+            ("connection", self.per_connection[at])
+        } else if !user.is_trusted && user.used[at] > self.per_user[at] {
+            ("user", self.per_user[at])
+        } else {
+            return Ok(());
+        };
+        let (what, key) = resource.words();
+        Err(format!("a {scope} may have {limit} {what} (limits.{scope}.{key})"))
+    }
+
+    fn user(&mut self, client: &Client) -> &mut User {
+        self.users.get_mut(&client.peer.uid).expect("it was admitted")
+    }
+}

@@ -1,0 +1,150 @@
+//! Users other than this one, which only root can really be.
+
+use amalgam_core::Time;
+use amalgam_wire::{Outcome, TxnId, local::*};
+
+use super::*;
+
+const POLICY: &str = r#"
+    clients = ["@500"]
+    inspectors = ["1002"]
+    admins = ["1003", "nobody-of-this-name"]
+    services = { billing = ["1001"] }
+"#;
+
+fn guard(limits: &str) -> Guard {
+    Guard::new(toml::from_str(POLICY).unwrap(), toml::from_str(limits).unwrap(), 4096)
+}
+
+fn peer(uid: u32, groups: &[u32]) -> Peer {
+    Peer { pid: uid as i32, uid, groups: groups.into(), is_trusted: uid == 0 }
+}
+
+fn client(guard: &mut Guard, uid: u32) -> Client {
+    guard.admit(peer(uid, &[500]), 8192).unwrap()
+}
+
+/// As the daemon does it: a refusal passes the guard on its way back.
+fn ask(guard: &mut Guard, client: &mut Client, request: impl Into<Request>) -> Option<Request> {
+    let mut request = request.into();
+    match guard.judge(client, &mut request, Time(0), || 0) {
+        Ok(()) => return Some(request),
+        Err(Ruling::Refuse(notice)) => guard.note(client, &notice),
+        Err(Ruling::Expel(_)) => {}
+    }
+    None
+}
+
+/// Plays the core's part, and gives the transaction and the age that the core was asked for.
+fn begin(guard: &mut Guard, client: &mut Client, id: u64, age: Option<u64>) -> Option<Begun> {
+    let Request::Begin(begin) = ask(guard, client, Begin { tag: 1, timeout_ms: 1, age })? else {
+        unreachable!()
+    };
+    let txn = TxnId { birth: 0, term: 1, sequence: id };
+    let begun = Begun { tag: 1, txn, age: begin.age.unwrap_or(id), timeout_ms: None };
+    guard.note(client, &begun.into());
+    Some(begun)
+}
+
+#[test]
+fn each_user_may_do_what_the_policy_says_and_no_more() {
+    let attach = |name: &str| Attach { name: name.into(), ..Attach::default() }.into();
+    let requests: [Request; 7] = [
+        Begin::default().into(),
+        attach("billing"),
+        attach("unlisted"),
+        AskStatus::default().into(),
+        amalgam_wire::inspect::Inspect::default().into(),
+        Reload::default().into(),
+        Seize::default().into(),
+    ];
+    let cases = [
+        (peer(0, &[]), "y.yyyyy"),
+        (peer(1000, &[7, 500]), "y......"),
+        (peer(1001, &[]), "yy....."),
+        (peer(1002, &[]), "...yy.."),
+        (peer(1003, &[]), "...yyyy"),
+    ];
+    let mut guard = guard("");
+    for (peer, expected) in cases {
+        let may = requests.iter().map(|request| {
+            let mut client = guard.admit(peer.clone(), 8192).unwrap();
+            ask(&mut guard, &mut client, request.clone()).map_or('.', |_| 'y')
+        });
+        assert_eq!(may.collect::<String>(), expected, "{peer:?}");
+    }
+    assert!(guard.admit(peer(500, &[1001]), 8192).is_err());
+    assert_eq!(guard.access.unknown(), ["nobody-of-this-name"]);
+}
+
+#[test]
+fn a_users_connections_share_its_limits_and_leave_others_theirs() {
+    let guard = &mut guard("connections_per_user = 2\nuser.transactions = 2");
+    let [mut one, mut two, mut other] = [1000, 1000, 2000].map(|uid| client(guard, uid));
+    assert!(guard.admit(Peer { pid: 9, ..peer(1000, &[500]) }, 8192).is_err());
+    begin(guard, &mut one, 1, None).unwrap();
+    begin(guard, &mut two, 2, None).unwrap();
+    assert!(begin(guard, &mut two, 3, None).is_none());
+    begin(guard, &mut other, 4, None).unwrap();
+    guard.forget(one);
+    begin(guard, &mut two, 5, None).unwrap();
+    client(guard, 1000);
+}
+
+#[test]
+fn a_transaction_counts_until_it_is_really_out_of_the_users_hands() {
+    let guard = &mut guard("user.transactions = 1");
+    let mut greedy = client(guard, 1000);
+    let txn = begin(guard, &mut greedy, 1, None).unwrap().txn;
+
+    ask(guard, &mut greedy, Commit { tag: 2, txn }).unwrap();
+    ask(guard, &mut greedy, Cancel { txn }).unwrap();
+    assert!(begin(guard, &mut greedy, 2, None).is_none());
+    guard.note(&mut greedy, &Refused { tag: 2, why: "calls are outstanding".into() }.into());
+    assert!(begin(guard, &mut greedy, 2, None).is_none());
+
+    ask(guard, &mut greedy, HandOver { tag: 3, txn, ..HandOver::default() }).unwrap();
+    guard.note(&mut greedy, &Issued { tag: 3, ..Issued::default() }.into());
+    guard.forget(greedy);
+    let (mut greedy, mut taker) = (client(guard, 1000), client(guard, 2000));
+    assert!(begin(guard, &mut greedy, 2, None).is_none());
+
+    ask(guard, &mut taker, TakeOver { tag: 4, ..TakeOver::default() }).unwrap();
+    guard.note(&mut taker, &Begun { tag: 4, txn, age: 1, timeout_ms: Some(1) }.into());
+    begin(guard, &mut greedy, 2, None).unwrap();
+    assert!(begin(guard, &mut taker, 3, None).is_none());
+}
+
+#[test]
+fn an_age_is_honoured_only_for_the_retry_of_that_users_own_failure() {
+    let guard = &mut guard("");
+    let [mut user, mut thief, mut root] = [1000, 2000, 0].map(|uid| client(guard, uid));
+    assert_eq!(begin(guard, &mut user, 100, Some(1)).unwrap().age, 100);
+    assert_eq!(begin(guard, &mut root, 101, Some(1)).unwrap().age, 1);
+
+    let first = begin(guard, &mut user, 102, None).unwrap();
+    ask(guard, &mut user, Cancel { txn: first.txn }).unwrap();
+    assert_eq!(begin(guard, &mut thief, 103, Some(102)).unwrap().age, 103);
+    let retry = begin(guard, &mut user, 104, Some(102)).unwrap();
+    assert_eq!(retry.age, 102);
+    assert_eq!(begin(guard, &mut user, 105, Some(102)).unwrap().age, 105);
+
+    ask(guard, &mut user, Commit { tag: 2, txn: retry.txn }).unwrap();
+    let committed = Finished { tag: 2, outcome: Outcome::Committed.into(), abort: None };
+    guard.note(&mut user, &committed.into());
+    assert_eq!(begin(guard, &mut user, 106, Some(102)).unwrap().age, 106);
+}
+
+#[test]
+fn a_user_that_has_had_its_share_of_a_turn_waits_for_the_next() {
+    let guard = &mut guard("");
+    let [mut one, two, other] = [1000, 1000, 2000].map(|uid| client(guard, uid));
+    guard.begin_turn(3);
+    for _ in 0..8 {
+        assert!(guard.has_turn(&two));
+        guard.spend(&mut one, &AskStatus::default().into(), 8);
+    }
+    assert!(!guard.has_turn(&two) && guard.has_turn(&other));
+    guard.begin_turn(3);
+    assert!(guard.has_turn(&two));
+}

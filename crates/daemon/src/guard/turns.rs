@@ -1,0 +1,61 @@
+//! A fair share of the event loop and of the log's queue. Whoever has had its share is not refused:
+//! its requests stay in its socket for a later turn.
+
+use amalgam_wire::local::Request;
+
+use super::{Client, Guard};
+
+/// Effort is counted in plain requests, which take about a microsecond each.
+const EFFORT_PER_TURN: usize = 8192;
+const EFFORT_PER_USER: usize = 2048;
+const EFFORT_PER_CONNECTION: std::ops::RangeInclusive<usize> = 8..=1024;
+/// For a request that makes the core look through all its transactions, or read a file.
+const EFFORT_OF_A_SURVEY: usize = 256;
+
+/// While so much waits for the disks, a server that has written so much is not heard. The core
+/// refuses everybody's new work at four times the first.
+const BACKLOG_BYTES_MAX: usize = 16 << 20;
+const WRITTEN_BYTES_MAX: usize = 1 << 20;
+const RECORD_OVERHEAD_BYTES: usize = 64;
+
+impl Guard {
+    /// Gives the effort that each of so many connections may ask for.
+    pub fn begin_turn(&mut self, connections: usize) -> usize {
+        self.turn += 1;
+        let (least, most) = EFFORT_PER_CONNECTION.into_inner();
+        (EFFORT_PER_TURN / connections.max(1)).clamp(least, most)
+    }
+
+    pub fn has_turn(&self, client: &Client) -> bool {
+        let user = &self.users[&client.peer.uid];
+        user.is_trusted || user.effort.0 < self.turn || user.effort.1 < EFFORT_PER_USER
+    }
+
+    /// Gives the request's effort.
+    pub fn spend(&mut self, client: &mut Client, request: &Request, frame_bytes: usize) -> usize {
+        let effort = match request {
+            Request::AskStatus(_) | Request::Reload(_) => EFFORT_OF_A_SURVEY,
+            Request::Attach(_) | Request::Seize(_) | Request::Scan(_) => EFFORT_OF_A_SURVEY,
+            Request::MoveTail(_) | Request::Inspect(_) => EFFORT_OF_A_SURVEY,
+            Request::Deadlock(_) => 1 + frame_bytes / 32,
+            _ => 1 + frame_bytes / 1024,
+        };
+        if let Request::Write(_) | Request::MoveTail(_) = request {
+            client.written_bytes += frame_bytes + RECORD_OVERHEAD_BYTES;
+        }
+        let turn = self.turn;
+        let spent = &mut self.user(client).effort;
+        *spent = (turn, effort + if spent.0 == turn { spent.1 } else { 0 });
+        effort
+    }
+}
+
+impl Client {
+    /// Whether it must wait for the log, which drains without its help.
+    pub fn is_held_back(&mut self, backlog_bytes: usize) -> bool {
+        if backlog_bytes < BACKLOG_BYTES_MAX {
+            self.written_bytes = 0;
+        }
+        self.written_bytes > WRITTEN_BYTES_MAX
+    }
+}

@@ -1,0 +1,227 @@
+//! Connections from the processes of this host, over a Unix socket. Here are their bytes, and in
+//! [`serve`] their requests.
+
+mod serve;
+
+use std::{
+    collections::VecDeque,
+    fs::{self, Permissions},
+    io,
+    net::Shutdown,
+    os::unix::fs::{FileTypeExt, PermissionsExt},
+    path::PathBuf,
+    time::Duration,
+};
+
+use amalgam_core::{Input, SessionId, Time};
+use amalgam_wire::{
+    frame::Framed,
+    local::{Notice, Refused},
+};
+use bytes::BytesMut;
+use mio::event::Event;
+use rustc_hash::FxHashMap;
+use socket2::{SockAddr, Socket};
+
+use crate::{
+    HostConfig, SocketPath,
+    config::Peer,
+    credentials,
+    guard::{Client, Guard},
+    poller::{Poller, Source, Turn},
+    stream::{Listener, Stream},
+};
+
+const SESSIONS_MAX: u64 = 8192;
+/// The last few connections are kept for the operator.
+const RESERVE_FRACTION: usize = 16;
+const TURNED_AWAY_MAX: usize = 16;
+/// A flood of refusals must not flood the operator's log too.
+const COMPLAINT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Sessions {
+    listener: Listener,
+    open: FxHashMap<SessionId, Session>,
+    /// Leaves half of the open files, at least, to links and the log.
+    open_max: usize,
+    accepted: u64,
+    guard: Guard,
+    config_file: PathBuf,
+    complaints: Complaints,
+    /// Kept for a while, or their hello would fail before they had read why they are refused.
+    turned_away: VecDeque<Socket>,
+    /// Those that may have a request in `received`. The next to be served is first.
+    waiting: Vec<SessionId>,
+    /// Those with something to write in this turn.
+    due: Vec<SessionId>,
+}
+
+struct Session {
+    stream: Stream,
+    client: Client,
+    received: BytesMut,
+    hearing: Hearing,
+    /// Nothing more is said, and it ends once all is written.
+    closing: bool,
+}
+
+#[derive(PartialEq)]
+enum Hearing {
+    Idle,
+    /// It is in `waiting`, and is not read from until its requests are served.
+    Waiting {
+        has_more: bool,
+    },
+    Never,
+}
+
+#[derive(Default)]
+struct Complaints {
+    quiet_until: Time,
+    unreported: u64,
+}
+
+impl Sessions {
+    /// Takes the place of the socket that an earlier run left behind. Anybody who can reach it may
+    /// connect, and is then asked who they are.
+    pub fn listen(
+        config: &HostConfig,
+        transactions_max: usize,
+        files_max: u64,
+        poller: &Poller,
+    ) -> io::Result<Self> {
+        let path = &config.socket;
+        if fs::metadata(path).is_ok_and(|old| old.file_type().is_socket()) {
+            fs::remove_file(path)?;
+        }
+        let short = SocketPath::new(path)?;
+        let address = SockAddr::unix(short.as_path())?;
+        let listener = Listener::bind(&address, Source::SessionListener, poller)?;
+        fs::set_permissions(path, Permissions::from_mode(0o666))?;
+        serve::warn_of_unknown(&config.access);
+        Ok(Self {
+            listener,
+            open: FxHashMap::default(),
+            open_max: SESSIONS_MAX.min(files_max / 2) as usize,
+            accepted: 0,
+            guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max),
+            config_file: config.path.clone(),
+            complaints: Complaints::default(),
+            turned_away: VecDeque::new(),
+            waiting: Vec::new(),
+            due: Vec::new(),
+        })
+    }
+
+    pub fn accept(&mut self, turn: &Turn) -> io::Result<()> {
+        for socket in self.listener.accept(&turn.poller)? {
+            let Ok(peer) = credentials::of(&socket) else { continue };
+            let client = match self.admit(peer.clone()) {
+                Ok(client) => client,
+                Err(why) => {
+                    self.complaints.make(turn.now, &peer, &why);
+                    self.turn_away(socket, why);
+                    continue;
+                }
+            };
+            self.accepted += 1;
+            let id = SessionId(self.accepted);
+            let stream = Stream::new(socket, Source::Session(id.0), &turn.poller)?;
+            let (received, hearing) = (BytesMut::new(), Hearing::Idle);
+            self.open.insert(id, Session { stream, client, received, hearing, closing: false });
+        }
+        Ok(())
+    }
+
+    fn admit(&mut self, peer: Peer) -> Result<Client, String> {
+        let reserve = if peer.is_trusted { 0 } else { self.open_max / RESERVE_FRACTION };
+        if self.open.len() + reserve >= self.open_max {
+            return Err(format!("this host has {} connections already", self.open.len()));
+        }
+        self.guard.admit(peer, self.open_max)
+    }
+
+    /// A new socket always has room for one frame.
+    fn turn_away(&mut self, socket: Socket, why: String) {
+        let mut frame = BytesMut::new();
+        Notice::from(Refused { tag: 0, why }).write(&mut frame);
+        let _ = socket.send(&frame).and_then(|_| socket.shutdown(Shutdown::Write));
+        self.turned_away.push_front(socket);
+        self.turned_away.truncate(TURNED_AWAY_MAX);
+    }
+
+    pub fn on_ready(&mut self, id: SessionId, event: &Event, turn: &mut Turn) {
+        let Turn { poller, scratch, inputs, .. } = turn;
+        let Some(session) = self.open.get_mut(&id) else { return };
+        if event.is_writable() {
+            self.due.push(id);
+        }
+        if let Hearing::Waiting { has_more } = &mut session.hearing {
+            *has_more = true;
+            return;
+        }
+        match session.stream.read(event, scratch, poller) {
+            Ok(bytes) if bytes.is_empty() || session.hearing == Hearing::Never => {}
+            Ok(bytes) => {
+                session.received.extend_from_slice(bytes);
+                session.hearing = Hearing::Waiting { has_more: false };
+                self.waiting.push(id);
+            }
+            Err(_) => self.remove(id, inputs),
+        }
+    }
+
+    pub fn send(&mut self, id: SessionId, notice: &Notice) {
+        let Some(session) = self.open.get_mut(&id).filter(|session| !session.closing) else {
+            return;
+        };
+        self.guard.note(&mut session.client, notice);
+        notice.write(&mut session.stream.unsent);
+        self.due.push(id);
+    }
+
+    pub fn close(&mut self, id: SessionId) {
+        if let Some(session) = self.open.get_mut(&id) {
+            (session.closing, session.hearing) = (true, Hearing::Never);
+            session.received = BytesMut::new();
+            self.due.push(id);
+        }
+    }
+
+    /// Writes what this turn has gathered, and drops whoever makes the daemon keep too much.
+    pub fn flush(&mut self, turn: &mut Turn) {
+        let Turn { poller, inputs, now, .. } = turn;
+        self.due.sort_unstable();
+        self.due.dedup();
+        while let Some(id) = self.due.pop() {
+            let Some(session) = self.open.get_mut(&id) else { continue };
+            let failed = session.stream.flush(poller).is_err();
+            let bytes = session.stream.unsent.len() + session.received.len();
+            if let Err(why) = self.guard.note_buffers(&mut session.client, bytes) {
+                self.complaints.make(*now, &session.client.peer, &why);
+                self.remove(id, inputs);
+            } else if failed || session.closing && session.stream.unsent.is_empty() {
+                self.remove(id, inputs);
+            }
+        }
+    }
+
+    fn remove(&mut self, id: SessionId, inputs: &mut Vec<Input>) {
+        if let Some(session) = self.open.remove(&id) {
+            self.guard.forget(session.client);
+            inputs.push(Input::Disconnected(id));
+        }
+    }
+}
+
+impl Complaints {
+    fn make(&mut self, now: Time, peer: &Peer, why: &str) {
+        if now < self.quiet_until {
+            self.unreported += 1;
+            return;
+        }
+        self.quiet_until = now + COMPLAINT_INTERVAL;
+        let (uid, pid, unreported) = (peer.uid, peer.pid, std::mem::take(&mut self.unreported));
+        tracing::warn!(uid, pid, unreported, "refused a local process: {why}");
+    }
+}

@@ -1,0 +1,160 @@
+//! Takes each connection's requests past the [guard](crate::guard) to the core, a share in each turn.
+
+use amalgam_core::{Host, Input, Output, SessionId};
+use amalgam_wire::{
+    frame::Framed,
+    local::{Notice, Refused, Reloaded, Request},
+};
+
+use super::{Hearing, Sessions};
+use crate::{
+    HostConfig, config::Access, guard::Ruling, poller::Turn, privacy, stream::release_if_empty,
+};
+
+enum Progress {
+    Done,
+    /// It has had its share.
+    Some,
+    /// Its user has, or it waits for the log.
+    None,
+}
+
+impl Sessions {
+    pub fn serve(&mut self, host: &mut Host, turn: &Turn) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        let share = self.guard.begin_turn(waiting.len());
+        let mut served = Vec::new();
+        waiting.retain(|&id| {
+            match self.serve_one(id, share, host, turn) {
+                Ok(Progress::None) => return true,
+                Ok(Progress::Some) => served.push(id),
+                Ok(Progress::Done) => {}
+                Err(why) => self.expel(id, why, host, turn),
+            }
+            // Its buffer is measured there.
+            self.due.push(id);
+            false
+        });
+        waiting.append(&mut served);
+        self.waiting = waiting;
+    }
+
+    /// Whether another turn would serve somebody.
+    pub fn has_work(&mut self, host: &Host) -> bool {
+        let backlog_bytes = host.replicas().backlog_bytes();
+        self.waiting.iter().any(|id| {
+            self.open.get_mut(id).is_some_and(|it| !it.client.is_held_back(backlog_bytes))
+        })
+    }
+
+    fn serve_one(
+        &mut self,
+        id: SessionId,
+        share: usize,
+        host: &mut Host,
+        turn: &Turn,
+    ) -> Result<Progress, String> {
+        let mut effort = 0;
+        while let Some(session) = self.open.get_mut(&id)
+            && let Hearing::Waiting { has_more } = session.hearing
+        {
+            let (client, before) = (&mut session.client, session.received.len());
+            let must_wait = effort >= share
+                || !self.guard.has_turn(client)
+                || client.is_held_back(host.replicas().backlog_bytes());
+            if before > 0 && must_wait {
+                return Ok(if effort > 0 { Progress::Some } else { Progress::None });
+            }
+            let request = Request::read(&mut session.received).map_err(|it| it.to_string())?;
+            let Some(mut request) = request else {
+                release_if_empty(&mut session.received);
+                session.hearing = Hearing::Idle;
+                if has_more {
+                    session.stream.watch_again(&turn.poller).map_err(|it| it.to_string())?;
+                }
+                break;
+            };
+            effort += self.guard.spend(client, &request, before - session.received.len());
+            match self.guard.judge(client, &mut request, turn.now, || host.log_bytes(id)) {
+                Ok(()) => self.carry_out(id, request, host, turn)?,
+                Err(Ruling::Expel(why)) => return Err(why),
+                Err(Ruling::Refuse(notice)) => {
+                    self.complaints.make(turn.now, &client.peer, reason(&notice));
+                    host.outbox().count("requests_refused");
+                    // Behind what the core has said to it so far.
+                    host.outbox().notify(id, *notice);
+                }
+            }
+        }
+        Ok(Progress::Done)
+    }
+
+    fn carry_out(
+        &mut self,
+        id: SessionId,
+        request: Request,
+        host: &mut Host,
+        turn: &Turn,
+    ) -> Result<(), String> {
+        if let Request::Reload(reload) = request {
+            let tag = reload.tag;
+            let answer: Notice = match self.reload(host, turn) {
+                Ok(unknown) => Reloaded { tag, unknown }.into(),
+                Err(error) => Refused { tag, why: format!("{error:#}") }.into(),
+            };
+            host.outbox().notify(id, answer);
+            return Ok(());
+        }
+        if let (Request::Seize(seize), Some(session)) = (&request, self.open.get(&id)) {
+            let (uid, name) = (session.client.peer.uid, &seize.name);
+            tracing::warn!(uid, name, "an admin seizes a server's name, to retire it");
+        }
+        let waits = host.reported_waits();
+        host.handle(turn.now, Input::Request(id, request));
+        match host.reported_waits() as isize - waits as isize {
+            0 => Ok(()),
+            change => (self.open.get_mut(&id))
+                .map_or(Ok(()), |session| self.guard.note_waits(&mut session.client, change)),
+        }
+    }
+
+    /// A config with any mistake changes nothing.
+    fn reload(&mut self, host: &mut Host, turn: &Turn) -> anyhow::Result<Vec<String>> {
+        privacy::protect_policy(&self.config_file)?;
+        let HostConfig { access, limits, .. } = HostConfig::load(&self.config_file)?;
+        let unknown = warn_of_unknown(&access);
+        self.guard.reload(access, limits);
+        tracing::info!("reloaded [access] and [limits]");
+        let reviews = self.open.iter_mut().map(|(&id, it)| (id, self.guard.review(&mut it.client)));
+        for (id, review) in reviews.collect::<Vec<_>>() {
+            review.unwrap_or_else(|why| self.expel(id, why, host, turn));
+        }
+        Ok(unknown)
+    }
+
+    fn expel(&mut self, id: SessionId, why: String, host: &mut Host, turn: &Turn) {
+        let Some(session) = self.open.get_mut(&id) else { return };
+        session.hearing = Hearing::Never;
+        self.complaints.make(turn.now, &session.client.peer, &why);
+        host.outbox().count("sessions_expelled");
+        host.outbox().notify(id, Refused { tag: 0, why });
+        host.outbox().push(Output::Close(id));
+        host.handle(turn.now, Input::Disconnected(id));
+    }
+}
+
+pub(super) fn warn_of_unknown(access: &Access) -> Vec<String> {
+    let unknown = access.unknown();
+    if !unknown.is_empty() {
+        tracing::warn!(?unknown, "[access] names users or groups that this machine lacks");
+    }
+    unknown
+}
+
+fn reason(refusal: &Notice) -> &str {
+    match refusal {
+        Notice::Refused(it) => &it.why,
+        Notice::Finished(it) => it.abort.as_ref().map_or("", |abort| &abort.detail),
+        _ => "",
+    }
+}
