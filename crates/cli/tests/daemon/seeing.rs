@@ -107,8 +107,8 @@ fn with_a_majority_cut_off_the_commands_alone_lead_to_the_waiter_its_holder_and_
     cluster.heal(cut).unwrap();
     cluster.heal(dead).unwrap();
     drop(waiter);
-    assert_eq!(operator.sees("txns", &["no transaction is running"]).0, 0);
     operator.sees("status", &["8 open", "8 sound"]);
+    assert_eq!(operator.sees("txns", &["no transaction is running"]).0, 0);
 }
 
 #[test]
