@@ -2,7 +2,7 @@
 
 use amalgam_core::Time;
 use amalgam_wire::{
-    Abort, Outcome, Reason, TxnId,
+    Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
     local::{Finished, Notice, Refused, Request},
 };
 
@@ -114,7 +114,9 @@ impl Guard {
             Request::Begin(begin) => {
                 shorten(&mut begin.timeout_ms);
                 // An old age goes first in queues and survives deadlocks, so it must be earned.
-                begin.age = begin.age.filter(|age| user.is_trusted || user.ages.remove(age));
+                begin.age.take_if(|age| {
+                    !(user.is_trusted || *age == NEVER_BEGUN || user.ages.remove(age))
+                });
                 (begin.tag, Debt::Begin { age: begin.age })
             }
             Request::TakeOver(it) => (it.tag, Debt::Begin { age: None }),

@@ -1,7 +1,7 @@
 //! Users other than this one, which only root can really be.
 
 use amalgam_core::Time;
-use amalgam_wire::{Outcome, TxnId, local::*};
+use amalgam_wire::{NEVER_BEGUN, Outcome, TxnId, local::*};
 
 use super::*;
 
@@ -121,6 +121,7 @@ fn an_age_is_honoured_only_for_the_retry_of_that_users_own_failure() {
     let [mut user, mut thief, mut root] = [1000, 2000, 0].map(|uid| client(guard, uid));
     assert_eq!(begin(guard, &mut user, 100, Some(1)).unwrap().age, 100);
     assert_eq!(begin(guard, &mut root, 101, Some(1)).unwrap().age, 1);
+    assert_eq!(begin(guard, &mut user, 99, Some(NEVER_BEGUN)).unwrap().age, NEVER_BEGUN);
 
     let first = begin(guard, &mut user, 102, None).unwrap();
     ask(guard, &mut user, Cancel { txn: first.txn }).unwrap();
