@@ -59,7 +59,8 @@ cannot open there, so the property was too strong, and now speaks of a successor
   apprentice at a time. But a partition that outlasts the grace does move every guardian beyond it, in the end.
 
 ## What the simulator found
-Three seeds in ten now have an operator, and most of those a short grace. None of these lost data.
+Three seeds in ten now have an operator, and most of those a short grace. In 30,000 seeds that all had one, there were 101,000
+handovers, 6,400 removals and 7,000 last resorts. No failure that had to do with members was a wrong answer.
 
 | seed (at the time) | | fix |
 | --- | --- | --- |
@@ -70,6 +71,9 @@ Three seeds in ten now have an operator, and most of those a short grace. None o
 | 217081 | a guardian held a handover whose leader was gone, and nobody looked for minutes | it looks within 2 s |
 | 212535 | on hundreds of hosts, the rosters alone outgrew what the judge allows a disk | the judge counts them as live |
 | 1302, 16767 | a new host's disk, or its guardian's, was spoilt before the group was founded, and the group stalled | none: these are limits, now in the fault model, and the simulator keeps to them |
+
+One is open (106709): with three replicas, a move stalled for good with the newcomer and one member both silent at the new gate, as
+lost disks are. The leader could shorten that window by asking for the ticket again before it commits, but not close it.
 
 Reading found the worst: the last resort was announced before it was durable. A crash then would have voided every replica,
 the survivor's too.
