@@ -55,3 +55,11 @@ is removed. So it only stops births, and `remove` closes it to calls as a separa
 ## Left out
 A decree is forced on the event loop, so each costs a host two fsyncs' pause. Decrees are never compacted: one takes about
 150 bytes, and a frame holds 8 MiB of them. A new host guards nobody until a seat moves to it.
+
+## What it shows
+On 100 idle daemons of one busy machine, unoptimised, once each: `show` 0.15 s, `rotate` 0.6 s, with a new authority 1.2 s and
+no link lost, `drain` 0.8 s, `remove` 2.1 s, `add` 0.7 s. All ended with the same 3 KB of decrees. Larger fleets were not tried.
+
+`cargo test --test daemon upheaval` makes every change under the standard mix, and tells the checker of no fault. On two cores:
+11,802 attempts, 3,941 commits, no promise broken. Most attempts abort, as the mix aims at all twelve hosts while up to four are
+absent. The cells of the two removed hosts cannot be read back at the end.

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use amalgam_wire::fleet::{Decree, Decrees, News, Restate, Revocation, Revoke};
 
 use super::*;
-use crate::{certificate, links::admission::STRANGERS_MAX};
+use crate::{certificate, links::admission::STRANGERS_MAX, operator::Fleet};
 
 fn decreed(
     directory: &Path,
@@ -128,4 +128,26 @@ fn a_flood_of_connections_is_bounded_and_keeps_no_peer_out() {
     }
     run_until(&mut ends, |ends| ends[0].heard.len() == 2);
     assert!(ends.iter().all(|end| end.losses == 0));
+}
+
+#[test]
+fn an_expired_certificate_keeps_peers_away_but_not_the_operator_who_could_renew_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (configs, layout) = (cluster(directory.path(), 2), Layout(directory.path().into()));
+    let first = certificate::read(&layout.authority()).unwrap();
+    let authority = Authority::load(&layout.authority_key(), &configs[1].cluster, &first).unwrap();
+    let pass = authority.issue(1, 1, 0).unwrap();
+    fs::write(&configs[1].tls.certificate, pass.chain).unwrap();
+    fs::write(&configs[1].tls.key, pass.key).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+
+    let mut ends: Vec<End> = configs.iter().map(End::start).collect();
+    ends[1].say(0, 1);
+    run_until(&mut ends, |ends| ends[1].losses == 1);
+    assert_eq!((ends[0].heard.len(), ends[1].links.credentials.facts.days_left()), (0, -1));
+
+    let operator = std::thread::spawn(|| Fleet::open(layout, Duration::ZERO, |_| ()).is_ok());
+    run_until(&mut ends, |ends| matches!(ends[1].links.mail[..], [Mail::Order(..)]));
+    drop(ends);
+    assert!(operator.join().unwrap());
 }
