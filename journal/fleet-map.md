@@ -63,3 +63,7 @@ no link lost, `drain` 0.8 s, `remove` 2.1 s, `add` 0.7 s. All ended with the sam
 `cargo test --test daemon upheaval` makes every change under the standard mix, and tells the checker of no fault. On two cores:
 11,802 attempts, 3,941 commits, no promise broken. Most attempts abort, as the mix aims at all twelve hosts while up to four are
 absent. The cells of the two removed hosts cannot be read back at the end.
+
+Six bugs were planted by hand, and each failed the test that was meant for it: no bids, no gossip, no eviction, no wait after
+SIGTERM, live links left alone, and no proof on a live link. The last is the option "break them" above: a transaction that was
+open across a rotation aborted.
