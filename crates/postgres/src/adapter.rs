@@ -91,10 +91,11 @@ impl Server for Postgres {
     }
 
     async fn end(&self, txn: TxnId, committed: bool) {
+        // It may have both: an earlier run's promise, and a part from a late call to this run.
+        self.adapter.promises.end_inherited(txn, committed);
         let part = lock(&self.adapter.parts).remove(&txn);
-        match part {
-            Some(part) => part.end(&self.adapter, committed).await,
-            None => self.adapter.promises.end_inherited(txn, committed),
+        if let Some(part) = part {
+            part.end(&self.adapter, committed).await;
         }
     }
 

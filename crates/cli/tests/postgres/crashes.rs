@@ -1,10 +1,17 @@
 //! Whoever dies, and whenever, PostgreSQL ends up with the outcome and nothing prepared.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use amalgam::{Outcome, Reason, Transaction};
+use amalgam::{
+    Bytes, Caller, Outcome, Reason, Result, Style, Transaction, Vote,
+    server::{self, Server},
+};
 use amalgam_lab::faults::Fault;
 use futures::future::try_join_all;
+use tokio::sync::Notify;
 
 use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, sql};
 
@@ -84,6 +91,44 @@ async fn a_successor_leaves_what_is_in_doubt_until_it_is_decided() {
         assert_eq!(fleet.read(1, 0).await, u64::from(commits));
         fleet.settle().await;
     }
+}
+
+/// As it votes it waits for a sign, and then calls the database on host 1.
+struct Straggler(Arc<Notify>);
+
+impl Server for Straggler {
+    async fn handle(&self, _: Caller, request: Bytes) -> Result<Bytes> {
+        Ok(request)
+    }
+
+    async fn vote(&self, txn: Caller) -> Vote {
+        self.0.notified().await;
+        sql(&txn, 1, &get(0)).await.map_or(Vote::Abort, |_| Vote::ReadOnly)
+    }
+}
+
+#[tokio::test]
+async fn a_successor_ends_what_it_inherited_even_if_that_transaction_has_called_it_since() {
+    let (mut fleet, sign) = (Fleet::start(2).await, Arc::new(Notify::new()));
+    let (socket, its_sign) = (fleet.cluster.socket(3), sign.clone());
+    let start = move |_| std::future::ready(Ok(Straggler(its_sign.clone())));
+    tokio::spawn(server::serve(socket, "straggler", Style::TwoPhase, start));
+    let status = async |fleet: &Fleet, host: usize| fleet.hosts[host].status().await.unwrap();
+    eventually(async || status(&fleet, 3).await.servers.len() == 2).await;
+
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &bump(0)).await.unwrap();
+    txn.call(3, "straggler", "").await.unwrap();
+    let commit = tokio::spawn(txn.commit());
+    eventually(async || !status(&fleet, 1).await.in_doubt.is_empty()).await;
+    fleet.stop_service(1).await;
+    eventually(async || status(&fleet, 1).await.servers.len() == 1).await;
+    fleet.start_service(1);
+    eventually(async || status(&fleet, 1).await.servers.len() == 2).await;
+    sign.notify_one();
+    assert_eq!(commit.await.unwrap().unwrap_err().reason(), Some(Reason::Vetoed));
+    eventually(async || fleet.prepared(1).await.is_empty()).await;
+    assert_eq!(fleet.read(1, 0).await, 0);
 }
 
 #[tokio::test]
