@@ -71,3 +71,32 @@ probe that was not kept: in 10,000 seeds, 12 of 351 such aborts hit a member of 
 right, and [the cleaner was not](second-attack.md).
 
 `buried_cycles` has 35 ms between the closing of a cycle and the report of its holder. A longer stall could fail it falsely.
+
+## An independent review, after the next round
+Somebody who had written none of them read every change to an existing test or judge since 6082315. These verdicts are reasoned too.
+
+| the change | as strict as before? | was the old test wrong? |
+| --- | --- | --- |
+| **Simulator.** Errands kept off the owners' beat (cf19aab) | no: a workload changed to pass two seeds | No. It was reverted, and a full host now lets owners wait in turn |
+| A paused server's table is not judged for cycles (45fb560) | **no: it spared every paused server** | Only for an old copy. **Tightened** to those; 12,000 seeds pass |
+| A disk's bound counts the replicas that the host says it has | **no: a replica that was never dropped raised its own bound** | Yes, since members change. **Tightened**: at rest a leaver holds none |
+| A line of checkpoints is serialized as one transaction | yes: a forebear's freshness is still judged at each read | New behaviour |
+| A new roster restarts the clocks of promises 2 and 3, and in seeds with an operator only one disk of the fleet is bad at a time | the faults are milder in those seeds | It keeps to the fault model, which did not say that former members count. It does now |
+| A host that is being added keeps its disk | no | Yes: a documented stall, with nothing confirmed to lose |
+| A rush (a8415c4), tokens, the default pace; no excuse for an obstruction | yes, or stricter | They only add |
+| A dismissed apprentice left the rare paths (d041269) | yes: a story took its place | Yes: too few seeds reach it |
+| **Retries** (a72ac7b). Waits are half as long | the story is; **the unit test's equalities became bounds, and lost a case** | The numbers follow a change of design. Equalities **restored** |
+| A full host refuses after half of the timeout, not at once | yes, with the story of a crowd | The old behaviour starved an owner |
+| **Locks** (6024896). The tests of the old jam rules went | for the new rule | No, but the rule changed. Nothing now says that a rush which could be served in time loses nobody, and that is no longer so |
+| **Store** (cab5c62). Keys come from two shards | yes | It would have lost its grip on the checkpoint's cursor |
+| **Log** (a2d105b). Recovery's failures move later after 100 tries; the lab's syncs overlap | yes; a sync now covers less | Yes: it could loop for ever |
+| **Recorder** (52d9201). It asks more slowly, and keeps late answers; `merge` sorts once (c4d2962) | yes: the limit is the same, and a slower question can only make a decision look later | Yes: it threw answers away |
+| **PostgreSQL** (eb66b86). Two tests of crashes | **no: they lost the reason of a failed statement, and the owner's `unknown`** | The first waited for rest too soon. Both assertions are **restored** |
+
+The same review attacked heralds, witnesses and epochs, tokens and heirs, overlapping forces and the PostgreSQL adapter, on paper.
+**It found one bug.** If the service restarted after its vote, and then got a late call of that transaction, an abort ended only the
+new part. The prepared transaction stayed, and every later statement waited for it. `a_successor_ends_what_it_inherited_…` hung
+before the fix.
+
+No test cuts the power under io_uring's direct writes, since the lab's faulty disk uses threads. That path rests on reasoning: forces
+under way together share no page, and each counts only after those before it.

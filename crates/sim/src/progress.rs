@@ -102,7 +102,10 @@ impl World {
             }
         }
         let is_sound = |host| self.is_awake(host) && !self.network.harms(now, host);
-        let is_paused = |process: usize| self.processes[process].paused_until > now;
+        let is_paused = |process: usize| {
+            let Process { machine, paused_until, .. } = self.processes[process];
+            paused_until > now && !self.current.contains(&machine)
+        };
         self.truth.judge_cycles(steady_since, is_sound, is_paused);
     }
 

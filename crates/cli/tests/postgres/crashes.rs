@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam::{
-    Bytes, Caller, Outcome, Reason, Result, Style, Transaction, Vote,
+    Bytes, Caller, Error, Outcome, Reason, Result, Style, Transaction, Vote,
     server::{self, Server},
 };
 use amalgam_lab::faults::Fault;
@@ -178,7 +178,8 @@ async fn a_restart_in_mid_transaction_loses_all_of_it() {
         fleet.databases.kill(index(1));
         fleet.databases.revive(index(1)).unwrap();
         if goes_on {
-            sql(&txn, 1, &bump(1)).await.unwrap_err();
+            let error = sql(&txn, 1, &bump(1)).await.unwrap_err();
+            assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
         }
         let error = txn.commit().await.unwrap_err();
         assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
@@ -240,6 +241,7 @@ async fn prepared_rows_are_freed_while_the_birth_host_stays_dead() {
 async fn lose_the_birth_host(death: Fault) {
     let fleet = Fleet::with_settings(2, Default::default()).await;
     let (session, name) = (fleet.bypass(1).await, format!("{death:?}"));
+    let is_paused = matches!(death, Fault::Pause);
     let txn = bump_both(&fleet).await;
     let (late, commit) = (fleet.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
     let late = late.await;
@@ -252,6 +254,11 @@ async fn lose_the_birth_host(death: Fault) {
     session.batch_execute(&bump(0)).await.unwrap();
     println!("{name}: the rows were free after {:?}", died.elapsed());
     assert!(died.elapsed() < Duration::from_secs(5));
-    commit.abort();
+    if is_paused {
+        // Its owner would hear only at its deadline.
+        commit.abort();
+    } else {
+        assert!(matches!(commit.await.unwrap(), Err(Error::Unknown(_))));
+    }
     assert_eq!([fleet.read(1, 0).await, fleet.read(2, 0).await], [1, 0]);
 }

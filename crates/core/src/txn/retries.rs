@@ -194,10 +194,11 @@ mod tests {
     #[test]
     fn retries_that_fail_trickle_and_those_that_succeed_flow() {
         let overload = Abort::new(Reason::Overload, "");
-        for (lane, failing, succeeding) in [(Lane::Common, 8, 500), (Lane::Lost(1), 4, 400)] {
+        for (lane, expected) in [(Lane::Common, [8, 18, 500]), (Lane::Lost(1), [3, 12, 445])] {
             let fail = |it: &mut Retries, now| it.note_abort(now, 0, Some(lane), &overload);
-            assert!(admitted(lane, fail) <= failing);
-            assert!(admitted(lane, |it, now| it.note_commit(now, Some(lane))) >= succeeding);
+            let commit = |it: &mut Retries, now| it.note_commit(now, Some(lane));
+            let found = [admitted(lane, fail), admitted(lane, |_, _| {}), admitted(lane, commit)];
+            assert_eq!(found, expected);
         }
     }
 }

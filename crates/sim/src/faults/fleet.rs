@@ -153,6 +153,10 @@ impl World {
         };
         let host_unrest = |host| {
             let reports = self.machine_of(host).daemon.as_ref()?.host.replicas().reports();
+            let mut seated = reports.iter().filter(|report| !report.is_apprentice);
+            if let Some(old) = seated.find(|it| !self.members(it.roster.group).contains(&host)) {
+                return Some(format!("host {host} keeps its replica of {:?}", old.roster));
+            }
             let is_moving = reports.iter().any(|report| report.moving.is_some());
             (is_moving || !self.is_up_to_date(self.current[host as usize]))
                 .then(|| format!("host {host} is moving a guardian, or behind on rosters"))

@@ -86,7 +86,7 @@ impl Truth {
     }
 
     /// No cycle may have stood for too long among the hosts that have been `sound` since `since`.
-    /// A server that is `paused` cannot hear that its waits have ended, even if its daemon is awake.
+    /// A server that is `paused` on an old copy cannot hear that its waits have ended.
     pub fn judge_cycles(
         &self,
         since: Time,
