@@ -78,8 +78,8 @@ Somebody who had written none of them read every change to an existing test or j
 | the change | as strict as before? | was the old test wrong? |
 | --- | --- | --- |
 | **Simulator.** Errands kept off the owners' beat (cf19aab) | no: a workload changed to pass two seeds | No. It was reverted, and a full host now lets owners wait in turn |
-| A paused server's table is not judged for cycles (45fb560) | **no: it spared every paused server** | Only for an old copy. **Tightened** to those; 12,000 seeds pass |
-| A disk's bound counts the replicas that the host says it has | **no: a replica that was never dropped raised its own bound** | Yes, since members change. **Tightened**: at rest a leaver holds none |
+| A paused server's table is not judged for cycles (45fb560) | **no: it spared every paused server** | Only for an old copy. **Tightened** to those; 22,000 seeds pass |
+| A disk's bound counts the replicas that the host says it has | **no: a replica that was never dropped raised its own bound** | Yes, since members change. **Tightened**: at rest a leaver holds none. The judge of catching up saw a planted leak already |
 | A line of checkpoints is serialized as one transaction | yes: a forebear's freshness is still judged at each read | New behaviour |
 | A new roster restarts the clocks of promises 2 and 3, and in seeds with an operator only one disk of the fleet is bad at a time | the faults are milder in those seeds | It keeps to the fault model, which did not say that former members count. It does now |
 | A host that is being added keeps its disk | no | Yes: a documented stall, with nothing confirmed to lose |
