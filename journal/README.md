@@ -20,7 +20,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 [Wake-ups](wake-ups.md) · [A transaction's CPU](cpu.md) · [The SDK's runtime](sdk-runtime.md) ·
 [The Python package](python.md) · [Guarding the local socket](local-guard.md)
 
-**Changing the fleet.** [The map and the certificates](fleet-map.md)
+**Operating.** [Seeing inside 400 hosts](seeing.md) · [The map and the certificates](fleet-map.md)
 
 **Testing.** [Every bug, and what found it](bugs.md) · [The simulator](simulator.md) · [Models](gate-model.md) ·
 [Planted bugs](planted-bugs.md) · [Fuzzing](fuzzing.md) · [Real faults](fault-injection.md) · [The driver](driver.md) ·

@@ -41,7 +41,7 @@ impl Daemons {
         let cluster = Cluster::load(&layout.cluster_file())
             .context("found no cluster; start one with `amalgam up`, or name one with --dir")?;
         // The directory may also hold the files of hosts that run elsewhere.
-        let here = (0..cluster.hosts.len() as HostId).filter(|&host| layout.socket(host).exists());
+        let here = cluster.present().filter(|&host| layout.socket(host).exists());
         let sockets: Vec<_> = here.map(|host| (Some(host), layout.socket(host))).collect();
         ensure!(!sockets.is_empty(), "every host of {} is down, or elsewhere", directory.display());
         Ok(sockets)

@@ -147,6 +147,7 @@ fn a_storm_of_aborts_a_blocked_log_and_stuck_scrapers_hold_up_nothing() {
     let first = abort();
     (0..2000).for_each(|_| _ = abort());
     cluster.deposit(0, &[0]);
+    assert_says(watched.get("/healthz").unwrap(), "200 OK");
     drop(scrapers);
 
     let metrics = watched.wait_for("/metrics", "\namalgam_commits_total 1\n");

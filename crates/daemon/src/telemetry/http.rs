@@ -2,6 +2,7 @@
 //! like any other, on the local socket. So an answer shows that the loop turns.
 
 use std::{
+    collections::VecDeque,
     convert::Infallible,
     net::{SocketAddr, TcpListener},
     path::PathBuf,
@@ -16,7 +17,11 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::{Response, StatusCode, header::CONTENT_TYPE, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use tokio::{runtime, sync::Semaphore, time};
+use tokio::{
+    runtime,
+    task::{self, JoinHandle},
+    time,
+};
 
 use super::metrics;
 use crate::Probe;
@@ -40,9 +45,10 @@ pub fn serve(address: SocketAddr, socket: PathBuf) -> Result<()> {
     Ok(())
 }
 
+/// A newcomer pushes out the oldest, so that idle connections cannot fail a health check.
 async fn accept(listener: tokio::net::TcpListener, source: Arc<Mutex<Source>>) {
-    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = room.clone().acquire_owned().await {
+    let mut latest = VecDeque::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             time::sleep(FRESH).await;
             continue;
@@ -52,13 +58,16 @@ async fn accept(listener: tokio::net::TcpListener, source: Arc<Mutex<Source>>) {
             let mut source = source.lock().unwrap_or_else(PoisonError::into_inner);
             std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &mut source)))
         });
-        tokio::spawn(async move {
+        latest.push_back(tokio::spawn(async move {
             let mut http = http1::Builder::new();
             http.keep_alive(false).max_buf_size(REQUEST_BYTES_MAX);
             let connection = http.serve_connection(TokioIo::new(stream), service);
             _ = time::timeout(CONNECTION_LIFE, connection).await;
-            drop(place);
-        });
+        }));
+        if latest.len() > CONNECTIONS_MAX {
+            latest.pop_front().inspect(JoinHandle::abort);
+        }
+        task::yield_now().await;
     }
 }
 
