@@ -173,6 +173,13 @@ fn a_host_that_was_removed_for_dead_is_told_so_if_it_returns() {
     let dead = cluster.apply(Fault::Kill, &[2]).unwrap();
     refused(cluster.directory(), "remove 2 --yes", "say --dead");
     fleet(cluster.directory(), "remove 2 --dead --yes");
+    for directory in [".", "host-0"] {
+        eventually(|| {
+            let (is_well, said) = amalgam(cluster.directory(), &["status", "--dir", directory]);
+            anyhow::ensure!(is_well, "a removed host is missed: {said}");
+            Ok(())
+        });
+    }
     fleet(cluster.directory(), "show --wait");
     cluster.heal(dead).unwrap();
     assert_says(cluster.wait_for_exit(), "has been removed");
