@@ -80,6 +80,7 @@ Somebody who had written none of them read every change to an existing test or j
 | **Simulator.** Errands kept off the owners' beat (cf19aab) | no: a workload changed to pass two seeds | No. It was reverted, and a full host now lets owners wait in turn |
 | A paused server's table is not judged for cycles (45fb560) | **no: it spared every paused server** | Only for an old copy. **Tightened** to those; 22,000 seeds pass |
 | A disk's bound counts the replicas that the host says it has | **no: a replica that was never dropped raised its own bound** | Yes, since members change. **Tightened**: at rest a leaver holds none. The judge of catching up saw a planted leak already |
+| That bound also allows 128 bytes for each changed roster (14599f2) | wider, by an amount that cannot grow with time | Yes: rosters are live |
 | A line of checkpoints is serialized as one transaction | yes: a forebear's freshness is still judged at each read | New behaviour |
 | A new roster restarts the clocks of promises 2 and 3, and in seeds with an operator only one disk of the fleet is bad at a time | the faults are milder in those seeds | It keeps to the fault model, which did not say that former members count. It does now |
 | A host that is being added keeps its disk | no | Yes: a documented stall, with nothing confirmed to lose |
@@ -91,6 +92,7 @@ Somebody who had written none of them read every change to an existing test or j
 | **Store** (cab5c62). Keys come from two shards | yes | It would have lost its grip on the checkpoint's cursor |
 | **Log** (a2d105b). Recovery's failures move later after 100 tries; the lab's syncs overlap | yes; a sync now covers less | Yes: it could loop for ever |
 | **Recorder** (52d9201). It asks more slowly, and keeps late answers; `merge` sorts once (c4d2962) | yes: the limit is the same, and a slower question can only make a decision look later | Yes: it threw answers away |
+| **Daemons** (9b9a11b). Two tests wait for a lock, and for a healed cluster | yes | Yes: they raced their own setup |
 | **PostgreSQL** (eb66b86). Two tests of crashes | **no: they lost the reason of a failed statement, and the owner's `unknown`** | The first waited for rest too soon. Both assertions are **restored** |
 
 The same review attacked heralds, witnesses and epochs, tokens and heirs, overlapping forces and the PostgreSQL adapter, on paper.
