@@ -30,7 +30,7 @@ know that a guardian died an hour ago. Only the reports of all members together 
 | CPU for one look of `top`: each host; the one that passes it on | 0.16 ms; 14 ms |
 
 Those 14 ms came in a few turns of one event loop, once a second, with commits waiting behind them. Since then the command asks
-sixteen hosts each millisecond, which adds 25 ms to a look at 400. What that does for the asking host's p99 was not measured.
+sixteen hosts each millisecond, and `status` takes 41, 38, 39 ms. What that does for the asking host's p99 was not measured.
 
 ## Hot keys are sampled
 A sketch of heavy hitters in the daemon would hash a key for every wait, watched or not. Instead `top` counts each lock's waiters
@@ -70,5 +70,5 @@ Alternating runs of `amalgam bench` on a quiet machine, without link-time optimi
 So it may cost 1 to 4%. The ranges overlap, but the sign was the same each time. The commit path gained only two histogram
 counts and a timestamp, which cannot explain that much; we did not find out whether it is the larger program.
 
-An idle daemon among 400 took 0.023% of a core before and 0.019% after, and has one more thread. Its private memory is
-2 to 10.5 MB, as it was (3.6 to 10.2). The metrics add a thread and 0.3 MB.
+An idle daemon among 400 took 0.023% of a core before and 0.019% after, and has one more thread. Among 100, private memory is
+2 to 10.5 MB, as it was (3.6 to 10.2); among 400, the few that we looked at had 4.7 to 12.2 MB. The metrics add a thread and up to 0.3 MB.
