@@ -44,6 +44,21 @@ age is a ticket: a failed try earns one, and a retry spends it. A retry that mov
 - The package restarts nothing on upgrade, and purging it keeps the data.
 
 ## Evidence
+It costs nothing that shows. `amalgam bench --seconds 3 --hosts 8`, three alternating runs on a quiet machine of 32 cores, built without
+link-time optimisation, `14599f2` against `f7cd8b8`:
+
+| | before | after |
+| --- | --- | --- |
+| 3,000/s: p99 in ms | 7.9, 7.8, 7.1 | 7.5, 7.1, 7.7 |
+| 20,000/s: p99 in ms | 24, 32, 21 | 26, 25, 29 |
+| 20,000/s: daemons' µs a transaction | 409, 406, 409 | 409, 409, 410 |
+
+Past the limit of the hosts it was not measured; there one connection is now refused at 3,072 unfinished transactions, where it used to wait.
+
+Most tests of greed name the limit that refuses. The two that cannot were tried against a guard without its share of a turn and without its
+brake on writers, and both failed: the second with "host 0 has too much unfinished work" for the innocent client.
+
 The guide was followed on three containers with their own systemd and network namespaces: install, a commit across hosts, reload, a
 rolling restart, io_uring forbidden, one host down and another restarted (which stalls, as it says), remove, purge and install again. The
-hosts' directories were moved with `cp`, not `scp`. lintian has no error or warning, and `systemd-analyze security` gives 1.5 of 10.
+hosts' directories were moved with `cp`, not `scp`. lintian has no error or warning, and `systemd-analyze security` gives 1.5 of 10. Doing it
+for real found that `apt remove` left the daemon running.
