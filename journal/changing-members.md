@@ -72,8 +72,8 @@ handovers, 6,400 removals and 7,000 last resorts. No failure that had to do with
 | 212535 | on hundreds of hosts, the rosters alone outgrew what the judge allows a disk | the judge counts them as live |
 | 1302, 16767 | a new host's disk, or its guardian's, was spoilt before the group was founded, and the group stalled | none: these are limits, now in the fault model, and the simulator keeps to them |
 
-One is open (106709): with three replicas, a move stalled for good with the newcomer and one member both silent at the new gate, as
-lost disks are. The leader could shorten that window by asking for the ticket again before it commits, but not close it.
+Seed 106709 stalled a group of three for good with only one damaged disk. The newcomer had dropped its copy, with the ticket, while
+the handover waited, and so was a second lost disk. Now the ticket stays. (We read this off the trace; the seed no longer replays.)
 
 Reading found the worst: the last resort was announced before it was durable. A crash then would have voided every replica,
 the survivor's too.

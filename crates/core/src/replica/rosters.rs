@@ -129,7 +129,11 @@ impl Replicas {
         let grace = self.shared.directory.grace;
         let is_due = |group: &Group| group.dismissal_at(grace).is_some_and(|due| due <= now);
         while let Some(at) = self.groups.iter().position(is_due) {
+            // The ticket stays. A handover may yet name it, and the group then has no lost disk more.
+            let promises = self.groups[at].store.promises.clone();
             self.drop_replica(at);
+            let disk = &mut self.shared.disk;
+            self.groups.push(Group::new(Store::create(promises, disk), disk, now));
             out.count("apprentices_dismissed");
         }
     }

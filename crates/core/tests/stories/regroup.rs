@@ -66,10 +66,10 @@ fn a_copy_for_a_move_that_never_happens_is_dropped() {
         matches!(it, Message::Replica(GroupMessage { body: Some(Body::Ready(_)), .. }))
     });
     move_guardian(&mut stage, 1, 6);
-    assert!(stage.host(6).replicas().ledger(0).is_some());
+    assert!(stage.host(6).replicas().ledger(0).unwrap().term() > 0);
     stage.pass_ms(25_000);
     stage.restart(6);
-    assert!(stage.host(6).replicas().ledger(0).is_none());
+    assert_eq!(stage.host(6).replicas().ledger(0), Some(&Default::default()));
     assert_eq!(members(&mut stage, 0), [0, 1, 2, 3]);
 }
 

@@ -28,9 +28,10 @@ impl Group {
         self.is_apprentice() && now.since(self.invited_at) < ENGAGEMENT
     }
 
-    /// When it is dropped, unless it has been invited again or given a seat.
+    /// When its copy is dropped, unless it has been invited again or given a seat.
     pub fn dismissal_at(&self, grace: Duration) -> Option<Time> {
-        self.is_apprentice().then(|| self.invited_at + grace + RESPITE)
+        (self.is_apprentice() && self.node.last().index > 0)
+            .then(|| self.invited_at + grace + RESPITE)
     }
 
     pub(super) fn handle_as_apprentice(
