@@ -1,30 +1,31 @@
-"""Holds a release binary to its promises from the outside, through `amalgam replay` alone.
+"""Holds a release binary to its promises from the outside, and prints a verdict for each.
 
-    cargo build --release && python3 tests/audit --seed 1
+    scripts/audit --seed 1                        # builds, and runs every scenario
+    python3 tests/audit --history merged.jsonl    # judges what `amalgam merge --history` wrote
 
-It shares no code with Amalgam or `amalgam check`. It wants about 12 idle cores, exits with 1 if a promise was broken,
-and then keeps the trace and the history. docs/guarantees.md says which rule holds which promise.
+It shares no code with Amalgam or `amalgam check`. It wants about 12 idle cores, exits with 1 if a rule was broken, and
+then keeps the trace and the history. docs/guarantees.md says which rule holds which promise.
 """
 
 import argparse
+import gc
+import os
 import shutil
-import subprocess
 import sys
 import tempfile
 import threading
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import replayed
 from figures import figures
-from record import Record, read_lines, write_lines
+from record import LANDING, MS, Record, read_lines, write_lines
 from refusals import accepted_bad_traces
 from rules import judge
-from scenarios import SCENARIOS
-from traffic import Trace
-
-REPLAY_SECONDS_MAX = 150
+from verdicts import Verdicts
 
 
 class StallMeter(threading.Thread):
@@ -32,78 +33,106 @@ class StallMeter(threading.Thread):
 
     def __init__(self):
         super().__init__(daemon=True)
-        self.longest_ms, self.stop = 0, threading.Event()
+        self.longest_ms = 0
         self.start()
 
     def run(self):
-        before = time.monotonic()
-        while not self.stop.wait(0.005):
-            now = time.monotonic()
-            self.longest_ms, before = max(self.longest_ms, (now - before) * 1000 - 5), now
+        while True:
+            before = time.monotonic()
+            time.sleep(0.005)
+            self.longest_ms = max(self.longest_ms, (time.monotonic() - before) * 1000 - 5)
+
+    def reading(self):
+        longest, self.longest_ms = self.longest_ms, 0
+        return f"stall {longest:.0f} ms, load {os.getloadavg()[0]:.0f}"
 
 
-def replay(binary, lines, stem):
-    """The history, and the error if the run had one."""
-    trace, history = stem.with_suffix(".trace"), stem.with_suffix(".history")
-    write_lines(trace, lines)
-    command = [binary, "replay", trace, "--history", history] + ["--note-groups"] * (lines[0]["hosts"] > 4)
-    meter = StallMeter()
-    try:
-        done = subprocess.run(command, capture_output=True, text=True, timeout=REPLAY_SECONDS_MAX)
-        error = done.returncode and f"exit code {done.returncode}: {done.stderr.strip()[-1000:]}"
-    except subprocess.TimeoutExpired:
-        error = f"still running after {REPLAY_SECONDS_MAX} s"
-    meter.stop.set()
-    return history, error, meter.longest_ms
+def report(title, broken, notes=()):
+    lines = [f"{'FAIL' if broken else 'ok  '} {title}", *notes]
+    for rule, violations in broken.items():
+        lines += [f"BROKEN {rule}, {len(violations)} times:", *(f"  {violation}" for violation in violations[:3])]
+    return "\n       ".join(lines)
 
 
-def audit(binary, scenario, seed, directory):
-    """Runs one scenario. Returns its report and whether it passed."""
-    stem = directory / scenario
-
-    def groups(hosts):
-        return read_lines(replay(binary, Trace("groups", hosts, 0).lines(), stem)[0])[0]["replica_groups"]
-
-    trace = SCENARIOS[scenario](f"{scenario} {seed}", groups).lines()
-    history, error, stall_ms = replay(binary, trace, stem)
-    if error:
-        return f"FAIL {scenario}: replay: {error}", False
-    record = Record(trace, read_lines(history))
+def judged(title, record):
+    """Its report, its evidence and its broken rules."""
     broken = judge(record)
     outcomes = Counter(attempt.get("reason", attempt["outcome"]) for attempt in record.attempts)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common())
-    lines = [f"{'FAIL' if broken else 'ok  '} {scenario}: {len(record.faults)} faults; {summary}; stall {stall_ms:.0f} ms"]
-    lines += figures(record)
-    for rule, violations in broken.items():
-        lines += [f"BROKEN {rule}, {len(violations)} times:", *(f"  {violation}" for violation in violations[:3])]
-    if not broken:
-        history.unlink()
-        stem.with_suffix(".trace").unlink()
-    return "\n       ".join(lines), not broken
+    return report(f"{title}: {len(record.faults)} faults; {summary}", broken, figures(record)), record.evidence(), broken
+
+
+def audit(play, binary, scenario, seed, directory, keep):
+    directory.mkdir()
+    began = time.monotonic()
+    try:
+        trace, history = play(binary, scenario, seed, directory)
+    except Exception:
+        broken = {"runs_to_its_end": [traceback.format_exc(-1).strip()]}
+        return report(scenario, broken), Counter(), broken
+    text, evidence, broken = judged(f"{scenario} ({time.monotonic() - began:.0f} s)", Record(trace, history))
+    if broken or keep:
+        write_lines(directory / "trace", trace)
+        write_lines(directory / "history", history)
+    else:
+        shutil.rmtree(directory)
+    return text, evidence, broken
+
+
+def run_scenarios(options, verdicts):
+    from live import run as live  # It needs the Python package, which judging a history does not.
+
+    players = dict.fromkeys(live.SCENARIOS, live.play) | dict.fromkeys(replayed.SCENARIOS, replayed.play)
+    if unknown := set(options.only or ()) - players.keys():
+        sys.exit(f"There is no {', '.join(unknown)}, only {', '.join(players)}")
+    directory = Path(tempfile.mkdtemp(prefix="amalgam-audit-"))
+    directory.chmod(0o755)  # Under root, PostgreSQL runs as nobody.
+    accepted = list(accepted_bad_traces(options.binary, directory))
+    broken = {"bad_traces_are_refused": accepted} if accepted else {}
+    print(report("bad traces are refused", broken), flush=True)
+    verdicts.add("bad traces", Counter(), broken)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        runs = {
+            each: pool.submit(audit, players[each], options.binary, each, options.seed, directory / each, options.keep)
+            for each in options.only or players
+        }
+        meter = StallMeter()
+        for scenario, run in runs.items():
+            text, evidence, broken = run.result()
+            title, newline, rest = text.partition("\n")
+            print(f"{title}; {meter.reading()}{newline}{rest}", flush=True)
+            verdicts.add(scenario, evidence, broken)
+    if verdicts.broken or options.keep:
+        print(f"Traces, histories and logs are in {directory}")
+    else:
+        shutil.rmtree(directory)
+
+
+def judge_history(options, verdicts):
+    gc.disable()  # Millions of objects, and no garbage.
+    history = read_lines(options.history)
+    record = Record(options.trace and read_lines(options.trace), history, options.landing_ms * MS)
+    text, evidence, broken = judged(options.history, record)
+    print(text)
+    verdicts.add("the history", evidence, broken)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="SCENARIO")
+    parser.add_argument("--only", nargs="+", metavar="SCENARIO")
     parser.add_argument("--jobs", type=int, default=2, help="clusters at a time")
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/amalgam")
-    options = parser.parse_args()
-    directory = Path(tempfile.mkdtemp(prefix="amalgam-audit-"))
-
-    accepted = list(accepted_bad_traces(options.binary, directory))
-    print(f"{'FAIL' if accepted else 'ok  '} bad traces are refused", *accepted, sep="\n       ", flush=True)
-    failed = ["bad traces"] * bool(accepted)
-    with ProcessPoolExecutor(options.jobs) as pool:
-        runs = {each: pool.submit(audit, options.binary, each, options.seed, directory) for each in options.only}
-        for scenario, run in runs.items():
-            report, passed = run.result()
-            print(report, flush=True)
-            failed += [] if passed else [scenario]
-    if failed:
-        sys.exit(f"Seed {options.seed} failed in {', '.join(failed)}. Traces and histories are in {directory}")
-    shutil.rmtree(directory)
-    print(f"Seed {options.seed}: every promise was kept.")
+    parser.add_argument("--keep", action="store_true", help="keep the histories that pass too")
+    parser.add_argument("--history", help="run nothing, and judge this")
+    parser.add_argument("--trace", help="the history's trace, if the audit made it")
+    parser.add_argument(
+        "--landing-ms", type=int, default=LANDING // MS, help="how far off the times of its faults may be, if noted by hand"
+    )
+    options, verdicts = parser.parse_args(), Verdicts()
+    (judge_history if options.history else run_scenarios)(options, verdicts)
+    print("", *verdicts.lines(), sep="\n")
+    sys.exit(bool(verdicts.broken))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """A trace and the history that it gave, indexed for the rules. Times are microseconds."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
+from itertools import islice
 from math import inf
 
 MS, SECOND = 1_000, 1_000_000
@@ -11,8 +12,11 @@ SILENCES = KILLS | {"pause", "cut"}
 
 
 def read_lines(path):
+    lines = []
     with open(path) as file:
-        return [json.loads(line) for line in file]
+        while batch := list(islice(file, 10_000)):  # A batch shares the strings of its field names.
+            lines += json.loads(f"[{','.join(batch)}]")
+    return lines
 
 
 def write_lines(path, lines):
@@ -67,13 +71,19 @@ def find_cycle(edges):
 
 
 class Record:
-    def __init__(self, trace, history):
+    def __init__(self, trace, history, landing=LANDING):
+        """The trace may be None. `skew` is how far the times of two attempts may be apart at one instant."""
+        trace = trace or [None]
         self.trace_header, self.header = trace[0], history[0]
+        self.skew = self.header.get("clock_error_us", 0)
+        self.landing = landing + self.skew
         self.plans = {line["id"]: line for line in trace[1:] if "id" in line}
         self.planned_faults = [line for line in trace[1:] if "fault" in line]
         self.attempts = [line for line in history[1:] if "try" in line]
         self.faults = [line for line in history[1:] if "fault" in line]
         self.finals = [line for line in history[1:] if "final" in line]
+        self.expectations = [line for line in history[1:] if "expect" in line]
+        self.commands = [line for line in history[1:] if "command" in line]
         self.by_name = {name(attempt): attempt for attempt in self.attempts}
         self.tries = defaultdict(list)
         for attempt in sorted(self.attempts, key=lambda attempt: attempt["try"]):
@@ -84,11 +94,34 @@ class Record:
         return [(plan, self.tries[id][-1]) for id, plan in self.plans.items() if mark in plan and self.tries[id]]
 
     def hosts_of(self, attempt):
-        steps = every_step(self.plans[attempt["id"]]["steps"])
+        steps = every_step(self.plans[attempt["id"]]["steps"]) if self.plans else attempt["ops"]
         return {attempt["from"]} | {step["host"] for step in steps if "host" in step}
 
+    def inherited(self, attempt):
+        """The ops whose locks came to it through checkpoints."""
+        before = self.by_name.get(attempt.get("heir_of"))
+        return self.inherited(before) + before["ops"] if before else []
+
+    def evidence(self):
+        reasons = Counter(attempt.get("reason", attempt["outcome"]) for attempt in self.attempts)
+        counts = {
+            "attempts": len(self.attempts),
+            "commits": sum(map(committed, self.attempts)),
+            "requests to commit": sum("commit_us" in attempt for attempt in self.attempts),
+            "unknown outcomes": reasons["unknown"],
+            "deadlocks": reasons["deadlock"],
+            "timeouts": reasons["timeout"],
+            "answers": sum("saw" in op for attempt in self.attempts for op in attempt["ops"]),
+            "heirs": sum("heir_of" in attempt and committed(attempt) for attempt in self.attempts),
+            "faults": len(self.faults),
+            "expectations": len(self.expectations),
+            "fleet commands": sum(line["code"] == 0 and line["command"][0] != "show" for line in self.commands),
+        }
+        return Counter(counts)
+
     def faults_on(self, hosts, start, end):
-        return [f for f in self.faults if f["at_us"] - LANDING <= end and start <= ends(f) and hosts & set(f["hosts"])]
+        begun = (fault for fault in self.faults if fault["at_us"] - self.landing <= end)
+        return [fault for fault in begun if start <= ends(fault) and not hosts.isdisjoint(fault["hosts"])]
 
     def group(self, host):
         """Who holds the host's log. With four hosts or fewer, all do."""

@@ -306,6 +306,15 @@ def oddities(seed, groups):
     return trace
 
 
+@scenario
+def guardians_move_in_a_storm(seed, groups):
+    """An operator moves seats and drains hosts all the while. A newcomer is a lost disk, so none is put back."""
+    trace = Trace(seed, 7, 23, fleet_changes=True, needs={"fleet commands": 8, "commits": 3000})
+    mixed_load(trace, 1000)
+    storms(trace, 7, bad_disks=("wipe",))
+    return trace
+
+
 def add_storm(hosts, seconds, rate, faults_each, **options):
     def make(seed, groups):
         trace = Trace(seed, hosts, seconds)

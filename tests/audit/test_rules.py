@@ -6,6 +6,7 @@ import unittest
 from record import MS, SECOND, Record
 from rules import RULES, judge
 from traffic import SERVICES, add, read, sleep
+from verdicts import PROMISES
 
 A, B, P, Q, R, V = (0, 0, "a"), (1, 0, "b"), (0, 1, "p"), (1, 1, "q"), (1, 1, "r"), (3, 2, "v")
 
@@ -30,6 +31,7 @@ class Story:
         # These two overlap. Each reads what the other could have written.
         self.run(11, 4000, 4020, [(read(P), 4001, 4002, "5.0", 1), (add(Q, 1), 4003, 4004, "5.0", 1)])
         self.run(12, 4000, 4030, [(read(Q), 4001, 4021, "11.0", 2), (add(P, 1), 4022, 4023, "5.0", 1)])
+        self.history[1].update(txn="0.1.1", remembered="committed")
         self.fault = {"fault": "kill", "at_us": SECOND, "hosts": [3], "for_us": SECOND}
         self.trace.append(dict(self.fault))
         finals = {A: ("3.0", -4), B: ("1.0", 5), P: ("12.0", 2), Q: ("11.0", 2), V: (None, 0)}
@@ -78,6 +80,16 @@ def committed_after_deadline(story):
     story.history[10].update(commit_us=3500 * MS, end_us=3501 * MS)
 
 
+def checkpoint(story, heir_commits_at):
+    """Transaction 1 goes on, so it holds the cells that 2 reads at 21 ms."""
+    times = {"due_us": 0, "begin_us": 9 * MS, "commit_us": heir_commits_at * MS, "end_us": heir_commits_at * MS}
+    story.history.append({"id": 1, "try": 1, "from": 0, "heir_of": "1.0", "outcome": "committed", "ops": [], **times})
+
+
+def close(story, kind, host):
+    story.history.append({"fault": kind, "at_us": -1, "hosts": [host]})
+
+
 DOCTORINGS = [
     ("header_is_repeated", lambda story: story.history[0].pop("light_load")),
     ("every_try_is_listed", lambda story: story.history.pop(2)),
@@ -118,6 +130,14 @@ DOCTORINGS = [
     ("honest_work_commits", lambda story: story.aborts(3, "deadlock")),
     ("no_false_alarm", lambda story: story.aborts(9, "failure")),
     ("no_false_overload", lambda story: story.aborts(2, "overload")),
+    ("heirs_keep_locks", lambda story: checkpoint(story, 25)),
+    ("outcomes_are_remembered", lambda story: story.history[1].update(remembered="aborted")),
+    ("outcomes_are_remembered", lambda story: story.history[1].update(remembered=None)),
+    ("outcomes_are_remembered", lambda story: story.history[4].update(txn="0.1.4", remembered="committed")),
+    ("closed_hosts_stay_closed", lambda story: close(story, "drain", 0)),
+    ("closed_hosts_stay_closed", lambda story: close(story, "remove", 1)),
+    ("expectations_are_met", lambda story: story.history.append({"expect": "x", "at_us": 0, "wanted": 0, "got": 1})),
+    ("enough_happened", lambda story: story.history[0].update(needs={"deadlocks": 2})),
 ]
 
 
@@ -134,6 +154,23 @@ class Rules(unittest.TestCase):
 
     def test_no_rule_is_left_out(self):
         self.assertEqual({rule for rule, _ in DOCTORINGS}, {rule.__name__ for rule in RULES})
+
+    def test_every_rule_has_a_verdict(self):
+        listed = {rule for _, rules in PROMISES.values() for rule in rules.split()}
+        self.assertEqual({rule.__name__ for rule in RULES} - listed, set())
+
+    def test_a_line_may_end_before_others_read(self):
+        story = Story()
+        checkpoint(story, 15)
+        self.assertNotIn("heirs_keep_locks", story.broken_rules())
+
+    def test_a_history_alone_is_judged_within_its_clock_error(self):
+        story = Story()
+        self.assertEqual(judge(Record(None, story.history)), {})
+        story.sees(4, 0, None, 0)  # 51 ms after the acknowledgement.
+        for error_ms, is_stale in ((50, True), (52, False)):
+            story.history[0]["clock_error_us"] = error_ms * MS
+            self.assertEqual("reads_are_fresh" in judge(Record(None, story.history)), is_stale)
 
     def test_a_decision_may_wait_for_a_majority(self):
         story = Story()

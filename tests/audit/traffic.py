@@ -120,7 +120,7 @@ def rings(trace, rate):
     """Cycles of 2 to 8, of each kind of wait. Every member takes a lock, sleeps, and wants its neighbour's."""
     draw, nap = trace.random, sleep(150 * MS)
     for ring, at in enumerate(trace.arrivals(rate)):
-        size = draw.randint(2, 8)
+        size = draw.randint(2, min(8, len(trace.hosts)))
         hosts = draw.sample(trace.hosts, size) if draw.random() < 0.85 else [draw.choice(trace.hosts)] * size
         cells, kind = [trace.fresh_cell([host]) for host in hosts], ring % 6
         if kind == 5:  # Two readers upgrade.

@@ -1,11 +1,21 @@
 """The promises. A rule is a function of a `Record` that yields one sentence for each violation."""
 
-from . import cells, deadlocks, form, progress
+from . import cells, deadlocks, form, long_work, operations, progress
 
-RULES = [*form.RULES, *cells.RULES, *deadlocks.RULES, *progress.RULES]
+RULES = [*form.RULES, *cells.RULES, *deadlocks.RULES, *progress.RULES, *long_work.RULES, *operations.RULES]
+
+
+def rules_for(record):
+    """Most of `form` holds `amalgam replay` to a trace, and a deadline is known only from the trace."""
+    if record.trace_header and "driver" not in record.header:
+        return RULES
+    skipped = set(form.RULES) - {form.written_cells_have_finals}
+    if not record.trace_header:
+        skipped.add(deadlocks.deadlines_are_kept)
+    return [rule for rule in RULES if rule not in skipped]
 
 
 def judge(record):
     """{rule's name: its violations}, for the rules that were broken."""
-    verdicts = {rule.__name__: list(rule(record)) for rule in RULES}
+    verdicts = {rule.__name__: list(rule(record)) for rule in rules_for(record)}
     return {rule: violations for rule, violations in verdicts.items() if violations}

@@ -9,7 +9,7 @@ from collections import Counter, defaultdict, namedtuple
 from functools import lru_cache
 from math import inf
 
-from record import KILLS, LANDING, cell, committed, find_cycle, name, told
+from record import KILLS, cell, committed, find_cycle, name, told
 
 # One answer. `who` is None for the final line, and the answer came from a life in `first_life..=last_life`.
 Sight = namedtuple("Sight", "who commits sent done writer value delta first_life last_life")
@@ -44,10 +44,12 @@ def same_life(one, other):
 
 
 def deaths(record, host, service):
+    """The earliest times at which a volatile service can have died, and the latest."""
     if record.header["services"][service]["state"] == "recoverable":
-        return []
+        return [], []
     fatal = (f for f in record.faults if f["fault"] in KILLS or f["fault"] == "kill_service" and f["service"] == service)
-    return sorted(fault["at_us"] for fault in fatal if host in fault["hosts"])
+    spans = [(f["at_us"], f["at_us"] + f.get("lands_us", 0)) for f in fatal if host in f["hosts"]]
+    return sorted(start - record.landing for start, _ in spans), sorted(end + record.landing for _, end in spans)
 
 
 @lru_cache(maxsize=1)
@@ -55,8 +57,8 @@ def cells_of(record):
     sights, deaths_of = defaultdict(list), lru_cache(None)(lambda *server: deaths(record, *server))
 
     def note(address, who, commits, sent, done, saw, delta):
-        times = deaths_of(*address[:2])
-        lives = bisect_left(times, sent - LANDING), bisect_left(times, done + LANDING)
+        earliest, latest = deaths_of(*address[:2])
+        lives = bisect_left(latest, sent), bisect_left(earliest, done)
         sights[address].append(Sight(who, commits, sent, done, saw["writer"], saw["value"], delta, *lives))
 
     for attempt in record.attempts:
@@ -65,7 +67,16 @@ def cells_of(record):
                 note(cell(op), name(attempt), committed(attempt), op["sent_us"], op["done_us"], op["saw"], op.get("delta"))
     for line in record.finals:
         note(cell(line["final"]), None, False, inf, inf, line["saw"], None)
-    return [Cell(address, each) for address, each in sights.items()]
+    return [Cell(address, each) for address, each in sights.items() if not is_plain(each)]
+
+
+def is_plain(sights):
+    """Most cells of a large history: used once, and found as that left them. No rule needs those."""
+    first, final = sights[0], sights[-1]
+    if len(sights) > 2 or (first.writer, first.value) != (None, 0):
+        return False
+    left = (first.who, first.delta) if first.commits and first.delta is not None else (None, 0)
+    return final is first or final.who is None and (final.writer, final.value) == left and same_life(first, final)
 
 
 def each_foreign_sight(record):
@@ -78,7 +89,7 @@ def only_commits_are_seen(record):
     for each, sight, saw in each_foreign_sight(record):
         if sight.writer and sight.writer not in each.versions:
             yield f"{saw}, which never committed there"
-        elif sight.writer and sight.done < record.by_name[sight.writer].get("commit_us", inf):
+        elif sight.writer and sight.done + record.skew < record.by_name[sight.writer].get("commit_us", inf):
             yield f"{saw} before that asked to commit"
 
 
@@ -104,7 +115,7 @@ def commits_last(record):
 def reads_are_fresh(record):
     for each, sight, saw in each_foreign_sight(record):
         for other in each.overwriters(sight):
-            if sight.who and told(record.by_name[other.who]) < sight.sent:
+            if sight.who and told(record.by_name[other.who]) + record.skew < sight.sent:
                 yield f"{saw} after {other.who} was acknowledged"
 
 
@@ -152,7 +163,7 @@ def strictly_serializable(record):
     for tick, attempt in enumerate(commits):
         edges[name(attempt)].append(tick)
         edges[tick].append(tick + 1)
-        edges[bisect_left(acknowledged, attempt["begin_us"]) - 1].append(name(attempt))
+        edges[bisect_left(acknowledged, attempt["begin_us"] - record.skew) - 1].append(name(attempt))
     if cycle := find_cycle(edges):
         yield f"each must come before the next: {[node for node in cycle if isinstance(node, str)][:20]}"
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from math import inf
 
-from record import MS, SECOND, cell, committed, every_step, find_cycle, name
+from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, name
 
 BROKEN_WITHIN = 3 * SECOND
 
@@ -12,14 +12,15 @@ def pending_until(attempt, op):
     return op.get("done_us", attempt["end_us"])
 
 
-def possible_waits(waiter, blocker):
+def possible_waits(record, waiter, blocker):
     """The spans in which the one can have waited for the other: as a holder, or ahead in a queue."""
     for wanted in waiter["ops"]:
-        for other in blocker["ops"]:
+        for other in blocker["ops"] + record.inherited(blocker):
             if cell(wanted) == cell(other):
                 conflict = "add" in (wanted["op"], other["op"])
                 blocks_until = blocker["end_us"] if conflict else pending_until(blocker, other)
-                yield max(wanted["sent_us"], other["sent_us"]), min(pending_until(waiter, wanted), blocks_until)
+                start, end = max(wanted["sent_us"], other["sent_us"]), min(pending_until(waiter, wanted), blocks_until)
+                yield start, end + record.skew
 
 
 def victims_were_in_a_cycle(record):
@@ -32,7 +33,7 @@ def victims_were_in_a_cycle(record):
             continue
         members, spans = [record.by_name[each] for each in cycle], [(0, inf)]
         for waiter, blocker in zip(members, members[1:] + members[:1]):
-            waits = list(possible_waits(waiter, blocker))
+            waits = list(possible_waits(record, waiter, blocker))
             spans = {(max(a, c), min(b, d)) for a, b in spans for c, d in waits if max(a, c) <= min(b, d)}
         if not spans:
             yield f"{name(victim)} died for {cycle}, whose waits never stood together"
@@ -40,18 +41,20 @@ def victims_were_in_a_cycle(record):
 
 def long_waits(record):
     """(start, end, waiter, holder) for each wait on a holder that certainly lasted too long for a cycle."""
-    holders, waiters, users = defaultdict(list), [], defaultdict(set)
+    holders, waiters, users = defaultdict(list), [], {}
     for attempt in record.attempts:
         for op in attempt["ops"]:
-            users[cell(op)].add(name(attempt))
+            if users.setdefault(cell(op), attempt) is not attempt:
+                users[cell(op)] = "several"
             if pending_until(attempt, op) - op["sent_us"] > BROKEN_WITHIN:
                 waiters.append((attempt, op))
+        for op in attempt["ops"] + record.inherited(attempt):
             if attempt.get("commit_us", attempt["end_us"]) - op.get("done_us", inf) > BROKEN_WITHIN:
                 holders[cell(op)].append((attempt, op))
     for waiter, wanted in waiters:
         # A nested op is listed before it is reached. It surely was if nobody can have held up the rest of its call.
         call = (op for op in waiter["ops"] if op["sent_us"] == wanted["sent_us"] and op is not wanted)
-        if wanted.get("nested") and any(len(users[cell(op)]) > 1 for op in call):
+        if wanted.get("nested") and any(users[cell(op)] == "several" for op in call):
             continue
         for holder, held in holders[cell(wanted)]:
             start, end = max(wanted["sent_us"], held["done_us"]), min(pending_until(waiter, wanted), holder["end_us"])
@@ -63,8 +66,10 @@ def cycles_are_broken(record):
     waits = []
     for start, end, waiter, holder in long_waits(record):
         faults = record.faults_on(record.hosts_of(waiter), start, end)
-        start = max([start] + [fault["at_us"] + fault["for_us"] for fault in faults])  # Only among reachable hosts.
-        waits.append((start, end, name(waiter), name(holder)))
+        start = max([start] + [ends(fault) for fault in faults])  # Only among reachable hosts.
+        waits.append((start + record.skew, end, name(waiter), name(holder)))
+    while not (waiters := {waiter for _, _, waiter, _ in waits}).issuperset(holder for *_, holder in waits):
+        waits = [wait for wait in waits if wait[3] in waiters]  # A wait for one who never waits is in no cycle.
     for instant in sorted({start for start, *_ in waits}):
         edges = defaultdict(list)
         for start, end, waiter, holder in waits:

@@ -9,7 +9,7 @@ REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload"}
 
 
 def header_is_repeated(record):
-    header = {field: value for field, value in record.header.items() if field != "replica_groups"}
+    header = {field: value for field, value in record.header.items() if field not in ("replica_groups", "clock_error_us")}
     if header != record.trace_header:
         yield f"the header became {record.header}"
 
@@ -94,7 +94,8 @@ def steps_are_followed(record):
 
 
 def written_cells_have_finals(record):
-    written = {cell(op) for attempt in record.attempts for op in attempt["ops"] if op["op"] == "add"}
+    removed = {host for fault in record.faults if fault["fault"] == "remove" for host in fault["hosts"]}
+    written = {cell(op) for a in record.attempts for op in a["ops"] if op["op"] == "add" and op["host"] not in removed}
     finals = Counter(cell(line["final"]) for line in record.finals)
     yield from (f"{each} has {finals[each]} final lines" for each in written if finals[each] != 1)
 

@@ -44,6 +44,8 @@ def honest_work_commits(record):
 
 def no_false_alarm(record):
     """`failure` needs a fault, now or in the last 5 s, on one of the attempt's hosts or on a majority of theirs."""
+    if record.header.keys() & {"fleet_changes", "unsound_transport"}:
+        return  # A move deposes its ward, and a lost response aborts its caller.
     stalls = [list(record.without_majority(host)) for host in range(record.header["hosts"])]
     for attempt in record.attempts:
         if attempt.get("reason") in ("failure", "vetoed") or attempt["outcome"] == "unknown":

@@ -1,0 +1,4 @@
+"""Scenarios with the audit's own driver, for what a trace cannot say: fleet changes, HTTP, checkpoints and PostgreSQL.
+
+The daemons are plain ones, so they force through io_uring. Owners and services use the Python package.
+"""

@@ -1,0 +1,181 @@
+"""Real processes on this machine, what can be done to them, and the history's lines about that."""
+
+import asyncio
+import contextlib
+import json
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from record import SECOND, every_step
+
+from .postgres import Postgres
+
+DAEMON = "daemon"
+
+
+class Machine:
+    """A host's daemon, and its services under their indexes."""
+
+    def __init__(self, cluster, host):
+        self.cluster, self.host, self.processes, self.postgres = cluster, host, {}, None
+        self.directory = cluster.root / f"{host}-{len(cluster.every_machine)}"
+        self.socket, self.parts = str(self.directory / "socket"), [DAEMON, *range(len(cluster.services))]
+        shutil.move(cluster.root / f"fleet/host-{host}", self.directory)
+        with open(self.directory / "amalgam.toml", "a") as config:
+            config.write(cluster.header.get("settings", ""))
+        cluster.every_machine.append(self)
+
+    def command(self, part):
+        cluster = self.cluster
+        if part == DAEMON:
+            return [cluster.binary, "daemon", self.directory / "amalgam.toml"]
+        if (service := cluster.services[part]).get("sql"):
+            return [cluster.binary.with_name("audit-sql-cells"), self.socket, service["name"], self.postgres.address]
+        script = Path(__file__).with_name("service.py")
+        return [sys.executable, script, cluster.root, self.host, part, self.socket, json.dumps(cluster.services)]
+
+    def start(self):
+        for part in set(self.parts) - self.processes.keys():
+            with open(self.directory / f"{part}.txt", "a") as log:
+                self.processes[part] = subprocess.Popen([*map(str, self.command(part))], stdout=log, stderr=log)
+
+    def signal(self, number):
+        for process in self.processes.values():
+            process.send_signal(number)
+
+    def expect_alive(self):
+        for part, process in self.processes.items():
+            self.cluster.expect(f"the exit code of {part} in {self.directory.name}", None, process.poll())
+
+    async def kill(self, parts=None):
+        self.expect_alive()
+        doomed = [self.processes.pop(part) for part in parts or list(self.processes)]
+        for process in doomed:
+            process.kill()
+        for process in doomed:
+            await asyncio.to_thread(process.wait)
+
+    async def exit_code(self, within):
+        """Of a daemon that should stop by itself."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            await asyncio.to_thread(self.processes[DAEMON].wait, within)
+            return self.processes.pop(DAEMON).returncode
+        return None
+
+
+class Cluster:
+    def __init__(self, binary, root, trace):
+        self.binary, self.root, self.trace, self.header = Path(binary), root, trace, trace.header
+        self.services, self.random = trace.header["services"], random.Random(trace.header["name"])
+        self.machines, self.every_machine, self.old_copies, self.history = {}, [], {}, []
+        self.busy, self.epoch, self.backups = defaultdict(asyncio.Lock), time.monotonic(), {}
+
+    def now(self):
+        return int((time.monotonic() - self.epoch) * SECOND)
+
+    def socket(self, host):
+        """Owners stay on an old copy for as long as it runs."""
+        machines = [each[host] for each in (self.machines, self.old_copies) if host in each]
+        return random.choice(machines).socket if machines else str(self.root / "nowhere")
+
+    def expect(self, what, wanted, got):
+        self.history.append({"expect": what, "at_us": self.now(), "wanted": wanted, "got": got})
+
+    def note(self, kind, host, **fields):
+        self.history.append({"fault": kind, "at_us": self.now(), "hosts": [host], **fields})
+        return self.history[-1]
+
+    def end(self, fault):
+        fault["for_us"] = self.now() - fault["at_us"]
+
+    async def amalgam(self, *words):
+        command = [self.binary, *map(str, words)]
+        return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+    async def fleet(self, *words):
+        """A command that a fault has got in the way of can be run again."""
+        for _ in range(5):
+            done = await self.amalgam("fleet", "--dir", self.root / "fleet", "--timeout", 10, "--json", *words)
+            self.history.append({"command": words, "at_us": self.now(), "code": done.returncode, "said": done.stderr})
+            if done.returncode == 0:
+                return json.loads(done.stdout)
+            await asyncio.sleep(1)
+        raise RuntimeError(f"fleet {words} failed five times: {done.stderr[-600:]} {done.stdout[:400]}")
+
+    async def show(self):
+        return json.loads((await self.amalgam("fleet", "--dir", self.root / "fleet", "--json", "show")).stdout)
+
+    async def settle(self):
+        """After this, no disk is bad."""
+        return await self.fleet("show", "--wait")
+
+    async def found(self):
+        founders = self.header.get("founders", self.header["hosts"])
+        await self.amalgam("init", "--dir", self.root / "fleet", "--hosts", founders)
+        await asyncio.gather(*map(self.boot, range(founders)))
+        self.ip = (await self.settle())["hosts"][0]["address"].split(":")[0]
+        while any(len(host["services"]) < len(self.services) for host in (await self.settle())["hosts"]):
+            await asyncio.sleep(0.1)
+        self.epoch = time.monotonic()
+        self.history.clear()
+
+    async def boot(self, host):
+        machine = self.machines[host] = Machine(self, host)
+        if any(service.get("sql") for service in self.services):
+            steps = (step for plan in self.trace.events for step in every_step(plan["steps"]))
+            machine.postgres = Postgres(machine.directory / "postgres")
+            await machine.postgres.create({"roll", *(step["key"] for step in steps if step.get("host") == host)})
+        machine.start()
+
+    async def strike(self, kind, host, lasting, service=None):
+        """The faults of a trace that need no rigged daemon, and `kill_postgres`."""
+        async with self.busy[host]:
+            if not (machine := self.machines.get(host)):
+                return
+            is_postgres, log = kind == "kill_postgres", machine.directory / "log"
+            fields = {"service": service} if kind in ("kill_service", "kill_postgres") else {}
+            fault = self.note("kill_service" if is_postgres else kind, host, **fields)
+            if kills_postgres := machine.postgres and kind in ("kill_postgres", "kill"):
+                machine.postgres.kill()
+            if kind == "pause":
+                machine.signal(signal.SIGSTOP)
+            elif not is_postgres:
+                await machine.kill({"kill_manager": [DAEMON], "kill_service": [service]}.get(kind))
+            if kind in ("wipe", "rollback"):
+                shutil.rmtree(log)
+                log.mkdir(0o700) if kind == "wipe" else self.backups.pop(host).rename(log)
+            await asyncio.sleep(lasting)
+            machine.signal(signal.SIGCONT)
+            machine.start()
+            if kills_postgres:
+                await machine.postgres.start()
+            self.end(fault)
+
+    async def back_up(self, host):
+        async with self.busy[host]:
+            machine, fault = self.machines[host], self.note("pause", host)
+            machine.signal(signal.SIGSTOP)
+            await asyncio.sleep(0.03)
+            copy = machine.directory / f"backup-{self.now()}"
+            self.backups[host] = await asyncio.to_thread(shutil.copytree, machine.directory / "log", copy)
+            machine.signal(signal.SIGCONT)
+            self.end(fault)
+
+    async def inspect(self):
+        for host, machine in self.machines.items():
+            machine.expect_alive()
+            if machine.postgres:
+                left = await machine.postgres.sql("SELECT gid FROM pg_prepared_xacts; SELECT 'nothing else'")
+                self.expect(f"what is left prepared on host {host}", "nothing else\n", left)
+
+    async def close(self):
+        for machine in self.every_machine:
+            await machine.kill()
+            if machine.postgres:
+                machine.postgres.kill()

@@ -1,0 +1,184 @@
+"""The owners, and the recorder. A checkpoint ends an attempt, and its heir is the next try of the same transaction."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+
+import amalgam
+from record import SECOND, cell, committed, every_step, name
+from traffic import add, read
+
+from .steps import Steps, Unreachable
+
+AT_ONCE_MAX = 100
+PATIENCE_S = 0.3  # After this long an owner asks other hosts.
+
+
+class Quit(Exception):
+    pass
+
+
+class Recording(Steps):
+    def __init__(self, cluster, tx, attempt):
+        super().__init__(cluster.root, cluster.services, tx, name(attempt))
+        self.now, self.attempt = cluster.now, attempt
+
+    async def call(self, step):
+        sent = self.now()
+        ops = [
+            {field: each[field] for field in ("op", "host", "service", "key", "delta") if field in each}
+            | {"sent_us": sent}
+            | ({} if each is step else {"nested": True})
+            for each in every_step([step])
+            if "key" in each
+        ]
+        self.attempt["ops"] += ops
+        sights = await super().call(step)
+        for op, saw in zip(ops, sights, strict=True):
+            op.update(done_us=self.now(), saw=saw)
+        return sights
+
+
+class Player:
+    def __init__(self, cluster, trace):
+        self.cluster, self.now, self.due = cluster, cluster.now, trace[1:]
+        self.plans, self.history, self.running, self.links = [], [], [], {}
+        self.room, self.extra_ids = asyncio.Semaphore(AT_ONCE_MAX), itertools.count(10**7)
+
+    def link(self, socket):
+        if socket not in self.links:
+            self.links[socket] = amalgam.AsyncHost(socket, patience=PATIENCE_S)
+        return self.links[socket]
+
+    async def load(self):
+        for plan in self.due:
+            await asyncio.sleep((plan["at_us"] - self.now()) / SECOND)
+            self.start(plan)
+
+    def start(self, plan):
+        self.plans.append(plan)
+        self.running.append(asyncio.create_task(self.transact(plan)))
+
+    def start_now(self, steps, birth, **fields):
+        self.start({"id": next(self.extra_ids), "at_us": self.now(), "from": birth, "steps": steps, **fields})
+
+    async def transact(self, plan):
+        for number in range(plan.get("retries", 0) + 1):
+            async with self.room:
+                attempt = await self.attempt(plan, number)
+            if attempt["outcome"] == "unknown":
+                await self.resolve(attempt)
+            if attempt.get("resolved", attempt["outcome"]) != "aborted" or attempt.get("reason") == "requested":
+                break
+            await asyncio.sleep(min(0.5, 0.01 * 2**number))
+        written = [cell(op) for op in attempt["ops"] if op["op"] == "add"]
+        if plan.get("look_after") and committed(attempt) and written:
+            # The narrowest race: one plain read on the cell's own host, straight after the acknowledgement.
+            for each in written:
+                self.start_now([read(each) | {"unlocked": True}], each[0])
+
+    def begin(self, plan, number, **fields):
+        times = {"due_us": plan["at_us"], "begin_us": self.now()}
+        self.history.append({"id": plan["id"], "try": number, "from": plan["from"], **times, "ops": [], **fields})
+        return self.history[-1]
+
+    async def attempt(self, plan, number):
+        socket, attempt = self.cluster.socket(plan["from"]), self.begin(plan, number)
+        async with contextlib.AsyncExitStack() as cleanup:
+
+            def own_link():
+                host = amalgam.AsyncHost(socket, timeout=plan.get("timeout_ms", 10_000) / 1000, patience=PATIENCE_S)
+                cleanup.push_async_callback(host.close)
+                return host
+
+            host = own_link() if plan.keys() & {"timeout_ms", "end", "changes_hands"} else self.link(socket)
+            try:
+                async with contextlib.AsyncExitStack() as block:
+                    tx = await block.enter_async_context(host.transaction())
+                    attempt["txn"] = str(tx.id)
+                    for step in plan["steps"]:
+                        if step["op"] == "checkpoint":
+                            attempt["commit_us"] = self.now()
+                            await tx.checkpoint()
+                            attempt.update(outcome="committed", end_us=self.now())
+                            heir = {"heir_of": name(attempt), "txn": str(tx.id), "begin_us": attempt["commit_us"]}
+                            attempt = self.begin(plan, attempt["try"] + 1, **heir)
+                        elif step["op"] == "hand_over":
+                            token = await tx.hand_over()
+                            await block.aclose()
+                            await host.close()
+                            host = own_link()
+                            tx = await block.enter_async_context(host.take_over(token))
+                        else:
+                            await Recording(self.cluster, tx, attempt).step(step)
+                    if plan.get("end") == "abandon":
+                        await host.close()
+                    if "end" in plan:
+                        raise Quit
+                    attempt["commit_us"] = self.now()
+                attempt.update(outcome="committed")
+            except amalgam.OutcomeUnknown:
+                attempt.update(outcome="unknown")
+            except amalgam.Aborted as abort:
+                attempt.update(outcome="aborted", reason=type(abort).__name__.lower(), detail=str(abort))
+                if isinstance(abort, amalgam.Deadlock):
+                    attempt["cycle"] = [str(wait.waiter) for wait in abort.cycle]
+            except Quit:
+                attempt.update(outcome="aborted", reason="requested")
+            except (amalgam.Error, Unreachable) as error:
+                attempt.update(outcome="aborted", reason="failure", detail=repr(error))
+            attempt["end_us"] = self.now()
+        return attempt
+
+    async def ask(self, attempt, patience):
+        """What other hosts say, each time another one."""
+        give_up = self.now() + patience
+        while self.now() < give_up:
+            host = random.choice([each for each in self.cluster.machines if each != attempt["from"]])
+            with contextlib.suppress(amalgam.Error, TimeoutError):
+                answer = self.link(self.cluster.socket(host)).resolve(amalgam.TxnId.parse(attempt["txn"]))
+                return "committed" if await asyncio.wait_for(answer, 2 * PATIENCE_S) else "aborted"
+            await asyncio.sleep(0.02)
+        return None
+
+    async def resolve(self, attempt):
+        if answer := await self.ask(attempt, 30 * SECOND):
+            attempt.update(resolved=answer, resolved_us=self.now())
+
+    async def quiet(self):
+        while self.running:
+            await self.running.pop()
+
+    async def finish(self):
+        await self.quiet()
+        hosts = list(self.cluster.machines)
+        for host in hosts:
+            steps = [add((host, service, "roll"), 1) for service in range(len(self.cluster.services))]
+            self.start_now(steps, host, retries=12, must_commit=True)
+        await self.quiet()
+        attempts = list(self.history)
+        names = {attempt["txn"]: name(attempt) for attempt in attempts if "txn" in attempt}
+        for attempt in attempts:
+            if "cycle" in attempt:
+                attempt["cycle"] = [names.get(txn, txn) for txn in attempt["cycle"]]
+        written = {cell(op) for attempt in attempts for op in attempt["ops"] if op["op"] == "add"}
+        await asyncio.gather(*(self.read_last(each) for each in written if each[0] in hosts))
+        give_up = self.now() + 30 * SECOND
+        await asyncio.gather(*(self.ask_again(each, give_up) for each in attempts if "txn" in each))
+        for link in self.links.values():
+            await link.close()
+
+    async def read_last(self, address):
+        async def look(tx):
+            return await Steps(self.cluster.root, self.cluster.services, tx, None).call(read(address))
+
+        async with self.room:
+            for _ in range(3):
+                with contextlib.suppress(amalgam.Error):
+                    [saw] = await self.link(self.cluster.socket(address[0])).transact(look)
+                    return self.history.append({"final": dict(zip(("host", "service", "key"), address)), "saw": saw})
+
+    async def ask_again(self, attempt, give_up):
+        async with self.room:
+            attempt["remembered"] = await self.ask(attempt, give_up - self.now())

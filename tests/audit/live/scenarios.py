@@ -1,0 +1,189 @@
+"""Each scenario turns a seed into traffic, and a script that breaks things. The traffic stops when the script ends."""
+
+import asyncio
+import contextlib
+
+from record import MS, every_step
+from traffic import SERVICES, Trace, add, bank, read, rings, sleep, strangers, trees
+
+from . import changes
+
+SCENARIOS = {}
+SQL = 1
+WITH_SQL = [service | {"sql": True} if index == SQL else service for index, service in enumerate(SERVICES)]
+KILLS = ["kill", "kill_manager", "kill_manager", "kill_service", "pause"]
+MISHAPS = [None] * 15 + ["doubled", "forged", "delayed", "replayed", "unanswered"]
+LONG_ENOUGH = 150
+SLOW_COMMITS = "force_pace_us = 20000\n"  # So that faults find transactions in doubt.
+
+
+def scenario(make):
+    SCENARIOS[make.__name__] = make
+    return make
+
+
+def calls(trace):
+    return [step for plan in trace.events for step in every_step(plan["steps"]) if "key" in step]
+
+
+def over_http(trace, mishaps):
+    for step in calls(trace):
+        if trace.random.random() < 0.5 and not trace.header["services"][step["service"]].get("sql"):
+            step["http"] = trace.random.choice(mishaps)
+
+
+def without_calls_from_sql(trace):
+    for step in calls(trace):
+        if step.get("service") == SQL and "then" in step:
+            then, first = step.pop("then"), dict(step)
+            step.clear()
+            step.update(op="in_turn", steps=[first, *then])
+
+
+def long_work(trace, rate, keys):
+    """Lines of checkpoints, some in new hands, and short transactions that want their cells meanwhile."""
+    draw, cells = trace.random, [trace.fresh_cell() for _ in range(keys)]
+
+    def touch():
+        return draw.choice([read(draw.choice(cells)), add(draw.choice(cells), 1)])
+
+    for at in trace.arrivals(rate):
+        steps, changes_hands = [touch()], draw.random() < 0.3
+        for _ in range(draw.randint(1, 3)):
+            steps += [{"op": "checkpoint"}, sleep(draw.uniform(0, 150 * MS)), touch()]
+        if changes_hands:
+            steps.insert(draw.randint(1, len(steps)), {"op": "hand_over"})
+        odd = {"end": draw.choice(["abort", "abandon"])} if draw.random() < 0.2 else {}
+        trace.begin(at, steps, **odd, **({"changes_hands": True, "timeout_ms": 4000} if changes_hands else {}))
+        first = (steps[0]["host"], steps[0]["service"], steps[0]["key"])
+        trace.begin(at + draw.uniform(0, 200 * MS), [add(first, 1)], retries=3)
+
+
+def mixed_load(trace, rate, lasting_hosts=None):
+    """The banks are on hosts that stay, so that their books can be read to the end."""
+    everybody, trace.hosts = trace.hosts, lasting_hosts or trace.hosts
+    bank(trace, rate * 0.4, banks=12)
+    trace.hosts = everybody
+    trees(trace, rate * 0.2, keys=400)
+    strangers(trace, rate * 0.4)
+
+
+@contextlib.asynccontextmanager
+async def hail(cluster, kinds, gap):
+    """Short faults, which may overlap, for as long as the block runs."""
+    draw, strikes = cluster.random, []
+
+    async def fall():
+        while True:
+            await asyncio.sleep(draw.uniform(0.3, 1.7) * gap)
+            kind, host = draw.choice(kinds), draw.choice(list(cluster.machines))
+            service = SQL if kind == "kill_postgres" else draw.randrange(3)
+            strikes.append(asyncio.create_task(cluster.strike(kind, host, draw.uniform(0.02, 0.6), service)))
+
+    falling = asyncio.create_task(fall())
+    try:
+        yield
+    finally:
+        falling.cancel()
+        await asyncio.gather(*strikes)
+
+
+async def bad_disk(cluster, kind, meanwhile, spared=()):
+    """A disk goes bad in the midst of something else, and has caught up at the end."""
+    host = cluster.random.choice([each for each in cluster.machines if each not in spared])
+    if kind == "rollback" and host not in cluster.backups:
+        await cluster.back_up(host)
+    other = asyncio.ensure_future(meanwhile)
+    await asyncio.sleep(cluster.random.uniform(0.05, 0.7))
+    await asyncio.gather(cluster.strike(kind, host, 0.05), other)
+    await cluster.settle()
+
+
+async def moves(cluster, count):
+    for _ in range(count):
+        await changes.move(cluster)
+
+
+def storms(kinds):
+    async def script(cluster):
+        for kind in ("wipe", "rollback") * 2:
+            async with hail(cluster, kinds, gap=0.6):
+                await asyncio.sleep(3)
+            await bad_disk(cluster, kind, asyncio.sleep(1))
+
+    return script
+
+
+@scenario
+def python_under_kills(seed):
+    trace = Trace(seed, 5, LONG_ENOUGH, settings=SLOW_COMMITS, needs={"heirs": 100, "deadlocks": 3})
+    mixed_load(trace, 110)
+    long_work(trace, 25, keys=150)
+    over_http(trace, MISHAPS)
+    trace.header["unsound_transport"] = True
+    return trace, storms(KILLS)
+
+
+@scenario
+def mixed_cycles(seed):
+    """Rings through Python stores, HTTP hops and PostgreSQL servers, with no fault."""
+    trace = Trace(seed, 4, 8, services=WITH_SQL, light_load=True, needs={"deadlocks": 30})
+    rings(trace, 12)
+    strangers(trace, 50, must_commit=True, look_after=True)
+    without_calls_from_sql(trace)
+    over_http(trace, [None])
+    return trace, lambda cluster: asyncio.sleep(8)
+
+
+@scenario
+def postgres_under_kills(seed):
+    trace = Trace(seed, 4, LONG_ENOUGH, services=WITH_SQL, settings=SLOW_COMMITS, needs={"commits": 1000})
+    mixed_load(trace, 110)
+    for plan in trace.events:
+        plan["look_after"] = trace.random.random() < 0.6
+    without_calls_from_sql(trace)
+    return trace, storms([*KILLS, "kill_service", "kill_postgres", "kill_postgres"])
+
+
+@scenario
+def fleet_grows_and_shrinks(seed):
+    trace = Trace(seed, 7, LONG_ENOUGH, founders=6, fleet_changes=True, settings=SLOW_COMMITS, needs={"commits": 1000})
+    removed, dead, drained = trace.random.sample(range(6), 3)
+    mixed_load(trace, 200, [host for host in range(6) if host not in (removed, dead)])
+
+    async def script(cluster):
+        for host in range(6):  # These go back to before the changes.
+            await cluster.back_up(host)
+        async with hail(cluster, KILLS, gap=1.5):
+            await changes.add(cluster)
+            for kind in ("rollback", "wipe") * 3:
+                await bad_disk(cluster, kind, moves(cluster, 3))
+            await bad_disk(cluster, "rollback", changes.drain(cluster, drained))
+            await bad_disk(cluster, "wipe", changes.remove(cluster, removed), spared=[removed])
+            await changes.remove_dead(cluster, dead)
+            await cluster.settle()
+            await bad_disk(cluster, "rollback", changes.move(cluster))
+            await asyncio.sleep(2)
+
+    return trace, script
+
+
+@scenario
+def machines_are_replaced(seed):
+    trace = Trace(seed, 6, LONG_ENOUGH, fleet_changes=True, settings="grace_s = 2\n", needs={"commits": 1000})
+    mixed_load(trace, 200)
+    dead, paused, silent, *others = trace.random.sample(trace.hosts, 6)
+
+    async def script(cluster):
+        await asyncio.sleep(1)
+        async with hail(cluster, KILLS, gap=1.5):
+            await changes.replace(cluster, dead, only_paused=False)
+            await changes.replace(cluster, paused, only_paused=True)
+            await cluster.fleet("rotate", "--authority")
+            await bad_disk(cluster, "wipe", changes.move(cluster))
+        await changes.outstay_grace(cluster, silent, 7)
+        await cluster.settle()
+        for host in others:
+            await changes.restart(cluster, host)
+
+    return trace, script

@@ -1,0 +1,46 @@
+"""`service.py ROOT HOST SERVICE SOCKET SERVICES` serves cells from the Python store, to calls and over HTTP."""
+
+import json
+import sys
+
+import amalgam
+import uvicorn
+from amalgam import store
+from amalgam.http import Join, joined
+from steps import Steps, Unreachable
+
+root, host, index, socket, services = *sys.argv[1:5], json.loads(sys.argv[5])
+me = services[int(index)]
+
+
+async def handle(cells, request):
+    request = json.loads(request)
+    writer, step = request["writer"], request["step"]
+    stored = await (cells.get_for_update if "delta" in step else cells.get)(step["key"])
+    saw = json.loads(stored.rstrip()) if stored else {"writer": None, "value": 0}
+    if "delta" in step:
+        cell = json.dumps({"writer": writer, "value": saw["value"] + step["delta"]})
+        await cells.put(step["key"], cell + " " * step.get("bytes", 0))
+    try:
+        return json.dumps([saw, *await Steps(root, services, cells.tx, writer).run(step.get("then", []))])
+    except Unreachable as path:
+        raise amalgam.Rejected(f"{path} is unreachable") from None
+
+
+async def app(scope, receive, send):
+    if scope["type"] == "lifespan":
+        for event in ("startup", "shutdown"):
+            await receive()
+            await send({"type": f"lifespan.{event}.complete"})
+        return
+    request, part = b"", {"more_body": True}
+    while part.get("more_body"):
+        part = await receive()
+        request += part.get("body", b"")
+    reply = await handle(joined(scope, door), request)
+    await send({"type": "http.response.start", "status": 200, "headers": []})
+    await send({"type": "http.response.body", "body": reply.encode()})
+
+
+door = store.door(me["name"], handle, recoverable=me["state"] == "recoverable", socket=socket)
+uvicorn.run(Join(app, door), uds=f"{root}/{host}.{me['name']}.http", log_level="critical", timeout_keep_alive=600)

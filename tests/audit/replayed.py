@@ -1,0 +1,68 @@
+"""Runs a scenario through `amalgam replay`, whose daemons are rigged for faults of the disk and the network."""
+
+import json
+import random
+import subprocess
+import threading
+import time
+
+from record import SECOND, read_lines, write_lines
+from scenarios import SCENARIOS
+from traffic import Trace
+
+SECONDS_MAX = 150
+START_UP_S = 6
+
+
+def replay(binary, lines, directory, *options):
+    trace, history = directory / "trace", directory / "history"
+    write_lines(trace, lines)
+    notes_groups = lines[0]["hosts"] > 4 and not options  # Groups that change are taken to be all hosts.
+    command = [binary, "replay", trace, "--history", history, *options] + ["--note-groups"] * notes_groups
+    done = subprocess.run(command, capture_output=True, text=True, timeout=SECONDS_MAX)
+    if done.returncode:
+        raise RuntimeError(f"replay: exit code {done.returncode}: {done.stderr.strip()[-1000:]}")
+    return read_lines(history)
+
+
+def shuffle_guardians(binary, fleet, trace, start):
+    """Moves seats and drains hosts for as long as the load runs. Returns the history's lines about that."""
+    draw, lines = random.Random(trace.header["name"]), []
+
+    def order(*words):
+        command = [binary, "fleet", "--dir", fleet, "--timeout", "5", "--json", *map(str, words)]
+        done = subprocess.run(command, capture_output=True, text=True)
+        lines.append({"command": words, "at_us": int((time.time() - start) * SECOND), "code": done.returncode})
+        return done
+
+    time.sleep(max(0, start - time.time()))
+    while time.time() < start + trace.length / SECOND - 3:
+        guardian = draw.choice(json.loads(order("show").stdout)["hosts"])
+        if draw.random() < 0.3:
+            order("drain", guardian["host"])
+            while order("resume", guardian["host"]).returncode and time.time() < start + SECONDS_MAX:
+                pass
+        elif guardian["guards"]:
+            order("move", draw.choice(guardian["guards"]), "--from", guardian["host"])
+        time.sleep(0.2)
+    return lines
+
+
+def play(binary, scenario, seed, directory):
+    """The trace and its history."""
+
+    def groups(hosts):
+        return replay(binary, Trace("groups", hosts, 0).lines(), directory)[0]["replica_groups"]
+
+    trace = SCENARIOS[scenario](f"{scenario} {seed}", groups)
+    if not trace.header.get("fleet_changes"):
+        return trace.lines(), replay(binary, trace.lines(), directory)
+    fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
+    subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts)], check=True, capture_output=True)
+    start = int(time.time()) + START_UP_S
+    operator = threading.Thread(target=lambda: orders.extend(shuffle_guardians(binary, fleet, trace, start)))
+    operator.start()
+    options = "--cluster", fleet, "--share", f"0-{hosts - 1}", "--start-at", str(start)
+    history = replay(binary, trace.lines(), directory, *options)
+    operator.join()
+    return trace.lines(), history + orders

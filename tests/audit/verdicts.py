@@ -1,0 +1,44 @@
+"""Which rules hold which promise, and what a run must have contained to have tried it."""
+
+from collections import Counter, defaultdict
+
+from rules import form
+
+PROMISES = {
+    "1. All or nothing, durably": (
+        ["commits"],
+        "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance volatile_state_dies"
+        " outcomes_are_remembered written_cells_have_finals",
+    ),
+    "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
+    "3. Cycles broken in 3 s": (["deadlocks"], "cycles_are_broken rings_lose_only_victims"),
+    "4. Only real victims": (["deadlocks", "timeouts"], "victims_were_in_a_cycle deadlines_are_kept"),
+    "5. Fresh reads": (["answers"], "reads_are_fresh commits_see_their_own_writes strictly_serializable"),
+    "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
+    "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
+    "Honest work commits": (["commits"], "honest_work_commits no_false_overload"),
+    "No failure without a fault": (["attempts"], "no_false_alarm"),
+    "The runs were sound": (
+        ["faults"],
+        " ".join(rule.__name__ for rule in form.RULES if rule is not form.written_cells_have_finals)
+        + " enough_happened runs_to_its_end bad_traces_are_refused",
+    ),
+}
+
+
+class Verdicts:
+    def __init__(self):
+        self.evidence, self.broken = Counter(), defaultdict(dict)
+
+    def add(self, scenario, evidence, broken):
+        self.evidence += evidence
+        for rule, violations in broken.items():
+            self.broken[rule][scenario] = len(violations)
+
+    def lines(self):
+        for promise, (kinds, rules) in PROMISES.items():
+            broken = [rule for rule in rules.split() if rule in self.broken]
+            verdict = "BROKEN" if broken else "kept" if self.evidence[kinds[0]] else "not tried"
+            yield f"{verdict:10}{promise:31}{', '.join(f'{self.evidence[kind]:,} {kind}' for kind in kinds)}"
+            for rule in broken:
+                yield f"{'':13}{rule}: {', '.join(f'{count} in {where}' for where, count in self.broken[rule].items())}"
