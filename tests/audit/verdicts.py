@@ -13,7 +13,10 @@ PROMISES = {
     "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
     "3. Cycles broken in 3 s": (["deadlocks"], "cycles_are_broken rings_lose_only_victims"),
     "4. Only real victims": (["deadlocks", "timeouts"], "victims_were_in_a_cycle deadlines_are_kept"),
-    "5. Fresh reads": (["answers"], "reads_are_fresh commits_see_their_own_writes strictly_serializable"),
+    "5. Fresh reads": (
+        ["answers"],
+        "reads_are_fresh commits_see_their_own_writes strictly_serializable old_copies_tell_nothing_stale",
+    ),
     "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
     "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
     "Honest work commits": (["commits"], "honest_work_commits no_false_overload"),

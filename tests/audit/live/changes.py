@@ -68,7 +68,11 @@ async def replace(cluster, host, only_paused):
         if only_paused:
             await asyncio.sleep(1)
             cluster.old_copies[host] = old
+            others = [cluster.strike("pause", each, 0.5) for each in cluster.machines if each != host]
+            silence = asyncio.gather(*others)  # So that nobody can tell it the news at once.
+            await asyncio.sleep(0.05)
             old.signal(signal.SIGCONT)
+            await silence
             cluster.expect(f"whether the old {host} stops", True, await old.exit_code(STOPS_WITHIN_S) is not None)
             await cluster.old_copies.pop(host).kill()
 

@@ -11,7 +11,7 @@ from traffic import add, read
 
 from .steps import Steps, Unreachable
 
-AT_ONCE_MAX = 100
+AT_ONCE_MAX = 400
 PATIENCE_S = 0.3  # After this long an owner asks other hosts.
 
 
@@ -129,6 +129,8 @@ class Player:
             except (amalgam.Error, Unreachable) as error:
                 attempt.update(outcome="aborted", reason="failure", detail=repr(error))
             attempt["end_us"] = self.now()
+        if (current := self.cluster.machines.get(plan["from"])) and current.socket != socket:
+            attempt["on_old_copy"] = True
         return attempt
 
     async def ask(self, attempt, patience):

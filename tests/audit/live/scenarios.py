@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from record import MS, every_step
+from record import MS, SECOND, every_step
 from traffic import SERVICES, Trace, add, bank, read, rings, sleep, strangers, trees
 
 from . import changes
@@ -57,6 +57,15 @@ def long_work(trace, rate, keys):
         trace.begin(at, steps, **odd, **({"changes_hands": True, "timeout_ms": 4000} if changes_hands else {}))
         first = (steps[0]["host"], steps[0]["service"], steps[0]["key"])
         trace.begin(at + draw.uniform(0, 200 * MS), [add(first, 1)], retries=3)
+
+
+def sleepers(trace, host):
+    """Owners that begin, sleep for seconds, and then use a cell of their own host that others keep changing."""
+    draw, cells = trace.random, [trace.fresh_cell([host]) for _ in range(9)]
+    for at in trace.arrivals(25):
+        trace.begin(at, [add(draw.choice(cells), 1)])
+        last = draw.choice([read(draw.choice(cells)), add(draw.choice(cells), 1)])
+        trace.begin(at, [sleep(draw.uniform(0, 6 * SECOND)), last], host)
 
 
 def mixed_load(trace, rate, lasting_hosts=None):
@@ -173,6 +182,7 @@ def machines_are_replaced(seed):
     trace = Trace(seed, 6, LONG_ENOUGH, fleet_changes=True, settings="grace_s = 2\n", needs={"commits": 1000})
     mixed_load(trace, 200)
     dead, paused, silent, *others = trace.random.sample(trace.hosts, 6)
+    sleepers(trace, paused)
 
     async def script(cluster):
         await asyncio.sleep(1)

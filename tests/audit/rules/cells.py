@@ -112,15 +112,27 @@ def commits_last(record):
             yield from (f"{saw}: the commit of {other.who} is lost" for other in each.overwriters(sight))
 
 
-def reads_are_fresh(record):
+def sights_by_origin(record, from_old_copy):
+    """What an old copy told an attempt that then aborted is judged alike, but named apart, so that it hides nothing."""
     for each, sight, saw in each_foreign_sight(record):
+        if from_old_copy == (not sight.commits and "on_old_copy" in record.by_name.get(sight.who, ())):
+            yield each, sight, saw
+
+
+def old_copies_tell_nothing_stale(record):
+    yield from reads_are_fresh(record, from_old_copy=True)
+    yield from volatile_state_dies(record, from_old_copy=True)
+
+
+def reads_are_fresh(record, from_old_copy=False):
+    for each, sight, saw in sights_by_origin(record, from_old_copy):
         for other in each.overwriters(sight):
             if sight.who and told(record.by_name[other.who]) + record.skew < sight.sent:
                 yield f"{saw} after {other.who} was acknowledged"
 
 
-def volatile_state_dies(record):
-    for each, sight, saw in each_foreign_sight(record):
+def volatile_state_dies(record, from_old_copy=False):
+    for each, sight, saw in sights_by_origin(record, from_old_copy):
         if sight.writer in each.versions and each.versions[sight.writer].last_life < sight.first_life:
             yield f"{saw}, from before its service was killed"
 
@@ -182,6 +194,7 @@ RULES = [
     commits_last,
     reads_are_fresh,
     volatile_state_dies,
+    old_copies_tell_nothing_stale,
     commits_see_their_own_writes,
     strictly_serializable,
     books_balance,
