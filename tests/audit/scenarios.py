@@ -2,6 +2,7 @@
 
 from record import MS, SECOND
 from traffic import (
+    RECOVERABLE,
     VOLATILE,
     Trace,
     add,
@@ -16,6 +17,7 @@ from traffic import (
     payloads,
     read,
     rings,
+    sleep,
     strangers,
     trees,
 )
@@ -248,6 +250,22 @@ def forgotten_locks(seed, groups):
     for at in trace.arrivals(3):
         kind = trace.random.choice(["kill_service", "kill_service", "kill_manager"])
         strike(trace, kind, at, [trace.random.choice(trace.hosts)], 10 * MS)
+    return trace
+
+
+@scenario
+def doomed_readers(seed, groups):
+    """A reader's birth host is silent between its two reads, for long enough that its first lock is given away."""
+    trace = Trace(seed, 6, 12)
+    draw = trace.random
+    for round, at in enumerate(range(SECOND, trace.length, 1500 * MS)):
+        birth, *others = draw.sample(trace.hosts, 6)
+        trace.fault(["pause", "cut"][round % 2], at, [birth], draw.uniform(450 * MS, 650 * MS))
+        for _ in range(60):
+            first, second = (trace.fresh_cell([host], RECOVERABLE) for host in draw.sample(others, 2))
+            steps = [read(first), sleep(draw.uniform(100 * MS, 800 * MS)), read(second)]
+            trace.begin(at - 80 * MS, steps, birth, sums_to_zero=True)
+            trace.begin(at, [at_once([add(first, -1), add(second, 1)])], draw.choice(others), retries=3)
     return trace
 
 

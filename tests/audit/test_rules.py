@@ -119,6 +119,7 @@ DOCTORINGS = [
     ("strictly_serializable", write_skew),
     ("strictly_serializable", lambda story: (story.sees(2, 0, None, 0), story.sees(2, 1, None, 0))),
     ("books_balance", lambda story: story.sees(2, 1, None, 0)),
+    ("doomed_readers_see_no_mix", lambda story: (story.sees(2, 1, None, 0), story.aborts(2, "failure"))),
     ("victims_were_in_a_cycle", lambda story: story.history[6].update(cycle=["6.0", "1.0"])),
     ("victims_were_in_a_cycle", lambda story: story.history[5]["ops"][1].update(done_us=110 * MS)),
     ("cycles_are_broken", slow_detector),

@@ -8,7 +8,7 @@ PROMISES = {
     "1. All or nothing, durably": (
         ["commits"],
         "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance volatile_state_dies"
-        " outcomes_are_remembered written_cells_have_finals",
+        " doomed_readers_see_no_mix outcomes_are_remembered written_cells_have_finals",
     ),
     "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
     "3. Cycles broken in 3 s": (["deadlocks"], "cycles_are_broken rings_lose_only_victims"),

@@ -9,7 +9,7 @@ from collections import Counter, defaultdict, namedtuple
 from functools import lru_cache
 from math import inf
 
-from record import KILLS, cell, committed, find_cycle, name, told
+from record import KILLS, cell, committed, every_step, find_cycle, name, told
 
 # One answer. `who` is None for the final line, and the answer came from a life in `first_life..=last_life`.
 Sight = namedtuple("Sight", "who commits sent done writer value delta first_life last_life")
@@ -187,6 +187,16 @@ def books_balance(record):
             yield f"{name(attempt)} counted {total}"
 
 
+def doomed_readers_see_no_mix(record):
+    """The same for one that had all its answers, and then aborted."""
+    for plan, _ in record.marked("sums_to_zero"):
+        wanted = sum("key" in step for step in every_step(plan["steps"]))
+        for attempt in record.tries[plan["id"]]:
+            values = [op["saw"]["value"] for op in attempt["ops"] if "saw" in op]
+            if not committed(attempt) and len(values) == wanted and sum(values):
+                yield f"{name(attempt)} counted {sum(values)}, and then aborted: {attempt.get('detail')}"
+
+
 RULES = [
     only_commits_are_seen,
     values_add_up,
@@ -198,4 +208,5 @@ RULES = [
     commits_see_their_own_writes,
     strictly_serializable,
     books_balance,
+    doomed_readers_see_no_mix,
 ]
