@@ -260,7 +260,10 @@ def doomed_readers(seed, groups):
     draw = trace.random
     for round, at in enumerate(range(SECOND, trace.length, 1500 * MS)):
         birth, *others = draw.sample(trace.hosts, 6)
-        trace.fault(["pause", "cut"][round % 2], at, [birth], draw.uniform(450 * MS, 650 * MS))
+        silence = draw.uniform(450 * MS, 650 * MS) if round < 4 else 200 * MS  # The shorter deposes nobody.
+        trace.fault(["pause", "cut"][round % 2], at, [birth], silence)
+        if round % 4 >= 2:  # The news cannot come at all.
+            trace.fault("cut", at + silence - 40 * MS, others[:1], 400 * MS)
         for _ in range(60):
             first, second = (trace.fresh_cell([host], RECOVERABLE) for host in draw.sample(others, 2))
             steps = [read(first), sleep(draw.uniform(100 * MS, 800 * MS)), read(second)]
