@@ -86,6 +86,7 @@ Somebody who had written none of them read every change to an existing test or j
 | A host that is being added keeps its disk | no | Yes: a documented stall, with nothing confirmed to lose |
 | A rush (a8415c4), tokens, the default pace; no excuse for an obstruction | yes, or stricter | They only add |
 | A dismissed apprentice left the rare paths (d041269) | yes: a story took its place | Yes: too few seeds reach it |
+| That story then expects an empty replica, not none (3fba80c) | yes | New behaviour: the ticket stays. An empty log's word counts at no gate |
 | **Retries** (a72ac7b). Waits are half as long | the story is; **the unit test's equalities became bounds, and lost a case** | The numbers follow a change of design. Equalities **restored** |
 | A full host refuses after half of the timeout, not at once | yes, with the story of a crowd | The old behaviour starved an owner |
 | **Locks** (6024896). The tests of the old jam rules went | for the new rule | No, but the rule changed. Nothing now says that a rush which could be served in time loses nobody, and that is no longer so |
