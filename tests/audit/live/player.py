@@ -9,7 +9,7 @@ import amalgam
 from record import SECOND, cell, committed, every_step, name
 from traffic import add, read
 
-from .steps import Steps, Unreachable
+from .steps import Steps, Unreachable, accepted_forgeries
 
 AT_ONCE_MAX = 400
 PATIENCE_S = 0.3  # After this long an owner asks other hosts.
@@ -168,6 +168,8 @@ class Player:
         await asyncio.gather(*(self.read_last(each) for each in written if each[0] in hosts))
         give_up = self.now() + 30 * SECOND
         await asyncio.gather(*(self.ask_again(each, give_up) for each in attempts if "txn" in each))
+        self.cluster.expect("the number of forged tokens that were accepted", 0, len(accepted_forgeries))
+        accepted_forgeries.clear()
         for link in self.links.values():
             await link.close()
 

@@ -8,7 +8,7 @@ import random
 import amalgam
 import httpx
 
-stragglers = set()
+stragglers, accepted_forgeries = set(), []
 
 
 @functools.cache
@@ -37,7 +37,13 @@ async def post(path, body, mishap, headers):
     if mishap == "doubled":
         straggle(request, random.uniform(0, 0.002))
     elif mishap == "forged":
-        return await request({name: token[:-4] + "0bad" for name, token in headers.items()})
+        token = list(headers["amalgam-token"])
+        place = -random.randint(1, 32)
+        token[place] = "1" if token[place] == "0" else "0"
+        response = await request({"amalgam-token": "".join(token)})
+        if response.is_success:
+            accepted_forgeries.append(response)
+        return response
     elif mishap == "delayed":
         straggle(request, 0)
         await asyncio.sleep(random.uniform(0, 0.006))
@@ -51,7 +57,7 @@ async def post(path, body, mishap, headers):
 
 
 class Unreachable(Exception):
-    """No handler began, twice."""
+    """No handler began, twice; or one did, and its own callee was unreachable."""
 
 
 class Steps:
@@ -80,11 +86,13 @@ class Steps:
         if "http" not in step:
             return json.loads(await self.tx.call(step["host"], name, body))
         path = f"{self.root}/{step['host']}.{name}.http"
-        for mishap in (step["http"], None):  # Whatever does not abort the transaction is said to be safe to retry.
+        for mishap in (step["http"], None):  # Without a receipt or an abort, a retry is said to be safe.
             try:
                 response = await self.tx.request(functools.partial(post, path, body, mishap))
                 if response.status_code == 200:
                     return response.json()
+                if "amalgam-receipt" in response.headers:
+                    break  # A handler that rejects leaves what its own calls did in the transaction.
             except httpx.HTTPError:
                 pass
         raise Unreachable(path)
