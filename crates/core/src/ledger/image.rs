@@ -7,6 +7,9 @@ use roaring::RoaringTreemap;
 
 use super::{Decisions, Ledger, Open, Stream};
 
+/// A bitmap takes 28 bytes before its first member, and a host that flaps has many short terms.
+const LISTED_MAX: u64 = 16;
+
 impl Ledger {
     /// The ledger as bytes.
     pub fn encode(&self) -> Bytes {
@@ -23,11 +26,7 @@ impl Ledger {
             prepared: open.prepared,
             records: open.records.clone(),
         });
-        let committed = self.decisions.committed.iter().map(|(&term, sequences)| {
-            let mut bytes = Vec::with_capacity(sequences.serialized_size());
-            sequences.serialize_into(&mut bytes).expect("a vector takes any write");
-            CommittedImage { term, sequences: bytes.into() }
-        });
+        let committed = self.decisions.committed.iter().map(|(&term, it)| encode_term(term, it));
         let image = LedgerImage {
             term: self.term,
             streams: streams.collect(),
@@ -53,9 +52,7 @@ impl Ledger {
             .open
             .into_iter()
             .map(|OpenImage { txn, prepared, records }| (txn, Open { prepared, records }));
-        let committed = image.committed.iter().map(|committed| {
-            Some((committed.term, RoaringTreemap::deserialize_from(&committed.sequences[..]).ok()?))
-        });
+        let committed = image.committed.into_iter().map(decode_term);
         Some(Self {
             term: image.term,
             streams: streams.collect(),
@@ -66,5 +63,52 @@ impl Ledger {
                 forgotten_below: image.forgotten_below,
             },
         })
+    }
+}
+
+fn encode_term(term: u64, sequences: &RoaringTreemap) -> CommittedImage {
+    if sequences.len() <= LISTED_MAX {
+        return CommittedImage { term, sequences: None, listed: sequences.iter().collect() };
+    }
+    let mut bytes = Vec::with_capacity(sequences.serialized_size());
+    sequences.serialize_into(&mut bytes).expect("a vector takes any write");
+    CommittedImage { term, sequences: Some(bytes.into()), listed: Vec::new() }
+}
+
+fn decode_term(image: CommittedImage) -> Option<(u64, RoaringTreemap)> {
+    let sequences = match image.sequences {
+        Some(bytes) => RoaringTreemap::deserialize_from(&bytes[..]).ok()?,
+        None => image.listed.into_iter().collect(),
+    };
+    Some((image.term, sequences))
+}
+
+#[cfg(test)]
+mod tests {
+    use amalgam_wire::Stamp;
+
+    use super::*;
+
+    fn with_commits(terms: u64, each: u64) -> Ledger {
+        let mut ledger = Ledger::default();
+        for term in 1..=terms {
+            (1..=each).for_each(|it| ledger.decisions.insert(Stamp { term, sequence: 2 * it }));
+        }
+        ledger
+    }
+
+    #[test]
+    fn commits_read_back_whether_they_are_few_or_many() {
+        for each in [1, LISTED_MAX, LISTED_MAX + 1, 100_000] {
+            let ledger = with_commits(3, each);
+            assert!(Ledger::decode(ledger.encode()) == Some(ledger), "{each} in each term");
+        }
+    }
+
+    /// Seed 105256 had hundreds of terms, whose bitmaps outweighed all records on the disk.
+    #[test]
+    fn a_short_term_takes_a_few_bytes_and_a_long_one_a_few_bits_for_each_commit() {
+        assert!(with_commits(400, 3).encode().len() < 400 * 12);
+        assert!(with_commits(1, 100_000).encode().len() < 100_000 / 2);
     }
 }
