@@ -170,9 +170,9 @@ impl Manager {
         } else if round.again {
             cx.out.count("extra_rounds");
             self.start_round(cx, txn, round.number.saturating_add(1), false);
-        } else if branch.strongest > Vote::ReadOnly {
+        } else if branch.strongest > Vote::ReadOnly || branch.heir.is_some() {
             // Volatile changes need a decision too, or a root that died while telling them would
-            // leave a mix.
+            // leave a mix. So does a checkpoint, or a reader that asked would abort the heir.
             branch.phase = Phase::Deciding;
             branch.since = cx.now;
             cx.replicas.write(Decided { txn }.into());

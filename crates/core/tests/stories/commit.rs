@@ -47,6 +47,24 @@ fn each_vote_costs_only_what_it_must() {
     assert_eq!(cost_of(Vote::Recoverable), [1, 1]);
 }
 
+/// Seed 3011380.
+#[test]
+fn a_checkpoint_that_changed_nothing_keeps_its_heir_when_a_host_has_to_ask_for_the_outcome() {
+    let mut stage = Stage::new(5);
+    let (owner, server) = (stage.owner(0), stage.styled_server(1, "s", Style::Standard));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.lose(|_, _, message| matches!(message, Message::Commit(_)));
+    stage.ask(owner, local::Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
+    let heir = hears!(stage, owner, Begun).txn;
+    stage.pass_ms(2000);
+    assert!(stage.ended(server));
+
+    stage.commit(owner, heir);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+}
+
 #[test]
 fn one_no_undoes_what_others_have_prepared() {
     let mut stage = Stage::new(5);
