@@ -1,4 +1,4 @@
-//! Four hosts in memory, busy with transactions, crashes and lost disks.
+//! Five hosts in memory, busy with transactions, crashes, lost disks and moves of guardians.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,12 +8,15 @@ use std::{
 use amalgam_core::{
     Config, Fatal, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage,
 };
-use amalgam_wire::{HostId, VERSION, local::Hello};
+use amalgam_wire::{
+    HostId, VERSION,
+    local::{Hello, Issued, Notice, Redeem},
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::processes::{Process, STORES};
+use crate::processes::{ISSUE, Process, REDEEM, STORES};
 
-pub const HOSTS: u32 = 4;
+pub const HOSTS: u32 = 5;
 pub const SEGMENT_BYTES: u32 = 8 << 10;
 const OWNERS: usize = 2;
 const TICK: Duration = Duration::from_millis(10);
@@ -26,7 +29,7 @@ pub fn config(host: HostId) -> Config {
         force_pace: Duration::ZERO,
         checkpoint_bytes: 500,
         outcome_retention: Duration::from_millis(400),
-        ..Config::new(host, Placement::ring(HOSTS, HOSTS))
+        ..Config::new(host, Placement::ring(HOSTS, HOSTS - 1))
     }
 }
 
@@ -77,6 +80,12 @@ impl Cluster {
                 self.crash(host);
                 if host == 0 {
                     self.disks[0] = MemoryStorage::new();
+                }
+            }
+            if self.rng.random_ratio(1, 15) {
+                let [ward, from] = [(); 2].map(|()| self.rng.random_range(0..HOSTS));
+                if let Some(host) = &mut self.hosts[ward as usize] {
+                    _ = host.move_guardian(self.now, ward, from, None);
                 }
             }
             self.tick(true, meddle);
@@ -155,6 +164,15 @@ impl Cluster {
         }
     }
 
+    /// Has the first store of some host redeem a token.
+    fn carry(&mut self, token: String) {
+        let host = self.rng.random_range(0..HOSTS);
+        if let Some(&(session, _)) = self.processes.get(&(host, 0)) {
+            let redeem = Redeem { tag: REDEEM, token }.into();
+            self.inputs.push_back((host, Input::Request(session, redeem)));
+        }
+    }
+
     fn carry_out(&mut self, host: HostId, output: Output) {
         match output {
             Output::Message(to, message) => {
@@ -166,6 +184,9 @@ impl Cluster {
                 self.inputs.push_back((host, Input::Disk(reply)));
             }
             Output::Notice(to, notice) => {
+                if let Notice::Issued(Issued { tag: ISSUE, token }) = &notice {
+                    self.carry(token.clone());
+                }
                 let mut processes = self.processes.values_mut();
                 let Some((_, process)) = processes.find(|(session, _)| *session == to) else {
                     return;
@@ -211,6 +232,10 @@ fn the_cluster_reaches_the_rarer_paths() {
         "forgettings",
         "records_fetched",
         "takeovers",
+        "heirs",
+        "hand_overs",
+        "tokens_redeemed",
+        "epochs_entered",
     ] {
         assert!(seen.contains(&path.into()), "no {path}");
     }

@@ -12,11 +12,21 @@ cluster = "cluster.toml"
 log = "log"
 socket = "socket"
 listen = "[::1]:7000"
+metrics = "0.0.0.0:9464"
 tls = { authority = "a.pem", certificate = "b.pem", key = 'b.key' }
 
 [settings]
 segment_bytes = 4_194_304
 patience_ms = 250
+
+[access]
+clients = ["@500", "root"]
+admins = ["1003"]
+services = { billing = ["1001"] }
+
+[limits]
+transaction_s = 60
+user.call_mib = 8
 "#;
 
 const CLUSTER: &str = r#"[[host]]

@@ -3,7 +3,7 @@
 //!
 //! The samples are never written by hand: a small `cluster` does real work, and its messages,
 //! disks and records are [`mutate`]d. So new messages are fuzzed as soon as they are used. The
-//! targets are the tests of this crate, and one of the daemon's, whose links are private.
+//! targets are the tests of this crate, and the daemon's modules named `fuzz`.
 //!
 //! `scripts/fuzz` gives each ten million inputs, and `FUZZ_SEED` repeats a round that failed.
 

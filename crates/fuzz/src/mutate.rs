@@ -60,7 +60,7 @@ fn change_one_field(rng: &mut SmallRng, message: &[u8], donor: &[u8]) -> Vec<u8>
     match (rng.random_range(0..16), &mut fields[at]) {
         (0, _) => drop(fields.remove(at)),
         (1, _) => fields.push(fields[at].clone()),
-        (2, (number, _)) => *number = rng.random_range(1..22),
+        (2, (number, _)) => *number = rng.random_range(1..52),
         (3, _) => fields.extend(donors.choose(rng).cloned()),
         (_, (_, Value::Varint(value) | Value::Fixed64(value))) => *value = number(rng, *value),
         (_, (_, Value::Fixed32(value))) => *value = number(rng, (*value).into()) as u32,

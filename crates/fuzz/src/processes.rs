@@ -7,9 +7,9 @@ use amalgam::{
     store::{Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
-    Answer, TxnId,
+    Answer, Secret, Token, TxnId,
     inspect::{Inspect, Question},
-    local::{AskOutcome, AskStatus, Begin, Call, Cancel, Commit, Invoke, Notice, Reply, Request},
+    local::*,
 };
 use bytes::Bytes;
 use rand::{Rng, rngs::SmallRng};
@@ -23,9 +23,22 @@ pub const STORES: [(&str, Durability); 2] =
 const READ: u8 = 0;
 const FORWARD: u8 = 1;
 
+/// An owner asks for tokens with these tags, and for all else with 1.
+pub const ISSUE: u64 = 2;
+const HAND_OVER: u64 = 3;
+/// No tag of the store's own.
+pub const REDEEM: u64 = 1 << 40;
+
 pub enum Process {
-    Owner(TxnId),
+    Owner(Owner),
     Store(Box<Store>),
+}
+
+#[derive(Default)]
+pub struct Owner {
+    txn: TxnId,
+    /// Of a token that it recalls at the next tick.
+    secret: Option<Secret>,
 }
 
 pub struct Store {
@@ -36,7 +49,7 @@ pub struct Store {
 impl Process {
     /// The first few on a host are its stores.
     pub fn new(index: usize) -> Self {
-        STORES.get(index).map_or(Self::Owner(TxnId::default()), |&(name, durability)| {
+        STORES.get(index).map_or(Self::Owner(Owner::default()), |&(name, durability)| {
             let machine = Machine::new(name, durability);
             Self::Store(Box::new(Store { machine, waiting: Vec::new() }))
         })
@@ -50,7 +63,7 @@ impl Process {
         notice: Notice,
     ) -> Option<Vec<Request>> {
         match self {
-            Self::Owner(txn) => Some(own(rng, txn, notice).into_iter().collect()),
+            Self::Owner(owner) => Some(own(rng, owner, notice).into_iter().collect()),
             Self::Store(store) => store.hear(rng, now, notice),
         }
     }
@@ -58,11 +71,14 @@ impl Process {
     /// What it has to say unasked. An owner begins its next transaction.
     pub fn tick(&mut self, now: Duration, may_begin: bool) -> Vec<Request> {
         match self {
-            Self::Owner(txn) if may_begin && *txn == TxnId::default() => {
+            Self::Owner(Owner { txn, .. }) if may_begin && *txn == TxnId::default() => {
                 txn.birth = HOSTS;
                 vec![Begin { tag: 1, timeout_ms: 500, age: None }.into()]
             }
-            Self::Owner(_) => Vec::new(),
+            Self::Owner(Owner { txn, secret }) => Vec::from_iter(secret.take().map(|secret| {
+                Recall { txn: *txn, secret: secret.to_vec().into(), has_receipt: secret[0] > 30 }
+                    .into()
+            })),
             Self::Store(store) => std::iter::from_fn(|| store.machine.poll_request(now)).collect(),
         }
     }
@@ -75,8 +91,16 @@ fn call(rng: &mut SmallRng, tag: u64, txn: TxnId, within: Option<u64>) -> Reques
     Call { tag, txn, host, service, payload: payload.into(), within }.into()
 }
 
-fn own(rng: &mut SmallRng, current: &mut TxnId, notice: Notice) -> Option<Request> {
+fn own(rng: &mut SmallRng, owner: &mut Owner, notice: Notice) -> Option<Request> {
+    let current = &mut owner.txn;
     match notice {
+        Notice::Issued(Issued { tag: HAND_OVER, token }) => {
+            return Some(TakeOver { tag: 1, token }.into());
+        }
+        Notice::Issued(issued) => {
+            owner.secret = Token::parse(&issued.token).map(|token| token.secret);
+            return None;
+        }
         Notice::Begun(begun) => *current = begun.txn,
         Notice::Finished(_) | Notice::Refused(_) => *current = TxnId::default(),
         _ => {}
@@ -85,7 +109,8 @@ fn own(rng: &mut SmallRng, current: &mut TxnId, notice: Notice) -> Option<Reques
     if txn.term == 0 {
         return None;
     }
-    Some(match rng.random_range(0..24) {
+    let secret = rng.random::<Secret>().to_vec().into();
+    Some(match rng.random_range(0..28) {
         0 => Cancel { txn: std::mem::take(current) }.into(),
         1 => AskOutcome { tag, txn: TxnId { birth: rng.random_range(0..HOSTS), ..txn } }.into(),
         2 => AskStatus { tag }.into(),
@@ -103,6 +128,9 @@ fn own(rng: &mut SmallRng, current: &mut TxnId, notice: Notice) -> Option<Reques
             Inspect { tag, host: rng.random_range(0..HOSTS), question }.into()
         }
         4..11 => Commit { tag, txn }.into(),
+        11 | 12 => Checkpoint { tag, txn, timeout_ms: 500 }.into(),
+        13 => HandOver { tag: HAND_OVER, txn, secret }.into(),
+        14 => Issue { tag: ISSUE, returned_tag: tag, txn, secret, within: None }.into(),
         _ => call(rng, tag, txn, None),
     })
 }
@@ -111,7 +139,9 @@ impl Store {
     fn hear(&mut self, rng: &mut SmallRng, now: Duration, notice: Notice) -> Option<Vec<Request>> {
         let mut requests = Vec::new();
         match &notice {
-            Notice::Welcome(_) => {}
+            Notice::Welcome(_)
+            | Notice::Finished(_)
+            | Notice::Refused(Refused { tag: REDEEM, .. }) => {}
             Notice::Returned(it) => requests
                 .push(Reply { call: it.tag, result: it.result.clone(), ..Reply::default() }.into()),
             notice => self.machine.handle_notice(notice).ok()?,

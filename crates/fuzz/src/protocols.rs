@@ -4,12 +4,15 @@ use std::{collections::BTreeMap, fmt::Debug};
 
 use amalgam_core::Input;
 use amalgam_wire::{
+    Token, TxnId,
+    fleet::{Action, Answer, Order, Refound},
     frame::Framed,
     local::{Notice, Request},
     peer::Message,
     replica::{Body, GroupMessage},
 };
 use bytes::BytesMut;
+use prost::encoding::decode_varint;
 use rand::{
     Rng,
     rngs::SmallRng,
@@ -35,7 +38,9 @@ fn read_all<T: Framed + PartialEq + Debug>(bytes: &[u8]) {
 #[test]
 fn frames() {
     fuzz(|rng| {
-        let mut samples = Vec::new();
+        let action = Some(Action::Refound(Refound { group: 1, members: vec![1, 2] }));
+        let answer = Answer { replicas: vec![Default::default()], ..Answer::default() };
+        let mut samples = vec![frame(&Order { action, ..Order::default() }), frame(&answer)];
         Cluster::new(rng.random()).work(20, &mut |input| {
             match input {
                 Input::Request(_, request) => samples.push(frame(request)),
@@ -50,6 +55,26 @@ fn frames() {
             read_all::<Request>(&stream);
             read_all::<Notice>(&stream);
             read_all::<Message>(&stream);
+            read_all::<Order>(&stream);
+            read_all::<Answer>(&stream);
+        }
+        10_000
+    });
+}
+
+/// They arrive in the headers of anybody's requests.
+#[test]
+fn tokens() {
+    fuzz(|rng| {
+        let txn = TxnId { birth: rng.random(), term: rng.random(), sequence: 7 };
+        let sample = Token { txn, issuer: 3, secret: rng.random() }.to_string().into_bytes();
+        for _ in 0..10_000 {
+            let bytes = mutate::bytes(rng, &sample, &sample);
+            if let Some(text) =
+                Token::parse(&String::from_utf8_lossy(&bytes)).map(|it| it.to_string())
+            {
+                assert_eq!(Token::parse(&text).unwrap().to_string(), text);
+            }
         }
         10_000
     });
@@ -58,7 +83,7 @@ fn frames() {
 /// Makes nonsense of the messages that pass, or of earlier ones.
 struct Forger {
     /// The latest of each kind, so that rare kinds get their share.
-    latest: BTreeMap<(u8, u8), Vec<u8>>,
+    latest: BTreeMap<(u64, u8), Vec<u8>>,
     rate: f64,
     forged: u64,
 }
@@ -74,7 +99,7 @@ impl Forger {
 
     fn forge<T: Framed>(&mut self, rng: &mut SmallRng, passing: &T, kind: u8) -> Option<T> {
         let passing = frame(passing).split_off(4);
-        self.latest.insert((passing[0], kind), passing.clone());
+        self.latest.insert((decode_varint(&mut &passing[..]).unwrap(), kind), passing.clone());
         if !rng.random_bool(self.rate) {
             return None;
         }

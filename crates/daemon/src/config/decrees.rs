@@ -48,6 +48,10 @@ fn changes_file(cluster_file: &Path) -> PathBuf {
     cluster_file.with_extension("changes")
 }
 
+pub(super) fn seal(body: &[u8]) -> Vec<u8> {
+    [FORMAT, &crc32c::crc32c(body).to_le_bytes(), body].concat()
+}
+
 impl Cluster {
     /// How many decrees it holds. That is also a clock: a decree's signer had fewer than its readers.
     pub fn changes(&self) -> u64 {
@@ -128,8 +132,7 @@ impl Cluster {
 
     pub(crate) fn save(&self, cluster_file: &Path) -> Result<()> {
         let body = self.beyond(&Held::default()).encode_to_vec();
-        let bytes = [FORMAT, &crc32c::crc32c(&body).to_le_bytes(), &body].concat();
-        durably::write(&changes_file(cluster_file), &bytes, durably::PUBLIC)
+        durably::write(&changes_file(cluster_file), &seal(&body), durably::PUBLIC)
     }
 
     pub(super) fn load_changes(&mut self, cluster_file: &Path) -> Result<()> {

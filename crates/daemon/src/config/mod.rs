@@ -4,6 +4,8 @@
 mod access;
 mod cluster;
 mod decrees;
+#[cfg(test)]
+mod fuzz;
 mod limits;
 mod settings;
 

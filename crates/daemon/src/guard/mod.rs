@@ -4,6 +4,8 @@
 //! comes next; these are lower, and hit whoever took too much. `docs/security.md` has the reasons.
 
 mod account;
+#[cfg(test)]
+mod fuzz;
 mod judge;
 #[cfg(test)]
 mod tests;

@@ -12,11 +12,11 @@ const POLICY: &str = r#"
     services = { billing = ["1001"] }
 "#;
 
-fn guard(limits: &str) -> Guard {
+pub fn guard(limits: &str) -> Guard {
     Guard::new(toml::from_str(POLICY).unwrap(), toml::from_str(limits).unwrap(), 4096)
 }
 
-fn peer(uid: u32, groups: &[u32]) -> Peer {
+pub fn peer(uid: u32, groups: &[u32]) -> Peer {
     Peer { pid: uid as i32, uid, groups: groups.into(), is_trusted: uid == 0 }
 }
 
