@@ -39,4 +39,21 @@
 | The recorder threw away answers that took over 1 s and kept asking, so once behind it learned no outcome until the load ended | 2,551 late decisions on 48 VMs | it keeps them, and asks no faster than they come ([far-behind.md](far-behind.md), as are those below) |
 | With round trips of over 100 ms the window shed nothing, and pings and inquiries took the CPU that decisions needed | 120 hosts on two cores | all three follow the round trip |
 | A full host refused a crowd that woke together, and then stood idle, so the last starved | seeds 5110 and 9341 | they wait to begin |
-| The simulated server forgot `keep_locks` after a read-only vote, so in a second round its store let go of a checkpoint's locks | seeds 24904 and 25243 | it passes it on in every round; real servers did (`sim/actors/server.rs`) |
+| The simulated server forgot `keep_locks` after a read-only vote, so in a second round its store let go of a checkpoint's locks | seeds 24904, 25243 and 222830 | it passes it on in every round; real servers did (`sim/actors/server.rs`) |
+| A host that had flapped through hundreds of terms kept 34 bytes for each, which outweighed all records on its disk | seed 105256 | a short term is saved as a list ([all-together.md](all-together.md), as is the next) |
+| A checkpoint that changed nothing wrote no decision, so a host that asked heard "aborted", and aborted the heir in a healthy cluster | seed 3011380 | every checkpoint writes one |
+| A PostgreSQL service that restarted after its vote and got a late call left the transaction prepared after an abort, and hung | an independent review | see [audit.md](audit.md) |
+| Any process could report waits for any transaction, and so have it aborted | reading | see [tokens.md](tokens.md) |
+
+## Told elsewhere
+Bugs that were found while a part was being built are with that part.
+
+| part | what found them |
+| --- | --- |
+| [changes of members](changing-members.md#what-the-simulator-found): a last resort announced before it was durable, a lost ticket, five stalls | reading, the simulator and a model |
+| [the map and the certificates](fleet-map.md#what-we-got-wrong): a flood that kept peers out, a move to a host that never started, messages from strangers | trying by hand, reading, and the links' fuzzer |
+| [the gate](gate-model.md) | its model |
+| [retries that passed every lane](gridlock.md) | runs with faults |
+| [a package whose removal left the daemon running](local-guard.md) | installing it |
+| [redo that rides the vote](redo-rides-the-vote.md#what-the-simulator-found), which was not kept | the simulator |
+| [replies to a transaction that can no longer commit](../docs/guarantees.md), which are **not fixed** | the audit |

@@ -76,5 +76,5 @@ Packets and fsyncs are the worst case: nothing shares them, no guardian rests ye
 polls that let a group fall silent.
 
 ## Not simulated
-Changes of membership, which do not exist yet; damaged messages, which TLS turns into lost links; waits of a server's own kind,
+Damaged messages, which TLS turns into lost links; waits of a server's own kind,
 which `amalgam sim-deadlock` has; and the processor, so that a host here is never overloaded by its own work.
