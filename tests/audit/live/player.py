@@ -99,11 +99,15 @@ class Player:
                     attempt["txn"] = str(tx.id)
                     for step in plan["steps"]:
                         if step["op"] == "checkpoint":
-                            attempt["commit_us"] = self.now()
-                            await tx.checkpoint()
-                            attempt.update(outcome="committed", end_us=self.now())
-                            heir = {"heir_of": name(attempt), "txn": str(tx.id), "begin_us": attempt["commit_us"]}
-                            attempt = self.begin(plan, attempt["try"] + 1, **heir)
+                            attempt["commit_us"], before = self.now(), tx.checkpoints
+                            try:
+                                await tx.checkpoint()
+                            finally:
+                                if tx.checkpoints > before:  # Then an abort is the heir's.
+                                    attempt.update(outcome="committed", end_us=self.now())
+                                    heir = {"heir_of": name(attempt), "begin_us": attempt["commit_us"]}
+                                    attempt = self.begin(plan, attempt["try"] + 1, **heir)
+                            attempt["txn"] = str(tx.id)
                         elif step["op"] == "hand_over":
                             token = await tx.hand_over()
                             await block.aclose()
