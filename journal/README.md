@@ -24,5 +24,5 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Testing.** [Every bug, and what found it](bugs.md) · [The simulator](simulator.md) · [Models](gate-model.md) ·
 [Planted bugs](planted-bugs.md) · [Fuzzing](fuzzing.md) · [Real faults](fault-injection.md) · [The driver](driver.md) ·
-[The checker](history-checker.md) · [The audit](audit.md) · [What the simulator cannot reach](second-attack.md) ·
+[The checker](history-checker.md) · [The audit](audit.md), and [its runs](audit-runs.md) · [What the simulator cannot reach](second-attack.md) ·
 [All features together](all-together.md) · [PostgreSQL as the peer](peer.md)

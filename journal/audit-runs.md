@@ -1,0 +1,78 @@
+# Every run of the independent check
+
+[The guarantees](../docs/guarantees.md) say what is checked, and [the audit's entry](audit.md) how. The oldest runs come first.
+
+## Its first runs
+All on one machine of 32 cores, with a load average of 25 to 340 from other work. **No run gave a wrong answer, lost a commit,
+decided late or had a false victim.** What did fail is here:
+
+| commit | seed | attempts | faults | broken |
+| --- | --- | --- | --- | --- |
+| `58cd8d0` | 1 | 334,233 | 265 | half of an honest convoy aborted after one waiter's deadline (fixed); 33 false `failure`s at 40 hosts; 8,945 `overload`s in `healthy_contention` |
+| with that fix | 1 | 360,089 | 331 | a cut let a call through to a paused host (the lab's bug, fixed); 7,478 `overload`s in `healthy_contention` |
+| `d6fd7db` | 1 | 361,642 | 341 | nothing |
+| `d6fd7db` | 2 | 365,711 | 348 | 5 false `failure`s in `birth_hosts_lost` |
+| `d6fd7db` | 3 | 361,381 | 333 | 144 false `failure`s in `knots`, where one host fell silent and was taken over |
+
+Two things are **not fixed**. False alarms were none in 500,000 transactions that met no other, but over all of the last
+three runs they were about 14 in 100,000 attempts, against a limit of 1. And `healthy_contention` has two states: it ran
+with no `overload` in the last three runs, but in the first two it jammed within half a second and lost over half its work.
+The busy machine is the likely cause of both. That has not been shown.
+
+The first run also reported a cycle that stood for 3 s. The rule was wrong: it took a nested call that had not been reached
+for a wait. It now counts one only if nothing else can have held the call up.
+
+| in those last three runs | measured | limit |
+| --- | --- | --- |
+| a birth host of 40 is killed, or loses power: its locks elsewhere are free | 34 to 37 ms | 500 ms |
+| the same, if it is paused or cut off, both ways or one | 207 to 224 ms | 500 ms |
+| the slowest of its callers has an answer | up to 837 ms | 1 s |
+| it commits again after its return | 41 to 483 ms | 2 s |
+| bystanders meanwhile, p99 in the worst second (2,000 a second in all) | 42, 46 and **404 ms** | 50 ms |
+| 2,220 built cycles of 2 to 9: victims, and p99 until one is told | 2,220; 8 to 73 ms | one each; 250 ms |
+
+## The check after the last fixes
+By somebody who wrote none of the system but the fix for `buried_cycles`. The machine was shared, with a load average of 3 to 43.
+**No run broke one of the five promises or had a false `failure`, but none passed whole.** No run was repeated on one commit.
+
+| commit | seed | attempts | faults | broken, all under `no_false_overload` |
+| --- | --- | --- | --- | --- |
+| `ed5f003` | 1 | 362,473 | 341 | 2 in `convoys_with_quitters`: deadlines of 20 ms, turned away from queues of 49 and 62 ms |
+| `ed5f003` | 2 | 368,257 | 348 | 3 of the same kind |
+| `a00166e` | 1 | 363,710 | 341 | the same 2 (fixed by the next commit) |
+| `ca7b574` | 1 | 362,401 | 341 | **10 in `healthy_contention`, not fixed**; the load average was 28 as it began, and the cause is not shown |
+
+Three times were missed. Cycles amid convoys took 388 to 552 ms at p99 in all four runs (250). Bystanders' worst second
+was 112 ms in the last run's `healthy`, and 64 ms in seed 2's `birth_hosts_lost` (50).
+
+| also run | commit | result |
+| --- | --- | --- |
+| `amalgam sim --seed 200000 --runs 30000` | `a00166e` | 3,488,583 transactions, 632,035 faults; **seed 220623 failed**, on the size of a disk at rest |
+| the same | `ca7b574` | 3,488,623 transactions, 632,036 faults; **failed: 220623 (Rest: after 14s, host 0 keeps 126976 bytes on its disk)** |
+| `FUZZ_INPUTS=1000000 cargo test -p amalgam-fuzz protocols` | about `a00166e` | all three targets pass |
+
+That was a bug in the cleaner, [since fixed](second-attack.md).
+A campaign of 100,000 seeds at `ed5f003` was stopped within a minute, for a newer commit.
+
+## Longer runs
+**A million seeds** (`amalgam sim --seed 1000000 --runs 1000000`, at `8b66355`, shared among 50 machines) gave no wrong
+answer, lost commit, late decision or false victim. These did fail:
+
+| seeds | what | now |
+| --- | --- | --- |
+| 1808022 | a cycle stood for over 3 s, through an orphan whose birth host was stuck at its gate | fixed, and among the tests |
+| 1223318, 1868118 | an idle host learned only at its next commit that it had been deposed in an earlier fault, and aborted it as `failure` | [fixed](second-attack.md), and among the tests |
+| 29, such as 1362834 | a disk at rest held more than the judge's bound, 35 to 100 KB in all | the cleaner is fixed, and the bound is unchanged |
+
+Seed 1939425 takes four minutes, and passes.
+
+**Chaos** (`amalgam chaos --hosts 40 --rate 1000 --seconds 90`, seeds 1000 to 1049, at `8b66355`): 75 minutes in all, with
+10,058 faults and 4 million commits, and no violation. The checker could not judge 102 decisions that took over 5 s while a
+majority may have been out of reach. The longest single runs were three of 200 s.
+
+**Real machines** (16 hosts on 8 VMs, 1,200 a second for 150 s, at `6e77ea9`): power loss on one and on all, a partition both
+ways and one way, a pause, a slow disk, clocks set forward and back by hours, and a machine destroyed and replaced by an
+empty one. The history of 524,079 attempts passed every rule.
+
+**Short of CPU, the times did not hold**, and [now hold up to a point](../docs/guarantees.md#what-the-times-assume-of-the-machine). With 1,000 hosts on one machine that other work kept busy, one run had 93 decisions
+later than 5 s and a cycle that stood for over 3 s ([the journal](first-contact.md)). No answer was wrong.
