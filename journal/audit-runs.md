@@ -54,6 +54,26 @@ was 112 ms in the last run's `healthy`, and 64 ms in seed 2's `birth_hosts_lost`
 That was a bug in the cleaner, [since fixed](second-attack.md).
 A campaign of 100,000 seeds at `ed5f003` was stopped within a minute, for a newer commit.
 
+## With fleet changes, tokens, checkpoints and PostgreSQL
+By somebody who wrote none of the system. The machine had 32 cores and was shared. "The new six" are the five live scenarios and
+`guardians_move_in_a_storm`. The first rows are from while they were being written.
+
+| commit | seed | scenarios | load average | broken |
+| --- | --- | --- | --- | --- |
+| about `9667a75` | 1 | the new six | 31 to 39 | 33 doubled updates in PostgreSQL: [the audit's own service](audit.md#beyond-traces) |
+| about `ae5764e` | 1 | five of them | 14 to 22 | nothing |
+| `fa4d174` | 1 | all, but not yet aimed at doomed readers: 417,123 attempts, 462 faults | 7 to 48 | nothing |
+| `fa4d174` | 1 | `machines_are_replaced`, now with silent peers | 8 | **12 stale answers from an old copy** |
+| `1adab42` | 1 | `forgotten_locks`, `hail` | 11 to 13 | nothing |
+| about `b042343` | 1 | `doomed_readers`, in three ever sharper forms | 40 to 49 | **1, 1 and 18 of 480 saw a mix** |
+| about `ae8ad62` | 1 | `postgres_under_kills`, `mixed_cycles` | 52 | nothing |
+| `8d8c47b` | 1 | all: 422,584 attempts, 483 faults | 40 to 68 | **11 mixes**; 3,577 `overload`s in `healthy_contention`; in `storm_40`, 2 false `failure`s and a fault 45 ms late |
+| `8d8c47b` | 2 | the new six | 44 to 51 | **20 stale answers**; a checkpoint that the recorder took for aborted |
+| `8d8c47b` | 3 | the new six | 48 to 56 | **6 stale answers** |
+
+A history merged from two shares (8 hosts, 8,000 a second amid 3,000 waits, one kill, load average 48) had collapsed, with 900,681
+`overload`s in 1,046,703 attempts. It kept the five promises, and had 18,049 false `failure`s.
+
 ## Longer runs
 **A million seeds** (`amalgam sim --seed 1000000 --runs 1000000`, at `8b66355`, shared among 50 machines) gave no wrong
 answer, lost commit, late decision or false victim. These did fail:

@@ -36,6 +36,34 @@ commit, so that scenario passes without a gate. With three replicas it does not.
 Two rules proved too much at first. One took every listed nested op for a wait. The other timed an `unknown` commit to when
 its owner gave up, and so found it faster than the disk. [The guarantees](../docs/guarantees.md) have the runs.
 
+## Beyond traces
+A trace cannot say "over HTTP", "checkpoint" or "remove this host", and `amalgam orders` judges itself. We could have written a checker
+for each feature. Instead a driver in Python, `tests/audit/live`, plays the same traffic and writes the same history, so the old rules
+judge the new paths: a request that ran twice is just a value that does not add up. The price is about 200 transactions a second, so a
+slow pace of forces holds commits open for the faults to hit. One more scenario moves guardians under `replay`, at 1,000 a second.
+
+| planted | caught in |
+| --- | --- |
+| `no-receipt`, `token-twice` | `python_under_kills` |
+| `any-secret` | not while forgeries changed only a token's end, and nobody counted them; then in `python_under_kills` |
+| `presume-abort` | each of the three live scenarios that were tried |
+| `old-copy-votes` | `machines_are_replaced` |
+| `handover-ends-nothing` | `guardians_move_in_a_storm`, but not `fleet_grows_and_shrinks` |
+| `heir-before-bequest`, `late-replica-vouches`, `entries-outlive-their-epoch` | **not caught** |
+| a checkpoint that is a commit and a new begin | `heirs_keep_locks` |
+| a `drain` that does nothing | `closed_hosts_stay_closed` |
+| a service that rolls back what PostgreSQL has prepared | `postgres_under_kills` |
+| plain reads that bypass the adapter | `reads_are_fresh`, 101 and 56 times in its two scenarios |
+
+**Two things were found**, both in what a transaction reads before it aborts: [a mix, and an old copy's state](../docs/guarantees.md#not-kept-what-a-doomed-transaction-reads).
+Random storms showed neither. The old copy stopped within moments until we silenced its peers too. We first blamed the mix on a
+stalled daemon, but it comes from cuts. As far as we can reason, a cure needs leases, and so clocks, or a round trip at every call.
+
+**Three times the audit's own clients were wrong**, each in a way that a user could be:
+- Its SQL service read a row `FOR UPDATE` and then wrote it. Two parallel calls of one transaction share that lock, and interleave.
+- It retried a 409. But a handler that rejects leaves what its own calls did in the transaction. It now retries only without a receipt.
+- It took an `Aborted` from `checkpoint` to mean that nothing remained. `tx.checkpoints` tells, and was right in 25 aimed kills of 25.
+
 ## Tests that were changed, and a second opinion
 Each of these was changed by its own author after it failed. Somebody who had written none of them then read the change.
 The verdicts are reasoned unless they give a number. Where the first version was never committed, only its description
