@@ -6,7 +6,7 @@
 //!
 //! ```no_run
 //! # async fn example() -> amalgam::Result<()> {
-//! let host = amalgam::Host::connect("amalgam.sock").await?;
+//! let host = amalgam::Host::connect("/run/amalgam/socket").await?;
 //! host.transact(|txn| async move {
 //!     txn.call(1, "inventory", "take tea 3").await?;
 //!     txn.call(2, "inventory", "add tea 3").await
