@@ -62,6 +62,10 @@ On another machine, at 3,000 a second. The three builds ran side by side.
 We pay the build time, since the release build is what gets measured and run. While working on the code, set
 `CARGO_PROFILE_RELEASE_LTO=thin` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`.
 
+A newcomer should not pay it. On two cores the README's demo took 8.8 minutes to appear, over half of them in the last crate, on one core.
+We guessed that LTO was the cost, but without it the build takes as much CPU (10.8 core-minutes against 11.2) and only spreads better.
+Optimising less is what helps: the profile `quick` takes 6.4. So the demo uses that, and `--release` still means the measured build.
+
 ## A second thread for local writes
 A saturated daemon spends a fifth of its time waking its services and owners. So we gave it a *courier* (`4273263`): a turn
 with four or more local sockets to write to hands them to a thread, and goes on. It lost, and is removed.
