@@ -77,7 +77,12 @@ fn encode_term(term: u64, sequences: &RoaringTreemap) -> CommittedImage {
 
 fn decode_term(image: CommittedImage) -> Option<(u64, RoaringTreemap)> {
     let sequences = match image.sequences {
-        Some(bytes) => RoaringTreemap::deserialize_from(&bytes[..]).ok()?,
+        Some(bytes) => {
+            // The library keeps a part without members, and then takes equal sets for different.
+            let read = RoaringTreemap::deserialize_from(&bytes[..]).ok()?;
+            let parts = read.bitmaps().filter(|(_, part)| !part.is_empty());
+            RoaringTreemap::from_bitmaps(parts.map(|(high, part)| (high, part.clone())))
+        }
         None => image.listed.into_iter().collect(),
     };
     Some((image.term, sequences))
