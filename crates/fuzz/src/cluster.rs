@@ -10,7 +10,7 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     HostId, VERSION,
-    local::{Hello, Issued, Notice, Redeem},
+    local::{Hello, Issued, Notice, Redeem, TakeOver},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -42,6 +42,10 @@ pub struct Cluster {
     pub hosts: Vec<Option<Host>>,
     /// Why hosts have stopped.
     pub stops: Vec<Fatal>,
+    /// A forged roster may name hosts beyond the map, as a true one does before the map has spread.
+    pub hears_of_strangers: bool,
+    /// Every token so far, with its issuer.
+    tokens: Vec<(HostId, String)>,
     /// By host and place, with their connections.
     processes: BTreeMap<(HostId, usize), (SessionId, Process)>,
     last_session: u64,
@@ -65,6 +69,8 @@ impl Cluster {
             disks,
             hosts: (0..HOSTS).map(|_| None).collect(),
             stops: Vec::new(),
+            hears_of_strangers: false,
+            tokens: Vec::new(),
             processes: BTreeMap::new(),
             last_session: 0,
             inputs: VecDeque::new(),
@@ -98,10 +104,22 @@ impl Cluster {
             self.inputs.push_back((host, Input::Disconnected(session)));
         }
         (0..1000).any(|_| {
+            self.claim_offers();
             self.tick(false, &mut |_| None);
             let is_idle = |host: &Host| host.status().open && host.status().transactions == 0;
             self.hosts.iter().all(|host| host.as_ref().is_some_and(is_idle))
         })
+    }
+
+    /// What was handed over outlives its owner, so somebody takes it over and ends too.
+    fn claim_offers(&mut self) {
+        for (host, token) in std::mem::take(&mut self.tokens) {
+            self.last_session += 1;
+            let session = SessionId(self.last_session);
+            let requests = [Hello { version: VERSION }.into(), TakeOver { tag: 1, token }.into()];
+            self.inputs.extend(requests.map(|it| (host, Input::Request(session, it))));
+            self.inputs.push_back((host, Input::Disconnected(session)));
+        }
     }
 
     pub fn tick(&mut self, may_begin: bool, meddle: Meddler) {
@@ -175,6 +193,9 @@ impl Cluster {
 
     fn carry_out(&mut self, host: HostId, output: Output) {
         match output {
+            Output::Message(to, _) if to >= HOSTS && self.hears_of_strangers => {
+                self.inputs.push_back((host, Input::LinkLost(to)));
+            }
             Output::Message(to, message) => {
                 assert!(to < HOSTS && to != host, "host {host} sends to host {to}");
                 self.inputs.push_back((to, Input::Message(host, message)));
@@ -184,8 +205,11 @@ impl Cluster {
                 self.inputs.push_back((host, Input::Disk(reply)));
             }
             Output::Notice(to, notice) => {
-                if let Notice::Issued(Issued { tag: ISSUE, token }) = &notice {
-                    self.carry(token.clone());
+                if let Notice::Issued(Issued { tag, token }) = &notice {
+                    self.tokens.push((host, token.clone()));
+                    if *tag == ISSUE {
+                        self.carry(token.clone());
+                    }
                 }
                 let mut processes = self.processes.values_mut();
                 let Some((_, process)) = processes.find(|(session, _)| *session == to) else {

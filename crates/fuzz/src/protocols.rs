@@ -137,6 +137,7 @@ fn local_requests() {
 fn peer_messages() {
     fuzz(|rng| {
         let (mut cluster, mut forger) = (Cluster::new(rng.random()), Forger::new(rng));
+        cluster.hears_of_strangers = true;
         // Lies about the log soon end all other traffic, so a round starts them late, and may
         // keep them to one kind of message.
         let (mut spared, only) = (rng.random_range(0..5000), rng.random_range(0..32));
