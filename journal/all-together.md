@@ -1,7 +1,7 @@
 # The simulator on all features together
 
 Tokens, checkpoints, changes of members and the guard were built side by side. That left two seeds that nobody had explained,
-and a fresh campaign found a third. No judge was changed for any of them.
+and fresh campaigns found two more. Only the last changed a judge.
 
 ## Seed 222830: no order fits two checkpoints
 This one could have been a wrong answer. In the trace a store is asked twice to vote and keep its locks, and at the second ballot
@@ -32,3 +32,25 @@ heard it aborted the heir. A lost `Commit` did the same. No answer was wrong, bu
 | a reader with an heir ignores "aborted" | then nothing tells it of a real abort |
 | the root answers from the heir that it still has | not once the heir is over, and guardians cannot |
 | **every checkpoint writes its decision** | one force more for a checkpoint that only read, and `outcome` tells how far the work got, as the guide says |
+
+## Seed 3114813: a group that stays at its gate
+The next campaign found this one, and here the simulator was corrected. A ward proposed a handover and was removed. While that
+waited, the newcomer was wiped. It then knew of no duty, looked well, and so the simulator went on to wipe a guardian too. The next
+epoch began with a dead ward, two lost disks and one good one, and stalled. No answer was wrong.
+
+No rule can open that gate. The ward and the two forgotten runs are a majority of the new epoch, and for all that the others know
+they have committed something. The fault model already counted such a newcomer as a lost disk, but the simulator did not, and the
+model spoke of the stall only for three replicas. Now the run owes safety alone, as after any two lost disks, if the newcomer and
+another member were both spoilt between its last `Ready` and the new roster, and fewer than two living members are left. No fault is withheld
+for this. An operator should not restore or replace a disk until `amalgam fleet show` passes for the whole fleet.
+
+## Fuzzing the new messages
+The fuzzer's cluster now has tokens, checkpoints, hand-overs and moves of guardians. [fuzzing.md](fuzzing.md) has the figures. It raised three alarms.
+
+| alarm | |
+| --- | --- |
+| a ledger read back unequal | a senseless bitmap with an empty part, which the new lists did not preserve. Such parts are now dropped as they are read |
+| hosts did not come to rest | a transaction with a forged, long timeout had been handed over, and rightly outlived its owner. The cluster now takes over every token at the end, and still allows nothing to be left |
+| a host sent to one beyond the map | after a forged roster. A true roster may name such a host too, and the daemon answers with a lost link. So does the cluster now, in that target alone |
+
+Two planted bugs no longer compiled, which `scripts/plant-bugs --check` cannot see.

@@ -1,6 +1,6 @@
 //! The operator, who changes the fleet at the worst moments, and the judge of the rosters that result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_core::{Input, Placement, Site, State, Time};
 use amalgam_wire::{HostId, replica::Roster};
@@ -25,6 +25,14 @@ pub struct Fleet {
     /// A host is being added, and is not yet known everywhere.
     is_growing: bool,
     added: Vec<HostId>,
+    /// For each apprentice's ticket, the hosts whose disks were spoilt since it last said that it was ready.
+    spoilt_since: BTreeMap<u64, BTreeSet<HostId>>,
+}
+
+impl Fleet {
+    pub fn note_spoilt(&mut self, host: HostId) {
+        self.spoilt_since.values_mut().for_each(|hosts| _ = hosts.insert(host));
+    }
 }
 
 impl World {
@@ -111,10 +119,28 @@ impl World {
             let mut earlier = self.nemesis.fleet.rosters.range((group, 0)..(group, epoch));
             let rejoins = earlier.any(|(_, it)| it.members.contains(&newcomer));
             self.count("sim_guardians_rejoined", rejoins.into());
+            self.count_losses(roster, newcomer);
         }
         self.nemesis.fleet.rosters.insert((group, epoch), roster.clone());
         // Who is in reach of a majority has changed.
         self.nemesis.struck_at = self.now();
+    }
+
+    pub fn note_ready(&mut self, ticket: u64) {
+        self.nemesis.fleet.spoilt_since.insert(ticket, BTreeSet::new());
+    }
+
+    /// A newcomer that lost its copy looks well until it is seated, so another disk may have been
+    /// spoilt meanwhile. Those are two at once, and the gate needs two that are left.
+    fn count_losses(&mut self, roster: &Roster, newcomer: HostId) {
+        let spoilt = self.nemesis.fleet.spoilt_since.remove(&roster.ticket).unwrap_or_default();
+        let (lost, others): (Vec<HostId>, Vec<_>) =
+            roster.members.iter().partition(|host| spoilt.contains(host));
+        let left = others.iter().filter(|&&host| !self.is_removed(host)).count();
+        if lost.contains(&newcomer) && lost.len() > 1 && left < 2 {
+            self.count("sim_moves_with_two_lost_disks", 1);
+            self.nemesis.may_stall = true;
+        }
     }
 
     /// What an operator checks before another disk may fail: the host knows every roster, and has

@@ -161,6 +161,12 @@ impl World {
                 _,
                 Message::Replica(GroupMessage { body: Some(Body::Roster(it)), .. }),
             ) => self.judge_roster(it),
+            Output::Message(
+                _,
+                Message::Replica(GroupMessage { body: Some(Body::Ready(it)), .. }),
+            ) => {
+                self.note_ready(it.ticket);
+            }
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
             }
