@@ -70,6 +70,9 @@ By somebody who wrote none of the system. The machine had 32 cores and was share
 | `8d8c47b` | 1 | all: 422,584 attempts, 483 faults | 40 to 68 | **11 mixes**; 3,577 `overload`s in `healthy_contention`; in `storm_40`, 2 false `failure`s and a fault 45 ms late |
 | `8d8c47b` | 2 | the new six | 44 to 51 | **20 stale answers**; a checkpoint that the recorder took for aborted |
 | `8d8c47b` | 3 | the new six | 48 to 56 | **6 stale answers** |
+| `4bbd890` | 2 | all: 425,259 attempts, 489 faults | 48 to 81 | **11 mixes**; 781 `overload`s in `healthy_contention` |
+
+The old copy is a race, which both of the last two full runs missed.
 
 A history merged from two shares (8 hosts, 8,000 a second amid 3,000 waits, one kill, load average 48) had collapsed, with 900,681
 `overload`s in 1,046,703 attempts. It kept the five promises, and had 18,049 false `failure`s.
