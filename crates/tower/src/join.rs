@@ -75,7 +75,9 @@ where
         let spare = self.clone();
         let Self { mut inner, door } = std::mem::replace(self, spare);
         let (respond, mut responded) = oneshot::channel();
+        let (start, mut started) = oneshot::channel();
         let handle = move |txn: T| async move {
+            _ = start.send(());
             request.extensions_mut().insert(txn);
             // A panic would otherwise end the task that all handlers share.
             let response = AssertUnwindSafe(async move { inner.call(request).await });
@@ -89,6 +91,11 @@ where
             let entered = door.enter(token.to_str().unwrap_or_default(), handle).await;
             match responded.try_recv() {
                 Ok(Some(response)) => response.map(|response| with_receipt(response, token)),
+                // It broke off, so the transaction aborts. Without a receipt the caller would race
+                // that abort with one for a lost response, and might retry what was vetoed.
+                _ if started.try_recv() == Ok(Some(())) => {
+                    Ok(with_receipt(bare(StatusCode::SERVICE_UNAVAILABLE), token))
+                }
                 _ if matches!(entered, Err(Error::Refused(_))) => Ok(bare(StatusCode::FORBIDDEN)),
                 _ => Ok(bare(StatusCode::SERVICE_UNAVAILABLE)),
             }

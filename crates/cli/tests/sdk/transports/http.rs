@@ -94,6 +94,21 @@ async fn a_rejection_lets_the_transaction_go_on_and_a_broken_handler_aborts_it()
 }
 
 #[tokio::test]
+async fn the_answer_to_a_panic_has_a_receipt_so_that_the_veto_is_not_taken_for_a_loss() {
+    let fleet = stocked().await;
+    let shop = Site::shop(&fleet, 1).await;
+    let (txn, url) = (fleet.hosts[0].begin().await.unwrap(), shop.at("panic"));
+    let (tell, told) = tokio::sync::oneshot::channel();
+    // In a task of its own, since the abort would drop the request.
+    let request = |token: String| {
+        tokio::spawn(async move { _ = tell.send((send(&url, &token).await.unwrap(), token)) })
+    };
+    assert_eq!(txn.carry(request, |_, _| true).await.unwrap_err().reason(), Some(Reason::Vetoed));
+    let (response, token) = told.await.unwrap();
+    assert_eq!(response.headers()[RECEIPT_HEADER], token);
+}
+
+#[tokio::test]
 async fn a_lost_response_aborts_even_if_a_proxy_has_tried_again() {
     let fleet = Fleet::start(&[]).await;
     let (one, other) = (Site::accounts(&fleet, 1).await, Site::accounts(&fleet, 2).await);
