@@ -29,8 +29,10 @@ struct Watched {
 impl Watched {
     fn start(cluster: &Fixture, pipe_is_full: bool) -> Self {
         let _for_good = cluster.apply(Fault::KillManager, &[0]).unwrap();
-        // The lock is free once the kill has taken effect.
-        fs::File::open(cluster.layout().log(0)).unwrap().lock().unwrap();
+        // The lock is free once the kill has taken effect. Closing would not release it at once,
+        // if another test is just starting a child, which holds copies of our files until its exec.
+        let log = fs::File::open(cluster.layout().log(0)).unwrap();
+        log.lock().and_then(|()| log.unlock()).unwrap();
         let (address, config) =
             (setup::loopback_sites(1).unwrap()[0].address, cluster.layout().config(0));
         let text = fs::read_to_string(&config).unwrap();

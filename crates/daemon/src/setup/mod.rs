@@ -13,7 +13,7 @@ mod placement;
 
 use std::{
     fs::{self, File},
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     thread,
 };
@@ -24,6 +24,7 @@ use anyhow::{Context, Result, ensure};
 pub(crate) use authority::Authority;
 pub use authority::VALID_DAYS_DEFAULT;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use socket2::{Domain, Socket, Type};
 
 use crate::{
     Cluster, Files, Member, Settings, certificate, clock,
@@ -97,12 +98,18 @@ pub fn loopback_sites(hosts: u32) -> Result<Vec<Site>> {
     let ip = Ipv4Addr::from(random.random_range(0x7f01_0000..0x7fff_0000_u32));
     let sites: Vec<Site> = (20_000..32_768)
         .map(|port| SocketAddr::from((ip, port)))
-        .filter(|address| TcpListener::bind(address).is_ok())
+        .filter(|address| is_free(*address))
         .zip(0..hosts)
         .map(|(address, host)| Site { address, failure_domain: host_name(host), edge: false })
         .collect();
     ensure!(sites.len() == hosts as usize, "there are not {hosts} free ports on {ip}");
     Ok(sites)
+}
+
+/// Does not listen: a child that another thread is just starting would keep the port for a moment.
+fn is_free(address: SocketAddr) -> bool {
+    let bind = |socket: Socket| socket.set_reuse_address(true).and(socket.bind(&address.into()));
+    Socket::new(Domain::IPV4, Type::STREAM, None).and_then(bind).is_ok()
 }
 
 /// Makes a cluster with a host at each site.
