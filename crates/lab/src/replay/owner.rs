@@ -78,7 +78,9 @@ impl<'a> Owner<'a> {
             Err(Error::Unknown(txn)) => {
                 attempt.outcome = Outcome::Unknown;
                 let Worker { informants, run, .. } = self.worker;
-                attempt.resolved = Box::pin(informants.resolve(txn, || run.is_past_hope())).await;
+                let asked_at = clock.instant(attempt.end_us);
+                let resolved = informants.resolve(txn, || run.is_past_hope(asked_at));
+                attempt.resolved = Box::pin(resolved).await;
                 attempt.resolved_us = attempt.resolved.map(|_| clock.now_us());
             }
             Err(error) => {

@@ -58,9 +58,11 @@ impl Run {
         error.and_then(|mut error| error.take()).map_or(Ok(()), Err)
     }
 
-    /// Whether to stop waiting for outcomes.
-    pub fn is_past_hope(&self) -> bool {
-        self.is_stopped() || self.healed_at.get().is_some_and(|at| at.elapsed() > RECOVERY_PATIENCE)
+    /// Whether to stop waiting for an outcome. The run's own faults may have ended long before it was
+    /// first asked for.
+    pub fn is_past_hope(&self, asked_at: Instant) -> bool {
+        let is_long_ago = |&healed_at| asked_at.max(healed_at).elapsed() > RECOVERY_PATIENCE;
+        self.is_stopped() || self.healed_at.get().is_some_and(is_long_ago)
     }
 
     /// False if the run was stopped first.
@@ -80,5 +82,20 @@ impl Run {
             thread::sleep(GLANCE);
         }
         !self.is_stopped()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outcome_is_waited_for_however_long_ago_the_last_fault_was() {
+        let now = Instant::now();
+        let (run, long_ago) = (Run::new(Clock { zero: now }), now - 2 * RECOVERY_PATIENCE);
+        assert!(!run.is_past_hope(long_ago), "a fault may still be on");
+        run.healed_at.set(long_ago).unwrap();
+        assert!(!run.is_past_hope(now));
+        assert!(run.is_past_hope(long_ago));
     }
 }
