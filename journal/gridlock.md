@@ -30,6 +30,10 @@ Sparing none whenever a host is wary would let one failure anywhere break up an 
 *jammed* (`core/txn/alarm.rs`). Its price: a convoy that gathers during a real jam is turned away too, and if its callers
 are an eighth of that host's work, that lasts until they pause for a quarter of a second.
 
+On 103 such VMs, 94% then committed with only three retries. But at 392 hosts the price showed too: 3,783 members of convoys of
+20,000 aborted, we think for this reason. With a limit of three tenths for an eighth the model still recovers (1,173 never commit), but at 1.4 ms
+each way aborts twice as many tries. Better, and not built: a refusal that only the jam caused should not count towards it.
+
 ## The return of a host that lost power
 This was [left open](retries.md): at 400 hosts, bystanders' p99 after the return was 118, 4,310 and 3,402 ms. An owner
 whose first try found no daemon has no age, so its retry looked like a first try and passed every lane. The returning
