@@ -10,42 +10,58 @@ A campaign that finds nothing says little until it has been shown to find someth
 | a mutation tool | thousands of mutants at a minute each, few of them mistakes that a designer would make |
 | **a line to find, and its replacement** | of the first 22, one went stale when the commit path was rewritten for speed |
 
-The test command checks that each still fits the code (`--check`). A full run tries the 2,000 seeds of `cargo test` first, and the
-other tests only if those pass. That takes about 10 minutes on 8 cores; with every test for every bug it was over a minute each.
-These are all 31, at `d8b84a9`:
+The test command checks that each still fits the code (`--check`), though not that it compiles. A full run tries the 2,000 seeds of `cargo test` first, and the
+other tests only if those pass. That takes about 10 minutes on 12 cores, in three shares; with every test for every bug it was over a minute each.
+These are all 46, a third of them at `c3c575b` and the rest at `3100e43`:
 
 | planted bug | caught by |
 | --- | --- |
-| The owner hears "committed" before the decision is forced | Answers, seed 9 |
-| A host votes before its promise is forced | Durability, seed 5 |
-| A guardian acknowledges entries before its fsync | Durability, seed 419 |
-| A replica skips the restart gate | Rest, seed 4 |
-| The gate hears one replica too few | Conduct, seed 160 |
-| A half rebuilt replica's word counts at another's gate | Answers, seed 441 |
+| The owner hears "committed" before the decision is forced | Answers, seed 4 |
+| A host votes before its promise is forced | Durability, seed 13 |
+| A guardian acknowledges entries before its fsync | Durability, seed 535 |
+| A replica skips the restart gate | Durability, seed 15 |
+| The gate hears one replica too few | Conduct, seed 2 |
+| A half rebuilt replica's word counts at another's gate | Conduct, seed 6 |
 | A leader keeps counting what a restarted replica had acknowledged | `a_forgotten_acknowledgement_does_not_count_whether_it_came_early_or_comes_late` |
-| A decision counts in a later term than its id's | Atomicity, seed 274 |
-| A decision is forgotten while a host is in doubt about it | Atomicity, seed 217 |
-| A prepared branch presumes abort when its birth host is down | Atomicity, seed 5 |
-| A restarted store answers without retaking its in-doubt locks | Durability, seed 10 |
-| The decision of a volatile transaction is not logged | Answers, seed 4 |
-| A victim is aborted without confirming its cycle | Victims, seed 117 |
-| No sweep looks for the cycles that the quick searches missed | BrokenInTime, seed 240 |
-| A vote that forces nothing is not confirmed by the group | Serializability, seed 159 |
-| A guardian vouches for a copy that it knows to be replaced | a rare path is never reached |
-| A superior says that it asks the witnesses, and does not wait for them | Serializability, seed 583 |
-| One witness too few is heard | `an_old_copy_is_refused_at_once_and_stops` |
+| A decision counts in a later term than its id's | Atomicity, seed 33 |
+| A decision is forgotten while a host is in doubt about it | Atomicity, seed 1215 |
+| A prepared branch presumes abort when its birth host is down | Atomicity, seed 4 |
+| A restarted store answers without retaking its in-doubt locks | Durability, seed 35 |
+| The decision of a volatile transaction is not logged | Answers, seed 2 |
+| A victim is aborted without confirming its cycle | Victims, seed 1042 |
+| No sweep looks for the cycles that the quick searches missed | BrokenInTime, seed 837 |
+| A vote that forces nothing is not confirmed by the group | Serializability, seed 264 |
+| A guardian vouches for a copy that it knows to be replaced | Serializability, seed 556 |
+| A superior says that it asks the witnesses, and does not wait for them | Serializability, seed 159 |
+| One witness too few is heard | `a_readers_host_asks_its_own_group_only_if_it_has_no_guardians` |
 | A host takes every recoverable offer for one without read locks | `an_old_copy_is_refused_at_once_and_stops` |
-| A host votes while its early force is still under way | Durability, seed 13 |
+| A host votes while its early force is still under way | Durability, seed 141 |
 | A call reaches a server ahead of the ends that were waiting for it | `an_end_waits_for_the_next_call_but_no_call_waits_for_it` |
 | A store claims that its read locks would come back after a crash | `an_offer_says_that_its_locks_are_logged_only_if_it_wrote_every_key_that_it_locked` |
-| A host that lost its branch and was called again commits the later half | Durability, seed 194 |
-| A repeated call runs again | Atomicity, seed 0 |
-| A late call may take a new lock after readers have let go | Serializability, seed 251 |
-| A checkpoint moves the tail past redo that is still in doubt | Durability, seed 5 |
-| Records that Raft dropped are not proposed again | Rest, seed 8 |
-| Guardians never take over | DecidedInTime, seed 1 |
-| A failed fsync is taken for a success | Conduct, seed 746 |
+| A pressed host commits on the word of half of the replicas | `two_replicas_are_not_enough_however_often_they_say_so` |
+| A replica tells a pressed host of a decision that is not yet on its disk | Answers, seed 1712 |
+| A guardian tells a pressed host of a decision that never reached it | Answers, seed 1466 |
+| A host that lost its branch and was called again commits the later half | Atomicity, seed 189 |
+| A repeated call runs again | Atomicity, seed 8 |
+| A late call may take a new lock after readers have let go | Serializability, seed 43 |
+| A checkpoint moves the tail past redo that is still in doubt | Durability, seed 3 |
+| Records that Raft dropped are not proposed again | Rest, seed 27 |
+| Guardians never take over | DecidedInTime, seed 11 |
+| A failed fsync is taken for a success | Conduct, seed 161 |
 | Guardians do not tell an idle ward of a later term | `an_idle_ward_learns_that_it_was_deposed_although_its_guardians_have_restarted_since` |
+| A token is good more than once | Conduct, seed 0 |
+| A token's secret is checked only in part | Conduct, seed 5 |
+| A transaction goes on after the response to a redeemed token was lost | Atomicity, seed 4 |
+| A checkpoint lets go of its locks | Serializability, seed 14 |
+| A reader that is asked to vote for a checkpoint lets go | Serializability, seed 40 |
+| A host that has missed a checkpoint's commit serves its heir | DecidedInTime, seed 5 |
+| The ward writes on after it has proposed a handover | Atomicity, seed 603 |
+| A member that finds no replica of its own takes itself for a new one | Conduct, seed 176 |
+| Recovery keeps the entries that a replica gave up when it entered an epoch | Conduct, seed 91 |
+| A replica that holds a handover vouches for its ward, and counts as a good disk | `a_guardian_that_holds_a_handover_vouches_for_nobody` |
+| A removed host's group is dissolved while somebody is in doubt about its commit | `a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes` |
+| A guardian that has lost its seat keeps its replica | Rest, seed 2 |
+| A checkpoint that changed nothing writes no decision | `a_checkpoint_that_changed_nothing_keeps_its_heir_when_a_host_has_to_ask_for_the_outcome` |
 
 None survived. In the first run one did, the store's claim about its read locks, and got the test that now catches it.
 
