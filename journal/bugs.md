@@ -41,9 +41,12 @@
 | With round trips of over 100 ms the window shed nothing, and pings and inquiries took the CPU that decisions needed | 120 hosts on two cores | all three follow the round trip |
 | A full host refused a crowd that woke together, and then stood idle, so the last starved | seeds 5110 and 9341 | they wait to begin |
 | The simulated server forgot `keep_locks` after a read-only vote, so in a second round its store let go of a checkpoint's locks | seeds 24904, 25243 and 222830 | it passes it on in every round; real servers did (`sim/actors/server.rs`) |
-| A host that had flapped through hundreds of terms kept 34 bytes for each, which outweighed all records on its disk | seed 105256 | a short term is saved as a list ([all-together.md](all-together.md), as is the next) |
+| A host that had flapped through hundreds of terms kept 34 bytes for each, which outweighed all records on its disk | seed 105256 | a short term is saved as a list ([all-together.md](all-together.md), as are the next three) |
 | A checkpoint that changed nothing wrote no decision, so a host that asked heard "aborted", and aborted the heir in a healthy cluster | seed 3011380 | every checkpoint writes one |
+| A senseless ledger image with an empty part in a bitmap read back unequal, once short terms were lists | fuzzing ledger images | such parts are dropped |
+| The simulator did not count a newcomer that had lost its copy as a lost disk, and blamed a group for a stall that safety demands | seed 3114813 | it does, and the fault model names the case |
 | A PostgreSQL service that restarted after its vote and got a late call left the transaction prepared after an abort, and hung | an independent review | see [audit.md](audit.md) |
+| An HTTP handler that panicked gave no receipt, so its veto was sometimes taken for a failure and retried | a test that failed now and then | it gives one (`tower/src/join.rs`) |
 | Any process could report waits for any transaction, and so have it aborted | reading | see [tokens.md](tokens.md) |
 | An HTTP handler's panic was answered without a receipt, so its veto raced the abort for a lost response. When that won, the owner heard `failure`, and retried | `sdk/transports/http.rs`, in 2 of 6 runs on a busy machine | whatever has started answers with a receipt, as in Python |
 | A test's daemon once never came up. Its last words were lost, so this is inferred: a child that another test is starting holds copies of all files until its exec, and so kept the log's lock or a probed port | `daemon/telemetry.rs`, in 1 of 7 runs on a busy machine | the test unlocks before it closes, and the probe for free ports does not listen |

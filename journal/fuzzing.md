@@ -9,7 +9,7 @@ incarnations, but makes no sense.
 | a generator for each message | a second copy of the protocol, which falls behind |
 | **mutate the traffic of a working cluster, field by field, knowing only the wire format** | blind to coverage, and to messages that the cluster never sends |
 
-So `crates/fuzz` runs four hosts in memory with the SDK's store, deadlocks, checkpoints, crashes and wiped disks, and a test
+So `crates/fuzz` runs five hosts in memory with the SDK's store, deadlocks, checkpoints, tokens, moves of guardians, crashes and wiped disks, and a test
 checks that it reaches those paths. A round fails on a panic (overflow checks are on), on a hang, on 100,000 inputs within one
 instant, or above 64 MiB of memory. The test command tries 20,000 inputs a target; `scripts/fuzz` tries ten million.
 
@@ -27,10 +27,22 @@ instant, or above 64 MiB of memory. The test command tries 20,000 inputs a targe
 
 All nine passed ten million fresh inputs again at `4666171` (`FUZZ_SEED=5000000 scripts/fuzz`), in 22 minutes on 8 busy cores.
 
-Peers are authenticated and trusted, so a lying one may cause a wrong answer or stop a host with an error. It may not crash it.
-Not fuzzed: what a daemon says to the SDK beyond its framing and the store's records.
+Tokens, heirs, inspections, rosters, the operator's frames and the access policy came later, with four new targets. These runs
+have them all, and followed [three alarms](all-together.md). The last row is of `c3c575b`, and the rest of `e3bae8b` or later.
 
-The five bugs are in `bugs.md`. None could be reached by a local process or by damage that a checksum sees; all needed a lying
+| target | also checked | clean inputs |
+| --- | --- | --- |
+| frames, requests, peer messages and ledger images | | 10 million each |
+| a token as text | it reads back the same | 10 million |
+| the guard, under any requests and answers | nothing is left on any account | 10 million |
+| forged decrees | none changes the map | 5 million |
+| the map's file, with senseless decrees; config with a policy; links; log segments and frames; the store's records | a host takes the map, and starts with it | 1 million each |
+
+Peers are authenticated and trusted, so a lying one may cause a wrong answer or stop a host with an error. It may not crash it.
+Not fuzzed: what a daemon says to the SDK beyond its framing and the store's records, and what it does with an
+operator's orders and new certificates.
+
+The first five bugs are in `bugs.md`. None could be reached by a local process or by damage that a checksum sees; all needed a lying
 peer or a senseless frame with a good checksum.
 
 **What we got wrong.** Peer messages first passed 4 million inputs, because a copied log travels under a checksum of its own and
