@@ -50,6 +50,7 @@
 | Any process could report waits for any transaction, and so have it aborted | reading | see [tokens.md](tokens.md) |
 | An HTTP handler's panic was answered without a receipt, so its veto raced the abort for a lost response. When that won, the owner heard `failure`, and retried | `sdk/transports/http.rs`, in 2 of 6 runs on a busy machine | whatever has started answers with a receipt, as in Python |
 | A test's daemon once never came up. Its last words were lost, so this is inferred: a child that another test is starting holds copies of all files until its exec, and so kept the log's lock or a probed port | `daemon/telemetry.rs`, in 1 of 7 runs on a busy machine | the test unlocks before it closes, and the probe for free ports does not listen |
+| A test expected three prepared names in a fixed order, and one of them is random | `postgres/crashes.rs`, in 1 of 11 runs | it compares sets |
 
 ## Told elsewhere
 Bugs that were found while a part was being built are with that part.

@@ -1,6 +1,7 @@
 //! Whoever dies, and whenever, PostgreSQL ends up with the outcome and nothing prepared.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -211,7 +212,8 @@ async fn a_predecessors_stragglers_are_undone_and_nobody_elses() {
     sql(&txn, 1, &format!("{}\n{}", bump(3), bump(4))).await.unwrap();
     txn.commit().await.unwrap();
     assert_eq!([fleet.read(1, 3).await, fleet.read(1, 4).await], [1, 1]);
-    assert_eq!(fleet.prepared(1).await, others);
+    // The identity is random, so the order of the names is too.
+    assert_eq!(BTreeSet::from_iter(fleet.prepared(1).await), others.into());
 }
 
 #[tokio::test]
