@@ -77,6 +77,52 @@ The old copy is a race, which both of the last two full runs missed.
 A history merged from two shares (8 hosts, 8,000 a second amid 3,000 waits, one kill, load average 48) had collapsed, with 900,681
 `overload`s in 1,046,703 attempts. It kept the five promises, and had 18,049 false `failure`s.
 
+## The check after that round's last fixes
+By somebody who wrote none of the system, and changed none of it. Each seed ran once, on a shared machine of 32 cores. The two commits
+have the same daemon, SDKs and audit. **Both runs failed.** Neither lost, doubled or misread a commit, or had a late decision or a false victim.
+
+| commit | seed | attempts | faults | load average | broken |
+| --- | --- | --- | --- | --- | --- |
+| `62ef11e` | 8 | 411,924 | 472 | 6 to 29 | 18 mixes and 11 stale answers, all to [doomed readers](doomed-readers.md) |
+| `bed4f82` | 7 | 411,032 | 487 | 4 to 11 | 11 mixes and 15 stale answers; **147 false `overload`s in `convoys_with_quitters`, not fixed** |
+
+Those 147 came within 254 ms, at all four convoys, and 145 were of work that must commit. Just before, commits on four of the five hosts took
+109 to 137 ms, while the audit's own clock stalled for 3 ms at most. The hosts share a disk, which we suspect but did not measure. Each lock
+then had stood for 100 ms with 13 to 15 waiters, so the rule for a calm host turned newcomers away, as documented. **One slow commit is
+enough for that; the machine need not be short of CPU.**
+
+Times that were missed: the victims of `buried_cycles` were told after 460 and 454 ms at p99 (250), so load is not the cause. In seed 8,
+bystanders' worst second was 81 ms in `healthy` and 137 ms in `convoys_and_chains` (50).
+
+### Two runs on real machines
+16 hosts of 30 services on 8 VMs, at 1,500 a second for 130 s, forcing through io_uring. The faults were power loss on single machines and
+then on all, a partition both ways and one way, a pause, a slow disk, a machine that came back with empty disks, and a clock set 3 hours
+forward and back (which the histories do not show). The same somebody judged them at `e5179ab`, at a load average of 38 that has no bearing
+on the result, with `python3 tests/audit --history FILE --landing-ms 500`. **It exits with 1 for both.** The VMs' load was not recorded.
+
+| commit | attempts | unknown outcomes | the five promises | `no_false_alarm` |
+| --- | --- | --- | --- | --- |
+| `49af253` | 265,020 | 49 | **46 never resolved** (`decided_in_5_s`), and 68 reads of their writes (`only_commits_are_seen`) | 27,433, **6 of them real** |
+| `14d4a59` with `f333e82` | 265,752 | 55, all resolved, the slowest in 4.8 s, outage included | kept | 27,742, none real |
+
+**The 46 were blamed on the recorder**, which gave up 90 s after its start. The record fits that, and does not prove it.
+
+- All 46 date from the loss of all power, at 81 to 83 s. The three earlier ones, the last at 57 s, were resolved at once. So the recorder must
+  have started between about 5 and 33 s before the load, which the history does not say.
+- Power was back at 85.4 s, and every host had committed by 85.8 s. From then on no answered request for a key that they wrote waited over 41 ms.
+- For 22 of them, a recoverable key that they wrote was granted to another within 5 s of that. For 10 such a key was next granted only
+  later, at once; 14 have no such key that was used again. So for 24 the record cannot show the time of the decision.
+- Taking the 23 whose writes were seen for committed, and the rest for aborted, every rule of promises 1 and 5 passes.
+
+**Nearly all the false alarms are the checker's.** A retry that is refused with "retries wait for host N" has made no call, and without the
+trace the rule cannot tell that it needs N. Counting the hosts of the earlier tries too, in a script that was not kept, leaves 6 and 0. The
+rule was left as it is.
+
+**Those 6 are the system's, and are not fixed.** Twice a healthy host lost the lead of its group, about 70 ms after the end of a cut that had
+hidden just one of its guardians: host 13 at 22.8 s, and host 5 at 72.8 s. Presumably the guardian deposed it on its return. No answer was wrong.
+
+The second run also had 546 `overload`s at 105.5 to 106.3 s, with no fault in the history. They are not explained.
+
 ## Longer runs
 **A million seeds** (`amalgam sim --seed 1000000 --runs 1000000`, at `8b66355`, shared among 50 machines) gave no wrong
 answer, lost commit, late decision or false victim. These did fail:

@@ -140,8 +140,9 @@ Read by somebody who had written none of them, nor any of the system. The verdic
 | **Audit.** No retry of a request that came back with a receipt (8d8c47b) | yes; an accepted forgery now fails it too | Yes: after a 4xx the handler's own calls stand, as documented |
 | Its SQL service adds in one statement (fa4d174) | yes: it takes the same lock and reports what it replaced | Yes: a transaction's locks do not keep its own calls apart. The guide now warns of it |
 | A checkpoint that raises is recorded by `tx.checkpoints` (2581ea0) | yes: a wrong count either way breaks a rule of promise 1 | Yes. But a user could as easily take that `Aborted` for an abort of the work |
-| **Simulator.** No progress is owed after a newcomer and another member lose their disks in one move, with fewer than two living members left (1766bc0) | for answers, yes. **For time, wider than needed**: the whole run is excused, in every group, even if the other disk was rebuilt before the move ended | Yes: the fault model already counted that newcomer as lost, and already let two lost disks and a third replica down stall a group |
+| **Simulator.** No progress is owed after a newcomer and another member lose their disks in one move, with fewer than two living members left (1766bc0) | for answers, yes. **For time, wider than needed**: the whole run is excused, in every group, even if the other disk was rebuilt before the move ended. But it fired in none of 10,000 other seeds | Yes: the fault model already counted that newcomer as lost, and already let two lost disks and a third replica down stall a group |
 | **Fuzzer.** Tokens are taken over before rest is judged (e3bae8b) | nearly: it no longer sees an offer that never expires | Yes: an offer rightly lasts until its deadline |
 | A message to a host beyond the map is a lost link (e3bae8b) | in the other targets, yes | Yes: that is what the daemon does |
 | **Daemons.** A test unlocks the log before closing it, and the probe for ports does not listen (a479bb4) | yes: only the setup changed | Probably. The cause is inferred from one failure, so a daemon that rarely fails to start is not ruled out |
+| **PostgreSQL.** Prepared names are compared as a set (3da3a92) | yes: names are unique there | Yes: one name is random |
 | **Recorder.** It asks for 90 s from each question too (f333e82) | yes: the limit of 5 s stands, and it only asks for longer | Yes: past its 90 s it asked nobody at all. [The record fits](audit-runs.md#two-runs-on-real-machines) |

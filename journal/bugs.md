@@ -36,7 +36,7 @@
 | A flood of local connections used up the open files, and the daemon stopped | reading; `daemon/bad_input.rs` | sessions get half of the limit |
 | After one run with a clock far ahead, commits were never forgotten; beyond the year 2248, the host never started again | reading; `stories::survival`, `replicas::gate` | such times are passed over, and capped |
 | A replica pulled a log that ended in a later term but lacked an entry that it knew to be committed, took that for damage, and stopped | seed 1385607, among long storms picked to test the cleaner | it keeps its own log (`replica/group/pull.rs`) |
-| The recorder stopped asking about unknown outcomes 90 s after its own last fault, or after its start if it had none | 46 late decisions after a loss of power on 8 VMs, whose locks had been freed in time. It would explain the next row too | it waits 90 s from each question as well |
+| The recorder stopped asking about unknown outcomes 90 s after its own last fault, or after its start if it had none | 46 late decisions after a loss of power on 8 VMs, whose locks were [free when next asked for](audit-runs.md#two-runs-on-real-machines). It would explain the next row too | it waits 90 s from each question as well |
 | The recorder threw away answers that took over 1 s and kept asking, so once behind it learned no outcome until the load ended | 2,551 late decisions on 48 VMs | it keeps them, and asks no faster than they come ([far-behind.md](far-behind.md), as are those below) |
 | With round trips of over 100 ms the window shed nothing, and pings and inquiries took the CPU that decisions needed | 120 hosts on two cores | all three follow the round trip |
 | A full host refused a crowd that woke together, and then stood idle, so the last starved | seeds 5110 and 9341 | they wait to begin |
