@@ -1,4 +1,4 @@
-//! A token bucket: how everything that must not become a storm is rationed.
+//! A token bucket: how pings and retries are kept from becoming a storm.
 
 use std::time::Duration;
 

@@ -4,9 +4,8 @@
 //! life: [`owner`] begins it, [`call`] grows the tree, [`vote`] collects the votes, and [`end`]
 //! commits or aborts. [`early`], [`witness`] and [`pressed`] each take a wait off that walk. When
 //! it is interrupted, [`watch`] notices, and [`inquiry`] asks the birth group what happened.
-//! [`forget`] trims the record of old commits. Under overload,
-//! [`window`] limits what begins, and the rest waits in the [`lobby`], and the [`alarm`] keeps
-//! queues for locks short.
+//! [`forget`] trims the record of old commits. Under overload, [`window`] limits what begins, the
+//! rest waits in the [`lobby`], and the [`alarm`] keeps queues for locks short.
 //!
 //! Off that walk, a [`token`] carries a call over another transport, an [`heir`] goes on after a
 //! checkpoint, and a [`handover`] changes the owner.
@@ -39,6 +38,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::owner::Intake;
 use self::{
+    alarm::Alarm,
     branch::{Asking, Branch, Member, Phase, Records, Role},
     forget::Forgetter,
     inquiry::Questions,
@@ -78,8 +78,7 @@ pub(crate) struct Manager {
     forces: Awaiting<Proved>,
     confirmations: Awaiting<Proved>,
     retries: Retries,
-    /// Until then it tells servers to keep their busy locks' queues short.
-    alarm: alarm::Alarm,
+    alarm: Alarm,
     lobby: Lobby,
     window: Window,
     hearings: Hearings,

@@ -107,7 +107,10 @@ impl Host {
     where
         F: Future<Output = Result<T>>,
     {
-        let txn = self.begin_aged(age.replace(age.unwrap_or(NEVER_BEGUN))).await?;
+        let begun = self.begin_aged(*age).await;
+        // Even if it was refused, the next try is a retry.
+        age.get_or_insert(NEVER_BEGUN);
+        let txn = begun?;
         *age = Some(txn.age());
         let value = work(Caller::clone(&txn)).await?;
         match txn.commit().await {

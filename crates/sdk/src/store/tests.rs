@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     Lsn, Reason, TxnId, Vote,
-    local::{self, Attached, CheckpointWanted, Forced, LogRecord, Prepare, Request, Scanned},
+    local::{
+        self, Attached, Caution, CheckpointWanted, Forced, LogRecord, Prepare, Request, Scanned,
+    },
 };
 use proptest::prelude::*;
 
@@ -360,14 +362,14 @@ proptest! {
 
 #[test]
 fn a_wary_call_is_turned_away_from_a_busy_lock_that_is_behind() {
-    for is_wary in [false, true] {
+    for (caution, is_wary) in [(Caution::Calm, false), (Caution::Wary, true)] {
         let (mut rig, write) = (Rig::new(Durability::Volatile), put("hot", 1, 1));
         for txn in 0..10 {
             _ = rig.run(txn, &write);
             rig.end(txn, false);
         }
         _ = rig.run(10, &write);
-        rig.tell(Invoke { txn: id(11), caution: Some(is_wary.into()), ..Invoke::default() });
+        rig.tell(Invoke { txn: id(11), caution: Some(caution.into()), ..Invoke::default() });
         let step = rig.machine.execute(Duration::from_millis(50), id(11), &write);
         assert_eq!(matches!(step, Step::Aborted(it) if it.reason() == Reason::Overload), is_wary);
     }
