@@ -7,6 +7,7 @@
 | A pulled log could replace entries that the present leader counted as matched, and its next poll then had the wrong ones applied: a guardian said "aborted" of a commit | review, then `replicas::scripted` | a puller that gives up such entries leaves the term |
 | When a tail moved, records still on their way to the ledger were left out of the size of the stream, so checkpoints were asked for at the wrong times. | The simulator: a disk held far more than its ledgers accounted for | They count as kept (`servers/streams.rs`) |
 | After a pause of 2 s the hot locks jammed for good: 100 commits a second of 1,000, with 3,000 in flight | `amalgam chaos`, whose runs took 30 s to drain | a jammed lock turns newcomers away ([lock-jams.md](lock-jams.md)) |
+| A return that was lost in a short cut left its call hanging until the deadline, with its locks, since the callee's host answered pings again. So did a lost call, and a callee that restarted unnoticed. We first blamed tokens, but they only used up the 5 s that the hang had left | the simulator, seeds 10346424, 10821715 and 10978432; then `stories::lost_calls` | a caller probes the call itself, twice a second once it is 500 ms old (`txn/probe.rs`). Counting each link's messages would also show a loss, but only at the next message, which may be that of an innocent call an hour later |
 | A root that had every vote while a call was still outstanding started round after round until its stack overflowed. Only a peer that breaks the protocol can cause it | fuzzing peer messages | it aborts |
 | A pull that could not succeed (the holder's ledger named records that it lacked) was repeated at once, for ever | fuzzing peer messages | pulls start at least 5 ms apart |
 | Well-checksummed frames with an index of 0 or 2^64 - 1, or with entries of a later term than the replica's own, overflowed in recovery or were served to others for ever | fuzzing log frames | recovery refuses the disk |
@@ -70,11 +71,10 @@
 | Once a founder waited for all its guardians, an added host that was set back to its first disk waited ten minutes for a dead guardian, and its transactions stayed undecided | [review](audit.md#the-last-fixes-of-that-round), then `an_added_host_that_is_set_back_to_its_first_disk_…` | only a founder with an empty log waits for all |
 
 ## Open
-**Five seeds of about a million fail `Rest`** at b3f7851. None shows a wrong answer. We have only glanced at their traces, and they are not yet among the regression seeds.
+**Two seeds of about a million fail `Rest`** at b3f7851. None shows a wrong answer. We have only glanced at their traces, and they are not yet among the regression seeds.
 
 | seed | what the judge says | a first look |
 | --- | --- | --- |
-| 10346424, 10821715, 10978432 | an owner has not committed 14 s after all was mended | four or five of its tries lost the response to a request that had travelled by token |
 | 10992286 | host 0 cannot tell how its own transaction ended | it answers "undecided" in the middle of an election, with a replica whose incarnation is in dispute |
 | 10045224 | host 151 keeps 118,784 bytes on its disk | not looked at |
 

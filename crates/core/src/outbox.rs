@@ -72,6 +72,7 @@ impl Outbox {
         self.count(match message {
             Message::Call(_)
             | Message::Return(_)
+            | Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_) => "messages_calls",
             Message::Witness(_) | Message::Witnessed(_) | Message::Replaced(_) => {

@@ -143,6 +143,7 @@ impl Host {
         match message {
             Message::Call(call) => txns.handle_call(cx, from, call),
             Message::Return(returned) => txns.handle_return(cx, from, returned),
+            Message::Probe(probe) => txns.handle_probe(cx, from, probe),
             Message::Redeem(redeem) => txns.handle_redeem(cx, from, redeem),
             Message::Dishonoured(refusal) => txns.handle_dishonoured(cx, refusal.id),
             Message::Vouch(vouch) => txns.handle_vouch(cx, from, vouch),

@@ -5,8 +5,8 @@
 //! votes, and [`end`] commits or aborts. The rest can be read later, by subject:
 //!
 //! - **Speed.** [`early`], [`witness`] and [`pressed`] each take a wait off that walk.
-//! - **Faults.** [`watch`] notices a branch that stands still, and [`inquiry`] asks the birth group
-//!   what happened. [`forget`] trims the record of old commits.
+//! - **Faults.** [`watch`] notices a branch that stands still, a [`probe`] finds a lost call, and
+//!   [`inquiry`] asks the birth group what happened. [`forget`] trims the record of old commits.
 //! - **What an owner sees.** Its [`view`] is one state at every reply, which [`era`]s show without a
 //!   message. A call is [`held`] while the host has no lease.
 //! - **Load.** [`admission`] holds new work back, and a transaction that others wait for is in a
@@ -29,6 +29,7 @@ mod inquiry;
 mod inspect;
 mod owner;
 mod pressed;
+mod probe;
 mod reply;
 mod token;
 mod view;
@@ -97,6 +98,7 @@ pub(crate) struct Manager {
     /// It had work at the end of the last turn, and so asked to be woken for the watch.
     is_busy: bool,
     watch_settled_at: Time,
+    probe_at: Time,
 }
 
 /// What a force or a confirmation was for.

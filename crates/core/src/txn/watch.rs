@@ -40,6 +40,7 @@ impl Manager {
         self.expire_questions(cx);
         self.watch_issuers(cx);
         self.watch_held(cx);
+        self.probe_if_due(cx);
         let now = cx.now;
         let looks_at_all = self.watch_settled_at <= now;
         if looks_at_all {

@@ -5,6 +5,7 @@ mod commit;
 mod early;
 mod impostors;
 mod leases;
+mod lost_calls;
 mod offers;
 mod overload;
 mod pressed;
