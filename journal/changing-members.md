@@ -56,7 +56,7 @@ cannot open there, so the property was too strong, and now speaks of a successor
   with no state of its own. After the time of retention the executor asks every host for `NoDoubts`, and hands over to nobody.
 - **Rosters are not in the cluster's map.** Then the map would have two kinds of writer, and an automatic move would wait for it.
 - **No stampede of moves.** Only a side with a majority moves anything, each group looks at its own random times, and a host takes one
-  apprentice at a time. But a partition that outlasts the grace does move every guardian beyond it, in the end.
+  apprentice at a time ([copysets](copysets.md) says how it is chosen). But a partition that outlasts the grace does move every guardian beyond it, in the end.
 
 ## What the simulator found
 Three seeds in ten now have an operator, and most of those a short *grace*, the time after which a silent guardian is replaced. In 30,000

@@ -5,6 +5,7 @@
 mod bucket;
 mod config;
 mod context;
+pub mod copysets;
 pub mod deadlock;
 mod gossip;
 mod hedge;

@@ -1,6 +1,6 @@
 //! `amalgam fleet` and SIGTERM, one change at a time. `upheaval.rs` has them all at once, under load.
 
-use std::{fs, path::Path, thread};
+use std::{collections::BTreeSet, fs, path::Path, thread};
 
 use amalgam_daemon::{Cluster, setup};
 use amalgam_lab::{
@@ -221,6 +221,31 @@ fn a_guardian_moves_to_a_host_that_runs_and_one_that_never_did_can_be_removed() 
     let _dead = cluster.apply(Fault::Kill, &[from]).unwrap();
     cluster.during(Fault::Wipe, &[0], || ());
     assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn hosts_guard_each_other_in_copysets_through_a_removal_and_after_growth() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    let sets = |report: &Value, wards: &[HostId]| {
+        BTreeSet::from_iter(wards.iter().map(|&ward| BTreeSet::from_iter(members(report, ward))))
+    };
+    let mut hosts = Vec::from_iter(0..8);
+    assert_eq!(sets(&fleet(directory, "show --wait"), &hosts).len(), 2);
+    cluster.deposit(0, &hosts);
+
+    hosts.retain(|&host| host != 1);
+    assert_eq!(sets(&fleet(directory, "remove 1 --yes"), &hosts).len(), 2);
+
+    hosts.push(add(directory));
+    refused(directory, "regroup", "the log of host 8 lacks a replica");
+    let _added = start(directory, 8);
+    assert_says(&fleet(directory, "show --wait")["message"], "`amalgam fleet regroup` would move");
+    let report = fleet(directory, "regroup");
+    assert_eq!(sets(&report, &hosts), [[0, 2, 3, 8].into(), [4, 5, 6, 7].into()].into());
+    assert_eq!(report["misplaced"], 0);
+    cluster.deposit(0, &hosts);
+    assert_eq!([0, 2, 3].map(|host| cluster.balance(host)), [2; 3]);
 }
 
 #[test]

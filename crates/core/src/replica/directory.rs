@@ -14,7 +14,7 @@ use prost::Message;
 use rustc_hash::FxBuildHasher;
 
 use super::{WARD, consensus::NUMBER_MAX, disk::Disk};
-use crate::{Config, Placement, State};
+use crate::{Config, Placement, State, copysets};
 
 /// More than any group has.
 const SEATS_MAX: usize = 64;
@@ -126,7 +126,7 @@ impl Directory {
     }
 
     /// The hosts that may take a seat: active, no edge host, and in no other member's domain.
-    pub fn candidates(&self, roster: &Roster, seat: usize) -> impl Iterator<Item = HostId> {
+    fn candidates(&self, roster: &Roster, seat: usize) -> impl Iterator<Item = HostId> {
         let sites = self.map.sites();
         let stayers = roster.members.iter().filter(|&&host| host != roster.members[seat]);
         let taken: Option<Vec<_>> =
@@ -138,13 +138,14 @@ impl Directory {
         })
     }
 
-    /// How many groups each host guards.
-    pub fn duties(&self) -> BTreeMap<HostId, u32> {
-        let mut duties = BTreeMap::new();
-        for &host in (0..self.map.hosts()).flat_map(|ward| self.guardians(ward)) {
-            *duties.entry(host).or_default() += 1;
-        }
-        duties
+    /// The same, the best first.
+    pub fn successors(&self, roster: &Roster, seat: usize) -> Vec<HostId> {
+        let mut stayers = roster.members.clone();
+        stayers.remove(seat);
+        let groups = (0..self.map.hosts()).filter_map(|group| Some(self.roster(group)?.members));
+        let mut candidates = Vec::from_iter(self.candidates(roster, seat));
+        copysets::sort_successors(&mut candidates, &stayers, groups);
+        candidates
     }
 }
 

@@ -3,7 +3,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Body, GroupMessage, Invite, Outdated, Promises, Roster},
+    replica::{Body, Engaged, GroupMessage, Invite, Outdated, Promises, Roster},
 };
 use rand::Rng;
 
@@ -90,11 +90,10 @@ impl Replicas {
         if find(&mut self.groups, group).is_none()
             && let Some(roster) = self.roster(group).filter(|it| it.members.contains(&from))
         {
-            let is_member = roster.members.contains(&self.shared.directory.host);
-            if is_member
-                || matches!(message.body, Some(Body::Invite(_))) && self.takes_apprentice(now)
-            {
+            if roster.members.contains(&self.shared.directory.host) {
                 self.create(now, roster, out);
+            } else if let Some(Body::Invite(_)) = message.body {
+                self.consider_invitation(now, from, roster, out);
             }
         }
         true
@@ -138,13 +137,21 @@ impl Replicas {
         }
     }
 
-    /// One at a time, so that however many groups lose a guardian, no disk is swamped.
-    fn takes_apprentice(&self, now: Time) -> bool {
+    /// It copies one log at a time, so that however many groups lose a guardian, no disk is swamped.
+    fn consider_invitation(&mut self, now: Time, from: HostId, roster: Roster, out: &mut Outbox) {
         let directory = &self.shared.directory;
-        directory.map.state(directory.host) == Some(State::Active)
+        let is_fit = directory.map.state(directory.host) == Some(State::Active)
             && self.standing() == Standing::Open
-            && !self.is_short_of_space()
-            && !self.groups.iter().any(|group| group.is_engaged(now))
+            && !self.is_short_of_space();
+        if !is_fit {
+            return;
+        }
+        if self.groups.iter().any(|group| group.is_engaged(now)) {
+            let engaged = letter(roster.group, roster.epoch, Engaged {});
+            out.send(from, GroupMessage { incarnations: roster.incarnations, ..engaged });
+        } else {
+            self.create(now, roster, out);
+        }
     }
 
     fn learn(&mut self, now: Time, roster: &Roster, out: &mut Outbox) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Host, Output, Site, State, log::MemoryStorage};
+use amalgam_core::{Host, Output, Placement, Site, State, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
     local::{AskOutcome, Force, Write},
@@ -62,6 +62,23 @@ fn idle_groups_replace_a_dead_guardian_after_the_grace_and_within_the_domains() 
         );
         assert!(!roster.members.contains(&3) && stage.status(roster.group).open);
     }
+}
+
+#[test]
+fn the_groups_of_a_copyset_wait_their_turn_at_one_successor() {
+    let mates = |host: HostId| (host / 4 * 4..).take(4).filter(|&it| it != host).collect();
+    let mut stage =
+        Stage::with(12, |config| config.placement = Placement::new((0..12).map(mates).collect()));
+    // For four seconds no copy gets anywhere, which is longer than a silent host is waited for.
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Pull(_)), .. }))
+    });
+    set_state(&mut stage, 3, State::Draining);
+    stage.pass_ms(4000);
+    stage.heal();
+    stage.pass_ms(4000);
+    let successors = [0, 1, 2].map(|ward| stage.host(ward).replicas().guardians(ward)[2]);
+    assert!(successors[0] > 3 && successors == [successors[0]; 3], "{successors:?}");
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use amalgam_core::copysets;
 use amalgam_wire::{
     HostId,
     fleet::{MoveGuardian, Refound, Replica, State},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, GroupView, list};
 
@@ -38,6 +39,40 @@ impl Fleet {
             Some(format!("host {to} is copying the log of host {ward}"))
         })?;
         Ok(to)
+    }
+
+    /// Moves guardians, one at a time, until the hosts are in copysets. Returns how many it moved.
+    pub fn regroup(&mut self) -> Result<usize> {
+        if let Some(group) = self.groups().iter().find(|group| group.sound != group.members) {
+            bail!("the log of host {} lacks a replica; see `amalgam fleet show`", group.ward);
+        }
+        let moves = self.moves_into_copysets().context("too few hosts may guard others")?;
+        for &(ward, from, to) in &moves {
+            self.move_guardian(ward, from, Some(to))?;
+        }
+        Ok(moves.len())
+    }
+
+    /// Each is a ward, the guardian that leaves it and the one that comes. They complete one copyset
+    /// after another, so a later plan keeps what an interrupted one has done.
+    pub(super) fn moves_into_copysets(&self) -> Option<Vec<(HostId, HostId, HostId)>> {
+        let mut sites = self.cluster.placement().sites().to_vec();
+        let replicas = sites[0].guardians.len() + 1;
+        for group in self.groups() {
+            sites[group.ward as usize].guardians = group.members[1..].to_vec();
+        }
+        let mut planned = Vec::from_iter((0..).zip(copysets::plan(&sites, replicas)?));
+        planned.sort_by_key(|(ward, guardians)| guardians.iter().chain([ward]).min().copied());
+        let mut moves = Vec::new();
+        for (ward, planned) in planned {
+            let mut present = sites[ward as usize].guardians.clone();
+            while let Some((from, to)) = copysets::next_move(&sites, &present, &planned) {
+                present.retain(|&host| host != from);
+                present.push(to);
+                moves.push((ward, from, to));
+            }
+        }
+        Some(moves)
     }
 
     /// What the last resort would do: whose log would count, and who the members would be.
@@ -103,7 +138,7 @@ impl Fleet {
         group.with_context(|| format!("there is no log of a host {ward}"))
     }
 
-    /// The hosts that could sit beside these, and beside one in this domain, the least busy first.
+    /// The hosts that could sit beside these, and beside one in this domain, the best first.
     pub(super) fn spares(&self, others: &[HostId], domain: Option<&str>) -> Vec<HostId> {
         let member = |host: HostId| &self.cluster.hosts[host as usize];
         let taken = others.iter().map(|&host| member(host).failure_domain.as_str()).chain(domain);
@@ -113,7 +148,8 @@ impl Fleet {
             it.state == State::Active && !it.edge && !taken.contains(&it.failure_domain.as_str())
         };
         let mut spares: Vec<_> = self.answering().filter(is_spare).collect();
-        spares.sort_by_key(|&host| self.reply(host).map(|it| it.answer.replicas.len()));
+        let groups = self.groups().into_iter().map(|group| group.members);
+        copysets::sort_successors(&mut spares, others, groups);
         spares
     }
 }

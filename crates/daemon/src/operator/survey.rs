@@ -24,6 +24,8 @@ pub struct Survey {
     pub hosts: Vec<HostView>,
     /// In order of ward. That of a removed host lasts until its outcomes may be forgotten.
     pub groups: Vec<GroupView>,
+    /// How many guardians `amalgam fleet regroup` would move. At 0 the hosts are in copysets.
+    pub misplaced: usize,
     /// In plain words. While there is none, any one host may be stopped.
     pub problems: Vec<String>,
 }
@@ -111,6 +113,7 @@ impl Fleet {
             authorities: self.credentials.authorities.iter().map(|it| it.0).collect(),
             hosts,
             groups,
+            misplaced: self.moves_into_copysets().map_or(0, |moves| moves.len()),
             problems,
         }
     }

@@ -2,15 +2,15 @@
 
 mod authority;
 mod layout;
-mod placement;
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr},
     thread,
 };
 
-use amalgam_core::{Host, Placement};
+use amalgam_core::{Host, Placement, copysets};
 use amalgam_wire::{HostId, fleet::Renew};
 use anyhow::{Context, Result, ensure};
 pub(crate) use authority::Authority;
@@ -111,22 +111,36 @@ pub fn what_replicas_buy(replicas: u32) -> &'static str {
             "commits survive a lost disk and go on past a dead host, but a host that restarts \
              waits for both of its guardians"
         }
-        _ => "commits survive a lost disk, and go on past a dead host and a restart",
+        4 | 5 => "commits survive a lost disk, and go on past a dead host and a restart",
+        _ => "commits survive a lost disk, and go on past two dead hosts and a restart",
     }
 }
 
 fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
-    let guardians = placement::place(sites, replicas)?;
-    let members = (0..).zip(sites).zip(guardians).map(|((host, site), guardians)| Member {
+    ensure!(replicas > 0, "a log needs a replica");
+    let members = (0..).zip(sites).map(|(host, site)| Member {
         name: host_name(host),
         address: site.address,
         failure_domain: site.failure_domain.clone(),
         edge: site.edge,
-        guardians: guardians.into_iter().map(host_name).collect(),
+        guardians: Vec::new(),
         state: Default::default(),
         serial_min: 0,
     });
-    Ok(Cluster::found(members.collect()))
+    let mut members = Vec::from_iter(members);
+    let unplaced = Cluster::found(members.clone()).placement();
+    let guardians = copysets::plan(unplaced.sites(), replicas as usize).with_context(|| {
+        let domains = sites.iter().filter(|site| !site.edge).map(|site| &site.failure_domain);
+        format!(
+            "cannot place {replicas} replicas of a log: each needs its own failure domain, and edge \
+             hosts guard nobody, which leaves room for {}",
+            BTreeSet::from_iter(domains).len()
+        )
+    })?;
+    for (member, guardians) in members.iter_mut().zip(guardians) {
+        member.guardians = guardians.into_iter().map(host_name).collect();
+    }
+    Ok(Cluster::found(members))
 }
 
 fn init_host(

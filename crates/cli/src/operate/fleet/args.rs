@@ -72,10 +72,12 @@ pub(super) enum Command {
         /// The guardian that leaves
         #[arg(long)]
         from: HostId,
-        /// Its successor [default: the least busy]
+        /// Its successor [default: the host that the group would choose]
         #[arg(long)]
         to: Option<HostId>,
     },
+    /// Move guardians until hosts guard each other in copysets again, as after `init`
+    Regroup,
     /// Give hosts new keys and certificates, and void the old ones; exits 1 if a host was missed
     Rotate {
         /// [default: all]

@@ -67,15 +67,22 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Show { wait } => {
             let gave_up = wait.then(|| fleet.wait_until_sound().err()).flatten();
             gave_up.inspect(|error| eprintln!("{error:#}"));
-            match fleet.survey().problems {
-                problems if problems.is_empty() => done("All is well.".into()),
-                problems => not_done(problems.join("\n")),
+            match fleet.survey() {
+                Survey { problems, .. } if !problems.is_empty() => not_done(problems.join("\n")),
+                Survey { misplaced: 0, .. } => done("All is well.".into()),
+                Survey { misplaced, .. } => done(format!(
+                    "All is well. `amalgam fleet regroup` would move {}, so that fewer \
+                     combinations of dead hosts can stall a log.",
+                    count(misplaced as u32, "guardian")
+                )),
             }
         }
         Command::Add { address, failure_domain, edge } => {
             let failure_domain = failure_domain.unwrap_or_else(|| domain_of(&address, fleet));
             let host = fleet.add(&Site { address: address.socket, failure_domain, edge })?;
-            Effect { host: Some(host), ..done(format!("Added host {host}.\n{}", start(host))) }
+            let next = "When all new hosts are, `amalgam fleet regroup` gives them their duties.";
+            let message = format!("Added host {host}.\n{} {next}", start(host));
+            Effect { host: Some(host), ..done(message) }
         }
         Command::Drain { host } => {
             fleet.drain(host)?;
@@ -104,6 +111,10 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
                 host: Some(to),
                 ..done(format!("Host {to} guards host {host} in place of host {from}."))
             }
+        }
+        Command::Regroup => {
+            let moved = count(fleet.regroup()? as u32, "guardian");
+            done(format!("Moved {moved}. The hosts guard each other in copysets."))
         }
         Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
         Command::Refound { host, accept_data_loss } => refound(fleet, host, accept_data_loss)?,

@@ -15,7 +15,7 @@ use amalgam_wire::{
     HostId,
     replica::{Invite, Position, Ready, Roster},
 };
-use rand::{Rng, seq::IndexedRandom};
+use rand::Rng;
 
 use super::Group;
 use crate::{
@@ -103,8 +103,8 @@ impl Group {
         if !self.may_move() {
             return Err("this host does not lead the group, or is changing it already".into());
         }
-        let is_wanted = |host: &HostId| to.is_none_or(|to| to == *host);
-        let candidates = Vec::from_iter(turn.directory.candidates(roster, seat).filter(is_wanted));
+        let mut candidates = turn.directory.successors(roster, seat);
+        candidates.retain(|&host| to.is_none_or(|to| to == host));
         let why = "a new guardian must be active, no edge host, and alone in its failure domain";
         self.begin_move(seat, candidates, turn).ok_or(why.into())
     }
@@ -148,6 +148,14 @@ impl Group {
         }
     }
 
+    /// The newcomer is copying another log. It is not passed over, because the other groups of this
+    /// copyset have chosen it too, but the choice is made again: it may have enough duties by then.
+    pub(super) fn handle_engaged(&mut self, turn: &mut Turn) {
+        self.end_move();
+        self.mover.look_at = Some(turn.now + INVITE_INTERVAL);
+        turn.out.count("moves_put_off");
+    }
+
     /// Begins to fill a seat that needs it. A dead guardian goes first: it leaves no replica to spare.
     pub(super) fn mend(&mut self, turn: &mut Turn) {
         if !self.may_move() {
@@ -159,7 +167,7 @@ impl Group {
         };
         let mut seats = self.others().filter(is_dead).chain(turn.directory.seat_to_vacate(roster));
         let vacancy = seats.find_map(|seat| {
-            let candidates = Vec::from_iter(turn.directory.candidates(roster, seat));
+            let candidates = turn.directory.successors(roster, seat);
             (!candidates.is_empty()).then_some((seat, candidates))
         });
         if let Some((seat, candidates)) = vacancy {
@@ -193,20 +201,13 @@ impl Group {
         self.leader.as_mut()?.moving.as_mut()
     }
 
-    /// Invites one of the candidates that guard the fewest groups.
-    fn begin_move(
-        &mut self,
-        seat: Seat,
-        mut candidates: Vec<HostId>,
-        turn: &mut Turn,
-    ) -> Option<()> {
-        let (duties, passed_over) = (turn.directory.duties(), &self.mover.passed_over);
-        let rank = |host: &HostId| (passed_over.iter().position(|it| it == host), duties.get(host));
-        let best = candidates.iter().map(rank).min()?;
-        candidates.retain(|host| rank(host) == best);
+    /// Invites the first of the candidates that has not failed before.
+    fn begin_move(&mut self, seat: Seat, candidates: Vec<HostId>, turn: &Turn) -> Option<()> {
+        let failed_at = |host: &HostId| self.mover.passed_over.iter().position(|it| it == host);
+        let newcomer = candidates.into_iter().min_by_key(failed_at)?;
         self.leader.as_mut()?.moving = Some(Move {
             seat,
-            newcomer: *candidates.choose(turn.rng)?,
+            newcomer,
             invite_at: turn.now,
             unanswered: 0,
             pulls: 0,

@@ -46,13 +46,15 @@ impl Group {
             Body::Pull(request) => self.serve_pull(seat, request, turn),
             Body::Fetch(request) => self.serve_fetch(seat, request, turn),
             Body::Ready(ready) => self.handle_ready(ready, turn),
+            Body::Engaged(_) => self.handle_engaged(turn),
             _ => {}
         }
     }
 
     fn dispatch(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
         match body {
-            Body::Outdated(_) | Body::Roster(_) | Body::Invite(_) | Body::Ready(_) => {}
+            Body::Outdated(_) | Body::Roster(_) => {}
+            Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}
             Body::Knock(_) => self.tell_holding(from, turn),
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
             Body::Pull(request) => self.serve_pull(from, request, turn),
