@@ -104,6 +104,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The map and the certificates](fleet-map.md) | How do 400 hosts change, with no central place? | By signed decrees, in a set that only grows |
 | [Seeing](seeing.md) | How does one command see every host? | The local daemon passes the question on, and the command draws the conclusions |
 | [The local guard](local-guard.md) | What can one greedy client do? | Use up its own share. Each user has an account, outside the core |
+| [Pushing back](push-back.md) | Who pays when a server or a link is flooded, or a field is too long? | The transaction that does not fit. Nobody is closed for what others sent |
 
 ## Testing and measuring
 | entry | question | answer |

@@ -69,8 +69,15 @@
 | An added host opened before its slowest guardian had the new map, so that guardian counted as a lost disk. One more bad disk and a pause then stalled the group, with a commit in doubt | the simulator, seed 7085307 | the founder waits for all its guardians, for at most the grace. Trusting the latecomer's empty log instead would be unsafe: the others cannot tell it from a wiped one |
 | A host that asked about a removed host's transaction learnt from the first reply that the group was dissolved, then ignored the verdicts as strangers', and said "undecided" after 500 ms | the simulator, seed 7502259 | the news of a dissolution answers the questions that wait |
 | Once a founder waited for all its guardians, an added host that was set back to its first disk waited ten minutes for a dead guardian, and its transactions stayed undecided | [review](audit.md#the-last-fixes-of-that-round), then `an_added_host_that_is_set_back_to_its_first_disk_…` | only a founder with an empty log waits for all |
+| A volatile store lost committed data with no crash: its daemon closed it at 64 MiB unread, or at 98,304 reported waits, and neither SDK said so | an outside client, then `daemon/floods.rs` | [its callers are pushed back](push-back.md), and a loss is an error that is seen |
+| A service's name of 2 MiB, a server's long reason or a report of many calls made a frame that the peer refused, which broke the link for everybody | an outside client, then `daemon/oversize.rs` | [fields are bounded where they enter](push-back.md#long-fields), and no such frame can be written |
+| A flood of calls held up the guardians' answers on the same link, so a healthy host had no majority and aborted calls as `failure` | `a_paused_store_keeps_its_data_…`, on two busy cores | pings and the replicas' messages go ahead (`links/queue.rs`) |
+| With 21 transactions that each waited for the same 1,024 locks, listing a sweep's leads stopped the daemon for over 30 s | `a_store_outlasts_a_crowd_of_waiters`, on two busy cores | each transaction is followed once |
 
 ## Open
+**Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of
+thousands of readers that hold awaited locks, or several flooded servers of one user, can pass the limit. The loss is then reported. See [push-back.md](push-back.md#every-limit).
+
 **Two seeds of about a million fail `Rest`** at b3f7851. None shows a wrong answer. We have only glanced at their traces, and they are not yet among the regression seeds.
 
 | seed | what the judge says | a first look |

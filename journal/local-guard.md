@@ -1,5 +1,7 @@
 # Guarding the local socket
 
+[Pushing back](push-back.md) has since replaced what is said here of a server's buffers: accounts kept at the caller did not protect it.
+
 ## The problem
 The core's bounds were all for a whole host, and hit whoever came next. Reading them showed what one client could do: begin 4,096
 transactions with a timeout of 49 days, so that nobody else begins; send 64 MiB of calls to a slow server, so that the *server* is

@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 
 use amalgam_wire::{
-    HostId,
+    Abort, HostId, Reason,
     local::{Notice, Refused},
     peer::Message,
 };
 
 use crate::{
-    Config, Outbox, SessionId, Time,
+    Config, Outbox, Recipient, SessionId, Time,
     peers::Peers,
     replica::{Replicas, Ticket},
-    servers::Servers,
+    servers::{ServerId, Servers},
     strain::Strain,
 };
 
@@ -41,6 +41,27 @@ impl Context {
 
     pub fn notify(&mut self, session: SessionId, notice: impl Into<Notice>) {
         self.out.notify(session, notice);
+    }
+
+    /// Takes room for a call or a reply, or gives the abort for its transaction.
+    pub fn reserve(&mut self, recipient: Recipient, payload_bytes: usize) -> Result<(), Abort> {
+        if self.out.reserve(recipient, payload_bytes) {
+            return Ok(());
+        }
+        self.out.count("pushed_back");
+        Err(recipient.overload(self.config.host))
+    }
+
+    /// The same, for a call that is about to reach a server.
+    pub fn reserve_call(&mut self, id: ServerId, payload_bytes: usize) -> Result<(), Abort> {
+        let server = &self.servers[id];
+        if !server.has_room_for(payload_bytes) {
+            self.out.count("pushed_back");
+            let (name, host) = (&server.name, self.config.host);
+            let detail = format!("{name:?} on host {host} has too many calls to answer");
+            return Err(Abort::new(Reason::Overload, detail));
+        }
+        server.ready().map_or(Ok(()), |it| self.reserve(Recipient::Session(it), payload_bytes))
     }
 
     pub fn refuse(&mut self, session: SessionId, tag: u64, why: impl Into<String>) {
@@ -75,5 +96,9 @@ impl<T> Awaiting<T> {
 
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.0.retain(|(_, item)| keep(item));
     }
 }

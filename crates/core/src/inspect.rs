@@ -5,16 +5,19 @@ use std::collections::BTreeMap;
 
 use amalgam_wire::{
     HostId,
+    frame::FRAME_BYTES_MAX,
     inspect::{Answered, Asked, Figures, Inspect, Inspected, Question, Report, Summary},
 };
+use prost::Message as _;
 
 use crate::{
     SessionId, State, Time, context::Context, deadlock::Detector, replica::Standing, txn::Manager,
 };
 
-/// These keep a report inside a frame, and its making short.
+/// These keep the making of a report short.
 const OLDEST_MAX: u32 = 4096;
 const ABOUT_MAX: usize = 64;
+const REPORT_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
 pub(crate) struct Inspector {
     started: Time,
@@ -72,6 +75,11 @@ impl Inspector {
         cx.replicas.inspect(&question, &mut report);
         txns.inspect(cx, &question, &mut report);
         waits.inspect(cx.now, &question, &mut report);
+        // The detector bounds its own lists, but a branch is as large as its callers make it.
+        while !report.branches.is_empty() && report.encoded_len() > REPORT_BYTES_MAX {
+            report.branches.truncate(report.branches.len() / 2);
+            report.truncated = true;
+        }
         Answered { id, report: report.into() }
     }
 

@@ -2,10 +2,22 @@
 
 use std::collections::VecDeque;
 
-use amalgam_wire::{HostId, inspect::Histogram, local::Notice, peer::Message};
+use amalgam_wire::{
+    Abort, Answer, CallResult, HostId,
+    inspect::Histogram,
+    local::{Finished, Notice, Returned},
+    peer::{self, Message, Return},
+};
+use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use crate::log::DiskRequest;
+use crate::{
+    log::DiskRequest,
+    room::{self, Recipient, UNREAD_BYTES_MAX},
+};
+
+/// About what a call or a reply takes besides its payload.
+const OVERHEAD_BYTES: usize = 64;
 
 /// A local connection. The driver never reuses one while the host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,6 +62,8 @@ pub enum Fatal {
 #[derive(Debug, Default)]
 pub struct Outbox {
     outputs: VecDeque<Output>,
+    /// What the driver had left after the last turn, and what has been reserved in this one.
+    unread_bytes: FxHashMap<Recipient, usize>,
     counters: FxHashMap<&'static str, u64>,
     pub(crate) commit_times: Histogram,
     pub(crate) fsync_times: Histogram,
@@ -63,12 +77,29 @@ impl Outbox {
 
     /// Queues a notice.
     pub fn notify(&mut self, session: SessionId, notice: impl Into<Notice>) {
-        self.push(Output::Notice(session, notice.into()));
+        let mut notice = notice.into();
+        if let Notice::Finished(Finished { abort: Some(abort), .. })
+        | Notice::Returned(Returned {
+            result: CallResult { answer: Some(Answer::Aborted(abort)) },
+            ..
+        }) = &mut notice
+        {
+            self.fit_abort(Recipient::Session(session), abort);
+        }
+        self.push(Output::Notice(session, notice));
     }
 
     /// Queues a message for another host.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
-        let message = message.into();
+        let mut message = message.into();
+        if let Message::Abort(peer::Abort { abort, .. })
+        | Message::Return(Return {
+            result: CallResult { answer: Some(Answer::Aborted(abort)) },
+            ..
+        }) = &mut message
+        {
+            self.fit_abort(Recipient::Peer(to), abort);
+        }
         self.count(match message {
             Message::Call(_)
             | Message::Return(_)
@@ -91,7 +122,35 @@ impl Outbox {
 
     /// Takes the oldest output.
     pub fn poll(&mut self) -> Option<Output> {
+        if self.outputs.is_empty() {
+            self.unread_bytes.clear();
+        }
         self.outputs.pop_front()
+    }
+
+    /// After it has taken all outputs, the driver says for whom it still holds some. Everybody else
+    /// is taken to have caught up.
+    pub fn note_unread(&mut self, recipient: Recipient, bytes: usize) {
+        self.unread_bytes.insert(recipient, bytes);
+    }
+
+    /// Takes [room](crate::room) for a payload that is about to be queued. False if there is none.
+    pub(crate) fn reserve(&mut self, recipient: Recipient, payload_bytes: usize) -> bool {
+        let bytes = payload_bytes + OVERHEAD_BYTES;
+        let unread_bytes = self.unread_bytes.entry(recipient).or_default();
+        let fits = room::fits(bytes, *unread_bytes, UNREAD_BYTES_MAX);
+        if fits {
+            *unread_bytes += bytes;
+        }
+        fits
+    }
+
+    /// An abort cannot be refused, and each of a transaction's calls gets a copy. So it gives up its
+    /// explanation instead.
+    fn fit_abort(&mut self, recipient: Recipient, abort: &mut Abort) {
+        if !self.reserve(recipient, abort.encoded_len()) {
+            abort.abridge();
+        }
     }
 
     /// Counts one event. Operators see the counters, and the simulator proves with them that it

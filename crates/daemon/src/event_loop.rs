@@ -152,6 +152,8 @@ impl Daemon {
             self.host.outbox().add("packets", packets);
         }
         self.sessions.flush(&mut self.turn);
+        self.links.report_unread(self.host.outbox());
+        self.sessions.report_unread(self.host.outbox());
         Ok(())
     }
 

@@ -97,7 +97,7 @@ impl Probe {
     /// Sends requests in one write.
     pub fn send_all(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<()> {
         let mut frames = BytesMut::new();
-        requests.into_iter().for_each(|request| request.write(&mut frames));
+        requests.into_iter().try_for_each(|request| request.write(&mut frames))?;
         self.send_bytes(&frames)
     }
 

@@ -12,9 +12,6 @@ use socket2::{SockAddr, Socket, Type};
 
 use crate::poller::{Poller, Source};
 
-/// Whoever leaves this much unread is given up.
-pub const UNSENT_BYTES_MAX: usize = 64 << 20;
-
 /// Keeps a crowd of newcomers from holding up a turn.
 const ACCEPTS_PER_TURN: usize = 16;
 
@@ -53,7 +50,7 @@ impl Listener {
 
 pub struct Stream {
     pub socket: Arc<Socket>,
-    /// What the next [`Self::flush`] writes.
+    /// What the next [`Self::flush`] writes. Its owner bounds it.
     pub unsent: BytesMut,
     source: Source,
     /// Room to write is of interest only while there is none, or every read at the other end would
@@ -100,9 +97,6 @@ impl Stream {
         match (&*self.socket).write(&self.unsent) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             result => self.unsent.advance(result?),
-        }
-        if self.unsent.len() > UNSENT_BYTES_MAX {
-            return Err(io::Error::other("the other end is too far behind with reading"));
         }
         release_if_empty(&mut self.unsent);
         let interest = match self.unsent.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    fmt::Debug,
     time::Duration,
 };
 
@@ -9,9 +10,11 @@ use amalgam_core::{
     Config, Fatal, Host, Input, Output, Placement, SessionId, Time, log::MemoryStorage,
 };
 use amalgam_wire::{
-    HostId, Token, TxnId, VERSION,
+    HostId, PAYLOAD_BYTES_MAX, Token, TxnId, VERSION,
+    frame::Framed,
     local::{Begin, Begun, Checkpoint, Hello, Issued, Notice, Redeem, Request, TakeOver},
 };
+use bytes::BytesMut;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::processes::{ISSUE, Process, REDEEM, STORES};
@@ -212,6 +215,11 @@ impl Cluster {
     }
 
     fn carry_out(&mut self, host: HostId, output: Output) {
+        match &output {
+            Output::Message(_, message) => assert_acceptable(message),
+            Output::Notice(_, notice) => assert_acceptable(notice),
+            _ => {}
+        }
         match output {
             Output::Message(to, _) if to >= HOSTS && self.hears_of_strangers => {
                 self.inputs.push_back((host, Input::LinkLost(to)));
@@ -260,6 +268,14 @@ impl Cluster {
             }
         }
     }
+}
+
+/// Whatever a host is given, it makes no frame that would be refused. The hosts here are all small, so a
+/// frame much larger than a payload holds some field that has escaped its bound.
+fn assert_acceptable(message: &(impl Framed + Debug)) {
+    let mut frame = BytesMut::new();
+    let fits = message.write(&mut frame).is_ok() && frame.len() <= 2 * PAYLOAD_BYTES_MAX;
+    assert!(fits, "a host sends too much: {:.300}", format!("{message:?}"));
 }
 
 /// Otherwise the samples would not be worth much.

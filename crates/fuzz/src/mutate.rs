@@ -1,8 +1,15 @@
-//! Two ways to spoil a sample: as bytes, and as a protocol buffer that stays well-formed.
+//! Three ways to spoil a sample: as bytes, as a protocol buffer that stays well-formed, and by size.
 
 use amalgam_wire::replica::Part;
 use prost::encoding::{decode_varint, encode_varint};
-use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    rngs::SmallRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+/// Small messages take many times their size once they are read.
+const REPEATED_BYTES_MAX: usize = 256 << 10;
 
 /// Flips, overwrites, removes, repeats or splices in a few bytes.
 pub fn bytes(rng: &mut SmallRng, sample: &[u8], donor: &[u8]) -> Vec<u8> {
@@ -33,6 +40,24 @@ pub fn message(rng: &mut SmallRng, sample: &[u8], donor: &[u8]) -> Vec<u8> {
         message = change_one_field(rng, &message, donor);
     }
     message
+}
+
+/// Makes one field, at any depth, about so much longer: with filler, or by repeating it.
+pub fn inflate(rng: &mut SmallRng, message: &[u8], bytes: usize) -> Vec<u8> {
+    let mut fields = parse(message).unwrap_or_default();
+    let delimited = |at: &usize| matches!(fields[*at].1, Value::Delimited(_));
+    let Some(at) = (0..fields.len()).filter(delimited).choose(rng) else {
+        // In an error that quotes it, each of these bytes takes five.
+        return vec![1; bytes];
+    };
+    if rng.random_ratio(1, 8) {
+        let once = encode(&fields[at..=at]);
+        return [message, &once.repeat(bytes.min(REPEATED_BYTES_MAX) / once.len())].concat();
+    }
+    if let Value::Delimited(inner) = &mut fields[at].1 {
+        *inner = inflate(rng, inner, bytes);
+    }
+    encode(&fields)
 }
 
 /// Makes a part a whole with a good checksum, so that what it holds is read.

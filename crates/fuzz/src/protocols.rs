@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, fmt::Debug};
 
 use amalgam_core::Input;
 use amalgam_wire::{
-    Token, TxnId,
+    Abort, PAYLOAD_BYTES_MAX, Reason, Token, TxnId, Wait,
     fleet::{Action, Answer, Order, Refound},
-    frame::Framed,
-    local::{Notice, Request},
+    frame::{FRAME_BYTES_MAX, Framed},
+    local::{Notice, Quit, Reply, Request, Write},
     peer::Message,
     replica::{Body, GroupMessage},
 };
@@ -23,7 +23,7 @@ use crate::{cluster::Cluster, fuzz, mutate};
 
 fn frame(message: &impl Framed) -> Vec<u8> {
     let mut buffer = BytesMut::new();
-    message.write(&mut buffer);
+    message.write(&mut buffer).unwrap();
     buffer.into()
 }
 
@@ -130,6 +130,46 @@ fn local_requests() {
         assert!(cluster.stops.is_empty(), "{:?}", cluster.stops);
         forger.forged
     });
+}
+
+/// However long a local process makes a field, no host sends a frame that would be refused. The
+/// cluster checks that of every output.
+#[test]
+fn long_fields() {
+    fuzz(|rng| {
+        let (mut cluster, mut tried) = (Cluster::new(rng.random()), 0);
+        cluster.work(100, &mut |input| {
+            let Input::Request(session, request) = input else { return None };
+            let sample = frame(&with_reasons(rng, request)).split_off(4);
+            // The disks of this cluster have no room for the longest records that are allowed.
+            let bytes = match rng.random_range(0..40) {
+                0 => rng.random_range(PAYLOAD_BYTES_MAX + 1..FRAME_BYTES_MAX),
+                1..10 => rng.random_range(100..5000),
+                _ => return None,
+            };
+            let body = mutate::inflate(rng, &sample, bytes);
+            tried += 1;
+            let bytes = [&(body.len() as u32).to_le_bytes(), &body[..]].concat();
+            Some(Input::Request(*session, Request::read(&mut bytes[..].into()).ok()??))
+        });
+        assert!(cluster.calm_down(), "the hosts do not come to rest");
+        assert!(cluster.stops.is_empty(), "{:?}", cluster.stops);
+        tried
+    });
+}
+
+/// The cluster's stores never explain themselves, so some of their requests are made to.
+fn with_reasons(rng: &mut SmallRng, request: &Request) -> Request {
+    let abort = Abort { cycle: vec![Wait::default()], ..Abort::new(Reason::Vetoed, "no") };
+    match (request, rng.random_range(0..3)) {
+        (Request::Reply(it), 0) => Reply { result: abort.into(), ..it.clone() }.into(),
+        (Request::Reply(it), 1) => {
+            Reply { result: amalgam_wire::Answer::Rejected("no".into()).into(), ..it.clone() }
+                .into()
+        }
+        (&Request::Write(Write { txn: Some(txn), .. }), 0) => Quit { txn, abort }.into(),
+        _ => request.clone(),
+    }
 }
 
 /// Peers are trusted, so their lies may cause wrong answers or stop a host, but only with an error.

@@ -26,8 +26,9 @@ pub enum FrameError {
 
 /// A message that travels in a frame of its own.
 pub trait Framed: Sized {
-    /// Appends the frame to `buffer`.
-    fn write(&self, buffer: &mut BytesMut);
+    /// Appends the frame to `buffer`, unless [`Self::read`] would refuse it for its size. This is the
+    /// only way to make a frame, so nobody can send one that breaks the connection.
+    fn write(&self, buffer: &mut BytesMut) -> Result<(), FrameError>;
 
     /// Takes the first frame off `buffer`, if all of it is there. Its byte fields are copies:
     /// for the usual small frame that is cheaper than sharing, and they keep no buffer alive.
@@ -37,11 +38,12 @@ pub trait Framed: Sized {
 macro_rules! framed {
     ($kind:ty, $frame:ty, $encode:ident, $open:expr) => {
         impl Framed for $kind {
-            fn write(&self, buffer: &mut BytesMut) {
-                let len = self.encoded_len();
+            fn write(&self, buffer: &mut BytesMut) -> Result<(), FrameError> {
+                let len = within_limit(self.encoded_len())?;
                 buffer.reserve(HEADER_BYTES + len);
                 buffer.put_u32_le(len as u32);
                 self.$encode(buffer);
+                Ok(())
             }
 
             fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError> {
@@ -62,23 +64,24 @@ framed!(fleet::Answer, Self, encode_raw, Some);
 
 fn first_body(buffer: &[u8]) -> Result<Option<&[u8]>, FrameError> {
     let Some(header) = buffer.first_chunk() else { return Ok(None) };
-    let len = u32::from_le_bytes(*header) as usize;
-    if len > FRAME_BYTES_MAX {
-        return Err(FrameError::Oversized(len));
-    }
+    let len = within_limit(u32::from_le_bytes(*header) as usize)?;
     Ok(buffer.get(HEADER_BYTES..HEADER_BYTES + len))
+}
+
+fn within_limit(len: usize) -> Result<usize, FrameError> {
+    if len <= FRAME_BYTES_MAX { Ok(len) } else { Err(FrameError::Oversized(len)) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::local::{Force, Request};
+    use crate::local::{Force, Request, Write};
 
     #[test]
     fn a_frame_is_read_only_once_it_is_whole() {
         let request = Request::from(Force { tag: 300 });
         let mut whole = BytesMut::new();
-        request.write(&mut whole);
+        request.write(&mut whole).unwrap();
         let mut arrived = BytesMut::new();
         for byte in whole {
             assert!(Request::read(&mut arrived).unwrap().is_none());
@@ -86,6 +89,19 @@ mod tests {
         }
         assert_eq!(Request::read(&mut arrived).unwrap(), Some(request));
         assert!(arrived.is_empty());
+    }
+
+    #[test]
+    fn whatever_is_written_can_be_read() {
+        let written = (FRAME_BYTES_MAX - 20..FRAME_BYTES_MAX).filter(|&len| {
+            let request = Request::from(Write { lsn: 0, txn: None, data: vec![0; len].into() });
+            let mut buffer = BytesMut::new();
+            let is_written = request.write(&mut buffer).is_ok();
+            assert!(Request::read(&mut buffer).unwrap() == is_written.then_some(request));
+            assert!(buffer.is_empty());
+            is_written
+        });
+        assert_eq!(written.count(), 9);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! crate adds the framing and a few conveniences.
 
 mod abort;
+mod bounds;
 pub mod frame;
 mod histogram;
 mod id;
@@ -9,6 +10,9 @@ mod notice;
 mod token;
 mod words;
 
+pub use bounds::{
+    CYCLE_WAITS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PAYLOAD_BYTES_MAX, TEXT_BYTES_MAX,
+};
 pub use id::ParseIdError;
 pub use token::{Secret, Token};
 pub use txn::{
@@ -29,9 +33,6 @@ pub const PEER_VERSION: u32 = 2;
 
 /// The age that a retry passes if none of its earlier tries got as far as having one.
 pub const NEVER_BEGUN: u64 = 0;
-
-/// The most that one call, reply or log record may carry.
-pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
 
 macro_rules! generated {
     ($(#[$doc:meta])* $visibility:vis $name:ident $(: $export:path)?  $(, $more:path)*) => {

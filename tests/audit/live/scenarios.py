@@ -6,9 +6,9 @@ import os
 
 from lures import browsers, lure
 from record import MS, SECOND, every_step
-from traffic import SERVICES, Trace, add, bank, payloads, read, rings, sleep, strangers, trees
+from traffic import SERVICES, VOLATILE, Trace, add, bank, payloads, read, rings, sleep, strangers, trees
 
-from . import access, changes, inspection
+from . import access, changes, floods, inspection
 
 SCENARIOS = {}
 SQL = 1
@@ -323,6 +323,14 @@ def operators_look_on(seed):
     trace = Trace(seed, 7, LONG_ENOUGH, needs={"commits": 200})
     mixed_load(trace, 60)
     return trace, inspection.look_on
+
+
+@scenario
+def one_client_floods(seed):
+    trace = Trace(seed, 8, LONG_ENOUGH, needs={"commits": 500})
+    mixed_load(trace, 100)
+    trees(trace, 40, keys=80, services=VOLATILE)
+    return trace, floods.abuse
 
 
 def local_users_knock(seed):

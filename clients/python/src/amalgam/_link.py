@@ -15,9 +15,11 @@ from google.protobuf.message import Message
 
 from ._errors import Disconnected, Error, Refused
 from ._wire import local_pb2 as local
+from ._wire import txn_pb2
 
 VERSION = 1
 PAYLOAD_BYTES_MAX = 1 << 20
+_FRAME_BYTES_MAX = 8 << 20
 
 Path = str | os.PathLike[str]
 
@@ -62,6 +64,10 @@ class Link(asyncio.Protocol):
         self._questions: dict[int, asyncio.Future[Any]] = {0: self._loop.create_future()}
         #: Takes the notices that answer no question.
         self.on_notice: Callable[[Any], None] = lambda _: None
+        #: The name that it has asked to serve under.
+        self.server_name = ""
+        #: Whether its server has kept committed changes in memory only, or was about to.
+        self.has_voted_volatile = False
         #: Why it closed.
         self.closed: asyncio.Future[Exception] = self._loop.create_future()
 
@@ -82,11 +88,17 @@ class Link(asyncio.Protocol):
         return link
 
     def send(self, request: Message) -> None:
-        """All that is sent in one turn of the event loop leaves in one write."""
+        """All that is sent in one turn of the event loop leaves in one write.
+
+        A frame that would make the daemon close the connection raises `Refused` instead.
+        """
         if self.closed.done():
             return
         fields: dict[str, Any] = {_FIELDS[request.DESCRIPTOR]: request}
         frame = local.RequestFrame(**fields).SerializeToString()
+        if len(frame) > _FRAME_BYTES_MAX:
+            raise Refused(f"a request has at most {_FRAME_BYTES_MAX} bytes")
+        self.has_voted_volatile |= _is_volatile_vote(request)
         if not self._outgoing:
             self._loop.call_soon(self._flush)
         self._outgoing += (len(frame).to_bytes(4, "little"), frame)
@@ -94,7 +106,10 @@ class Link(asyncio.Protocol):
     def ask(self, request: Any) -> asyncio.Future[Any]:
         """Tags and sends a request. Only the daemon or a close ends the future: see `answer`."""
         request.tag, asked = self.expect()
-        self.send(request)
+        try:
+            self.send(request)
+        except Refused as refusal:
+            self._questions.pop(request.tag).set_result(refusal)
         return asked
 
     def expect(self) -> tuple[int, asyncio.Future[Any]]:
@@ -148,6 +163,13 @@ class Link(asyncio.Protocol):
         if not self.closed.done():
             self._transport.write(b"".join(self._outgoing))
         self._outgoing.clear()
+
+
+def _is_volatile_vote(request: Message) -> bool:
+    match request:
+        case local.Reply(offer=txn_pb2.VOTE_VOLATILE) | local.Ballot(vote=txn_pb2.VOTE_VOLATILE):
+            return True
+    return False
 
 
 async def answer(asked: asyncio.Future[Any]) -> Any:

@@ -148,7 +148,7 @@ impl Survey {
             by_reason.entry(why).or_default().push(host);
         }
         for (&host, _) in self.reports.iter().filter(|(_, report)| report.truncated) {
-            by_reason.entry("it has more waits than one answer holds").or_default().push(host);
+            by_reason.entry("it has more to show than one answer holds").or_default().push(host);
         }
         for (why, hosts) in &by_reason {
             eprintln!("Not seen: {} ({why})", text::hosts(hosts.iter().copied()));

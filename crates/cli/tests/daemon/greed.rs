@@ -27,7 +27,7 @@ fn assert_others_commit(cluster: &Fixture) {
 
 fn frames(requests: impl IntoIterator<Item: Into<Request>>) -> BytesMut {
     let mut bytes = BytesMut::new();
-    requests.into_iter().for_each(|request| request.into().write(&mut bytes));
+    requests.into_iter().for_each(|request| request.into().write(&mut bytes).unwrap());
     bytes
 }
 
@@ -201,7 +201,7 @@ fn a_flood_of_costly_requests_waits_its_turn() {
     let (mut flooder, mut other) = (cluster.probe(0), cluster.probe(0));
     // The flooder's last request is one whose order with the other's shows.
     let mut flood = frames((2..20_000).map(|tag| AskStatus { tag }));
-    Request::from(attach("prize")).write(&mut flood);
+    Request::from(attach("prize")).write(&mut flood).unwrap();
     // Both are in their sockets before the daemon reads either.
     let paused = cluster.apply(amalgam_lab::faults::Fault::Pause, &[0]).unwrap();
     flooder.send_bytes(&flood).unwrap();

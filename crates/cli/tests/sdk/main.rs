@@ -7,6 +7,7 @@ mod example;
 mod fleet;
 mod guides;
 mod long_work;
+mod oversize;
 mod owners;
 mod probe;
 mod raw_log;

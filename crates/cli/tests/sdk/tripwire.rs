@@ -124,7 +124,7 @@ async fn pass<F: Framed + Debug>(
                 released.await.map_err(io::Error::other)?;
             }
             let mut outgoing = BytesMut::new();
-            frame.write(&mut outgoing);
+            frame.write(&mut outgoing).unwrap();
             to.write_all(&outgoing).await?;
         }
     }

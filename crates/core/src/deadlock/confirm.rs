@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
 use super::{Transactions, patience::Patience, post::Post};
-use crate::{Outbox, SessionId, Time};
+use crate::{Outbox, Recipient, SessionId, Time};
 
 /// More than one, so that a stale accusation does not keep out a true one.
 const CONFIRMATIONS_PER_VICTIM_MAX: usize = 3;
@@ -114,7 +114,7 @@ impl Confirmations {
         post: &mut Post,
         out: &mut Outbox,
     ) {
-        let Some(session) = session else {
+        let Some(session) = session.filter(|&it| out.reserve(Recipient::Session(it), 0)) else {
             return post.send(host, topic, Testimony { question, yes: false });
         };
         if self.checks.len() == CHECKS_MAX {

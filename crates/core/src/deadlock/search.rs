@@ -168,8 +168,11 @@ impl Search {
     /// The queues that this sweep found beyond one, nearest first.
     pub fn leads(&self, start: QueueId) -> Vec<QueueId> {
         let (mut leads, mut seen, mut next) = (vec![start], FxHashSet::from_iter([start]), 0);
+        // A transaction may stand in a thousand queues, and must not be followed from each of them.
+        let mut followed = FxHashSet::default();
         while next < leads.len() && leads.len() < LEADS_MAX {
             let claims = self.queues.get(&leads[next]).into_iter().flat_map(|queue| &queue.claims);
+            let claims = claims.filter(|claim| followed.insert(claim.txn));
             let beyond = claims.filter_map(|claim| self.active.get(&claim.txn)).flatten();
             leads.extend(beyond.filter(|&&queue| seen.insert(queue)));
             next += 1;

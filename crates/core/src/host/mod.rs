@@ -4,7 +4,7 @@ mod route;
 mod status;
 mod view;
 
-use amalgam_wire::{Abort, HostId};
+use amalgam_wire::{Abort, HostId, local::Call};
 use rustc_hash::FxHashSet;
 
 pub use self::route::Input;
@@ -81,6 +81,11 @@ impl Host {
     /// Refuses the session's oldest request to begin, if it has one that has waited long.
     pub fn bump(&mut self, session: SessionId, abort: Abort) -> bool {
         self.txns.bump(&mut self.cx, Some(session), abort)
+    }
+
+    /// Aborts a call's transaction instead of making the call.
+    pub fn push_back(&mut self, session: SessionId, call: &Call, abort: Abort) {
+        self.txns.push_back(&mut self.cx, session, call, abort);
     }
 
     /// Begins to move a guardian of a group that this host leads, to the best host if none is named.

@@ -79,8 +79,20 @@ impl Host {
         }
     }
 
-    fn handle_request(&mut self, session: SessionId, request: Request) -> Result<(), Violation> {
+    fn handle_request(
+        &mut self,
+        session: SessionId,
+        mut request: Request,
+    ) -> Result<(), Violation> {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
+        match request.bound() {
+            Ok(()) => {}
+            Err(Refused { tag: 0, why }) => return Err(Violation(why)),
+            Err(refusal) => {
+                cx.notify(session, refusal);
+                return Ok(());
+            }
+        }
         match request {
             Request::Hello(hello) if hello.version != VERSION => {
                 let why = format!("this daemon speaks version {VERSION}, not {}", hello.version);
@@ -222,7 +234,8 @@ impl Host {
             if let Some(cycle) = self.detector.poll_victim() {
                 let victim = cycle[0].waiter;
                 let detail = format!("it was in a cycle of {} waits", cycle.len());
-                let abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
+                let mut abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
+                abort.bound();
                 self.txns.fail(&mut self.cx, victim, abort);
             } else if let Some(event) = self.cx.replicas.poll_event() {
                 self.handle_event(event);

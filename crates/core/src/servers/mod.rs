@@ -11,10 +11,14 @@ use amalgam_wire::{
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::streams::Streams;
-use crate::{Outbox, SessionId, Time};
+use crate::{Outbox, SessionId, Time, room};
 
 const NAMES_MAX: usize = 4096;
-const NAME_BYTES_MAX: usize = 128;
+/// What the calls that a server has yet to answer may cost it, in memory.
+const UNANSWERED_BYTES_MAX: usize = 256 << 20;
+/// A call's cost besides its payload. That allows 21,800 calls, whose waits a server can report
+/// within its default limit even if each is for a lock of its own.
+const CALL_OVERHEAD_BYTES: usize = 12 << 10;
 /// How long an end that nobody is waiting for waits for a call to take it along.
 const END_LINGER: Duration = Duration::from_millis(200);
 
@@ -29,8 +33,9 @@ pub(crate) struct Server {
     pub can_bequeath: bool,
     presence: Presence,
     ends_can_wait: bool,
-    /// The calls that it has yet to answer.
-    calls: usize,
+    /// The calls that it has yet to answer, with the cost of each, and the sum of those.
+    unanswered: FxHashMap<u64, usize>,
+    unanswered_bytes: usize,
     /// The ends that it has yet to hear.
     ends: Vec<End>,
     /// When it must hear them at the latest.
@@ -76,6 +81,10 @@ impl Server {
         }
     }
 
+    pub fn has_room_for(&self, payload_bytes: usize) -> bool {
+        room::fits(payload_bytes + CALL_OVERHEAD_BYTES, self.unanswered_bytes, UNANSWERED_BYTES_MAX)
+    }
+
     fn hear_ends(&mut self, out: &mut Outbox) {
         if let Some(session) = self.ready() {
             self.ends.drain(..).for_each(|end| out.notify(session, end));
@@ -109,8 +118,8 @@ impl Servers {
     /// Gives a name to a session, or says why not.
     pub fn claim(&mut self, session: SessionId, attach: &Attach) -> Result<(), String> {
         let name = &attach.name;
-        if name.is_empty() || name.len() > NAME_BYTES_MAX {
-            return Err(format!("a server's name has 1 to {NAME_BYTES_MAX} bytes"));
+        if name.is_empty() {
+            return Err("a server's name cannot be empty".into());
         }
         if self.of(session).is_some() {
             return Err("this connection is already a server".into());
@@ -169,14 +178,16 @@ impl Servers {
     pub fn invoke(&mut self, id: ServerId, invoke: Invoke, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
         let Some(session) = server.ready() else { return };
+        let bytes = invoke.payload.len() + CALL_OVERHEAD_BYTES;
+        server.unanswered.insert(invoke.call, bytes);
+        server.unanswered_bytes += bytes;
         server.hear_ends(out);
-        server.calls += 1;
         out.notify(session, invoke);
     }
 
-    pub fn note_reply(&mut self, id: ServerId) {
+    pub fn note_reply(&mut self, id: ServerId, call: u64) {
         let server = &mut self.servers[id.0];
-        server.calls = server.calls.saturating_sub(1);
+        server.unanswered_bytes -= server.unanswered.remove(&call).unwrap_or(0);
     }
 
     /// Tells a server of an end. One that is away reads it from the log when it returns.
@@ -186,7 +197,7 @@ impl Servers {
             return;
         }
         server.ends.push(end);
-        if server.calls > 0 || !server.ends_can_wait {
+        if !server.unanswered.is_empty() || !server.ends_can_wait {
             server.hear_ends(out);
         } else if server.ends.len() == 1 {
             server.ends_due = now + END_LINGER;

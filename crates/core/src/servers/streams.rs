@@ -1,7 +1,7 @@
 //! The log as a server sees it: a stream of its own records, to write, force, scan and cut.
 
 use amalgam_wire::{
-    Lsn, PAYLOAD_BYTES_MAX, TxnId,
+    Lsn, TxnId,
     local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Seize, Write},
     record::{Data, Tail},
 };
@@ -17,7 +17,8 @@ use crate::{
 
 /// Only a server that ignores the rule to wait for its forces can make this much pile up.
 const BACKLOG_BYTES_MAX: usize = 256 << 20;
-const FORCES_MAX: usize = 1 << 16;
+/// For each server, so that none is refused for what another has asked.
+const FORCES_MAX: usize = 1 << 15;
 /// About what a record takes besides its data.
 const RECORD_OVERHEAD_BYTES: u64 = 64;
 const SCANS_MAX: usize = 16;
@@ -31,6 +32,7 @@ struct Cursor {
     bytes: u64,
     kept_bytes: u64,
     checkpoint_wanted: bool,
+    forces: usize,
     scans: usize,
 }
 
@@ -114,9 +116,6 @@ impl Streams {
         if lsn != cursor.next {
             return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
         }
-        if data.len() > PAYLOAD_BYTES_MAX {
-            return Err(Violation(format!("a record has at most {PAYLOAD_BYTES_MAX} bytes")));
-        }
         if cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
@@ -134,10 +133,12 @@ impl Streams {
         session: SessionId,
         tag: u64,
     ) -> Result<(), Violation> {
-        self.cursor(session)?;
-        if self.forces.len() >= FORCES_MAX {
-            return Err(Violation("too many forces are outstanding".into()));
+        let cursor = self.cursor(session)?;
+        if cursor.forces >= FORCES_MAX {
+            cx.refuse(session, tag, format!("at most {FORCES_MAX} forces may be outstanding"));
+            return Ok(());
         }
+        cursor.forces += 1;
         self.forces.push(cx.replicas.force(), (session, AfterForce::Forced { tag }));
         Ok(())
     }
@@ -201,7 +202,10 @@ impl Streams {
         while let Some((session, then)) = self.forces.pop_done(done) {
             let Some(id) = cx.servers.of(session) else { continue };
             match then {
-                AfterForce::Forced { tag } => cx.notify(session, Forced { tag }),
+                AfterForce::Forced { tag } => {
+                    self.cursors.entry(session).and_modify(|cursor| cursor.forces -= 1);
+                    cx.notify(session, Forced { tag });
+                }
                 AfterForce::Attached { tag, in_doubt } => {
                     let cursor = Cursor::new(cx, &cx.servers[id].name);
                     let (tail, next) = (cursor.tail, cursor.next);
@@ -232,6 +236,7 @@ impl Streams {
 
     pub fn handle_disconnected(&mut self, session: SessionId) {
         self.cursors.remove(&session);
+        self.forces.retain(|&(waiting, _)| waiting != session);
         self.early.retain(|&(waiting, _)| waiting != session);
     }
 
@@ -250,7 +255,16 @@ impl Cursor {
         let &Stream { tail, next, bytes, kept_bytes, .. } =
             stream(cx, server).expect("attaching made the stream");
         let server = server.into();
-        Self { server, tail, next, bytes, kept_bytes, checkpoint_wanted: false, scans: 0 }
+        Self {
+            server,
+            tail,
+            next,
+            bytes,
+            kept_bytes,
+            checkpoint_wanted: false,
+            forces: 0,
+            scans: 0,
+        }
     }
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{
-    Abort, Answer, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId, local, peer,
-};
+use amalgam_wire::{Abort, Answer, HostId, Reason, Stamp, Style, TxnId, local, peer};
 use bytes::Bytes;
 
 use super::{
@@ -16,7 +14,7 @@ use super::{
     branch::{Asking, Branch, Call, Callee, Caller, Member, Phase, Records, Role},
     held::Invocation,
 };
-use crate::{SessionId, context::Context, servers::ServerId};
+use crate::{Recipient, SessionId, context::Context, servers::ServerId};
 
 /// A subordinate outlives the root's deadline by this much, so that the root gives the reason.
 pub(super) const DEADLINE_SLACK: Duration = Duration::from_secs(1);
@@ -31,13 +29,6 @@ impl Manager {
         if host >= cx.config.placement.hosts() {
             return cx.refuse(session, tag, format!("there is no host {host}"));
         }
-        if payload.len() > PAYLOAD_BYTES_MAX {
-            return cx.refuse(
-                session,
-                tag,
-                format!("a call has at most {PAYLOAD_BYTES_MAX} bytes"),
-            );
-        }
         let Some(caller) = self.admit_caller(cx, txn, session, tag, within) else { return };
         if host == cx.config.host {
             self.invoke(cx, txn, caller, &service, payload);
@@ -46,6 +37,20 @@ impl Manager {
             self.fail_call(cx, txn, caller, unreachable(host));
         } else {
             self.call_peer(cx, txn, caller, host, (service, payload), None);
+        }
+    }
+
+    /// The driver has no room for a local call, which aborts its transaction.
+    pub fn push_back(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        call: &local::Call,
+        abort: Abort,
+    ) {
+        if let Some(caller) = self.admit_caller(cx, call.txn, session, call.tag, call.within) {
+            cx.out.count("pushed_back");
+            self.fail_call(cx, call.txn, caller, abort);
         }
     }
 
@@ -84,6 +89,9 @@ impl Manager {
         (service, payload): (String, Bytes),
         redeems: Option<Stamp>,
     ) {
+        if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
+            return self.fail_call(cx, txn, caller, abort);
+        }
         let era = self.eras.present();
         if let Some((call, branch)) = self.track(cx, txn, caller, Callee::Peer(host)) {
             let (age, late, can_yield) =

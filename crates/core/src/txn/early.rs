@@ -33,6 +33,9 @@ impl Manager {
         if let Some(abort) = &branch.doomed {
             return caller.abort(cx, Abort::clone(abort));
         }
+        if let Err(abort) = caller.reserve(cx, &result) {
+            return self.fail_call(cx, txn, caller, abort);
+        }
         let (host, call) = match caller {
             Caller::Peer { host, call } => (host, call),
             Caller::Session { .. } => return branch.answer_locally(cx, caller, result),

@@ -61,6 +61,11 @@ impl Manager {
     /// Its transaction may have aborted meanwhile, and then only a bearer is still waiting.
     fn deliver(&mut self, cx: &mut Context, invocation: Invocation) {
         let Invocation { txn, call, server, payload, bearer } = invocation;
+        if self.calls.contains_key(&call)
+            && let Err(abort) = cx.reserve_call(server, payload.len())
+        {
+            self.fail(cx, txn, abort);
+        }
         let branch = self.branches.get_mut(&txn).filter(|_| self.calls.contains_key(&call));
         let Some(branch) = branch.filter(|branch| branch.doomed.is_none()) else {
             if let Some((session, tag)) = bearer {

@@ -6,7 +6,7 @@
 use std::mem;
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId, PAYLOAD_BYTES_MAX, Reason, Stamp, Style, TxnId, Vote,
+    Abort, Answer, CallResult, HostId, Reason, Stamp, Style, TxnId, Vote,
     local::{Reply, Returned},
     peer::{Joined, Return},
 };
@@ -16,7 +16,7 @@ use super::{
     branch::{Asking, Branch, Call, Callee, Caller, Subordinate},
     call::lost_its_part,
 };
-use crate::{SessionId, context::Context, servers::ServerId};
+use crate::{Recipient, SessionId, context::Context, servers::ServerId};
 
 impl Manager {
     /// A local server answers an invocation.
@@ -24,7 +24,7 @@ impl Manager {
         let (call, offer, locks_are_logged) = (reply.call, reply.offer(), reply.locks_are_logged());
         let has_waited = reply.has_waited();
         let Some(server) = cx.servers.of(session) else { return };
-        cx.servers.note_reply(server);
+        cx.servers.note_reply(server, call);
         let is_it = |tracked: &Call| tracked.callee == Callee::Server(server);
         let eras = self.eras;
         let Some((Call { caller, .. }, branch)) = self.untrack(cx, call, is_it) else { return };
@@ -39,9 +39,6 @@ impl Manager {
             Some(Answer::Aborted(abort)) => abort,
             _ if branch.calls.iter().any(nested) => {
                 veto("a server replied before its own calls had returned")
-            }
-            Some(Answer::Reply(reply)) if reply.len() > PAYLOAD_BYTES_MAX => {
-                veto("a reply was too large")
             }
             Some(answer) => {
                 branch.queued = None;
@@ -143,6 +140,16 @@ impl Branch {
 }
 
 impl Caller {
+    /// Takes room for the answer on its way back, or gives the abort for its transaction.
+    pub(super) fn reserve(self, cx: &mut Context, result: &CallResult) -> Result<(), Abort> {
+        let bytes = prost::Message::encoded_len(result);
+        match self {
+            Self::Session { session, .. } => cx.reserve(Recipient::Session(session), bytes),
+            Self::Peer { host, .. } => cx.reserve(Recipient::Peer(host), bytes),
+            Self::Token(_) => Ok(()),
+        }
+    }
+
     pub(super) fn abort(self, cx: &mut Context, abort: Abort) {
         self.answer(cx, abort.into());
     }

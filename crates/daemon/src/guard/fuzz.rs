@@ -33,10 +33,11 @@ fn request_and_notice(rng: &mut SmallRng) -> (Request, Notice) {
         Write::default().into(),
         Inspect { tag, ..Inspect::default() }.into(),
     ];
-    let notices: [Notice; 5] = [
+    let notices: [Notice; 6] = [
         Begun { tag, txn, age, timeout_ms: rng.random_bool(0.3).then_some(9) }.into(),
         Finished { tag, outcome: rng.random_range(0..3), abort: None }.into(),
         Issued { tag, ..Issued::default() }.into(),
+        Attached { tag, ..Attached::default() }.into(),
         Returned { tag, ..Returned::default() }.into(),
         Refused { tag, ..Refused::default() }.into(),
     ];
@@ -57,7 +58,7 @@ fn accounts() {
             let client = &mut clients[rng.random_range(0..5)];
             let (mut request, notice) = request_and_notice(rng);
             match guard.judge(client, &mut request, Time(step * 10_000), || 0) {
-                Ok(()) => {}
+                Ok(()) | Err(Ruling::PushBack(..)) => {}
                 Err(Ruling::Refuse(refusal)) => guard.note(client, &refusal),
                 Err(Ruling::Expel(_)) => {
                     let next = connect(&mut guard, client.identity.uid);
@@ -65,6 +66,7 @@ fn accounts() {
                 }
             }
             guard.note(client, &notice);
+            guard.note_buffers(client, step as usize % 7).unwrap();
         }
         clients.into_iter().for_each(|client| guard.forget(client));
         for user in guard.users.values_mut() {

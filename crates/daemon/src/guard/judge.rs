@@ -3,7 +3,7 @@
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
-    local::{Finished, Notice, Refused, Request},
+    local::{Call, Finished, Notice, Refused, Request},
 };
 
 use super::{Client, Guard, Role, account::Debt};
@@ -15,6 +15,8 @@ const PLAIN: Debt = Debt::Request { call_bytes: 0 };
 pub enum Ruling {
     /// This notice answers it in the core's place, and the connection goes on.
     Refuse(Box<Notice>),
+    /// A server is at a limit for the sake of its callers, so the one that needs this call is aborted.
+    PushBack(Box<Call>, Abort),
     /// It has no answer, so the only way to refuse it is to close the connection.
     Expel(String),
 }
@@ -43,9 +45,9 @@ impl Guard {
             Request::Issue(_)
             | Request::Confirm(_)
             | Request::Redeem(_)
-            | Request::AskOutcome(_)
-            | Request::Force(_) => self.check(client, Resource::Requests),
+            | Request::AskOutcome(_) => self.check(client, Resource::Requests),
             Request::TakeOver(_) => self.check_transactions(client, now),
+            // Forces too, since a server's callers can use up its requests. The core bounds them.
             _ => Ok(()),
         });
         match (verdict, &*request, tag) {
@@ -57,6 +59,9 @@ impl Guard {
                 })
             }
             (Ok(()), ..) => Ok(()),
+            (Err(why), Request::Call(call), _) if client.is_server() => {
+                Err(Ruling::PushBack(call.clone().into(), Abort::new(Reason::Overload, why)))
+            }
             (Err(why), request, Some(tag)) => {
                 // A token that was never issued has no return.
                 if let Request::Issue(issue) = request {
@@ -80,7 +85,7 @@ impl Guard {
             (_, Role::Seizer) => Err("a seized name's records can only be dropped".into()),
             (Request::Attach(again), Role::Holder(name)) if again.name == *name => Ok(()),
             (Request::Attach(_) | Request::Seize(_), Role::Holder(name)) => {
-                Err(format!("this connection has asked to be the server {name:?}"))
+                Err(format!("this connection has asked to be the server {name:.128}"))
             }
             (Request::Attach(attach), _) => {
                 let name = &attach.name;

@@ -41,6 +41,14 @@ pub struct Client {
     account: Account,
     /// What it has written since the log was last seen to keep up.
     written_bytes: usize,
+    /// Set once it has attached. A server's buffers are not on its account, since its callers fill them.
+    server_buffer_bytes: Option<usize>,
+}
+
+impl Client {
+    fn is_server(&self) -> bool {
+        self.server_buffer_bytes.is_some()
+    }
 }
 
 enum Role {
@@ -104,7 +112,7 @@ impl Guard {
         user.connections += 1;
         self.processes.insert(pid, of_process + 1);
         let (role, account) = (Role::Plain, Account::default());
-        Ok(Client { identity, rights, role, account, written_bytes: 0 })
+        Ok(Client { identity, rights, role, account, written_bytes: 0, server_buffer_bytes: None })
     }
 
     pub fn forget(&mut self, client: Client) {
@@ -127,10 +135,19 @@ impl Guard {
         }
         let user = self.user(client);
         client.account.settle(user, notice);
+        if let (Notice::Attached(_), Role::Holder(_)) = (notice, &client.role) {
+            client.account.set(user, Resource::BufferBytes, 0);
+            client.server_buffer_bytes = Some(0);
+        }
     }
 
-    /// Fails if the buffers have grown past a limit.
+    /// Fails if the buffers have grown past a limit. A server is [held back](Client::is_held_back)
+    /// instead, because closing its connection would cost it its locks and its volatile state.
     pub fn note_buffers(&mut self, client: &mut Client, bytes: usize) -> Result<(), String> {
+        if let Some(buffer_bytes) = &mut client.server_buffer_bytes {
+            *buffer_bytes = bytes;
+            return Ok(());
+        }
         self.remeasure(client, Resource::BufferBytes, bytes)
     }
 

@@ -30,7 +30,7 @@ fn ask(guard: &mut Guard, client: &mut Client, request: impl Into<Request>) -> O
     match guard.judge(client, &mut request, Time(0), || 0) {
         Ok(()) => return Some(request),
         Err(Ruling::Refuse(notice)) => guard.note(client, &notice),
-        Err(Ruling::Expel(_)) => {}
+        Err(Ruling::Expel(_) | Ruling::PushBack(..)) => {}
     }
     None
 }

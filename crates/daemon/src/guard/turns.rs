@@ -1,7 +1,8 @@
 //! A fair share of the event loop and of the log's queue. Whoever has had its share is not refused:
 //! its requests stay in its socket for a later turn.
 
-use amalgam_wire::local::Request;
+use amalgam_core::UNREAD_BYTES_MAX;
+use amalgam_wire::{frame::FRAME_BYTES_MAX, local::Request};
 
 use super::{Client, Guard};
 
@@ -17,6 +18,10 @@ const EFFORT_OF_A_SURVEY: usize = 256;
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 const WRITTEN_BYTES_MAX: usize = 1 << 20;
 const RECORD_OVERHEAD_BYTES: usize = 64;
+
+/// Callers are pushed back before they can make a server's buffers this large. So the rest is what
+/// the server has asked for itself, and it may ask for no more until it has read some.
+const SERVER_BUFFER_BYTES_MAX: usize = UNREAD_BYTES_MAX + 2 * FRAME_BYTES_MAX;
 
 impl Guard {
     /// Gives the effort that each of so many connections may ask for.
@@ -51,11 +56,12 @@ impl Guard {
 }
 
 impl Client {
-    /// Whether it must wait for the log, which drains without its help.
+    /// Whether it must wait for the log, which drains without its help, or must first read.
     pub fn is_held_back(&mut self, backlog_bytes: usize) -> bool {
         if backlog_bytes < BACKLOG_BYTES_MAX {
             self.written_bytes = 0;
         }
         self.written_bytes > WRITTEN_BYTES_MAX
+            || self.server_buffer_bytes > Some(SERVER_BUFFER_BYTES_MAX)
     }
 }

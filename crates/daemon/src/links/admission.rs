@@ -80,7 +80,9 @@ impl Links {
     /// Shows it why, so that it stops instead of dialling for ever. The handshake's timer closes it.
     fn turn_away(&mut self, id: ConnectionId, host: HostId, serial: u64) -> io::Result<()> {
         let mut why = BytesMut::new();
-        message(self.cluster.until_shut_out(host, serial)).write(&mut why);
+        message(self.cluster.until_shut_out(host, serial))
+            .write(&mut why)
+            .map_err(io::Error::other)?;
         self.due.push(id);
         let connection = self.connection(id);
         connection.stage = Stage::ShutOut;

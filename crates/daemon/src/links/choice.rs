@@ -15,7 +15,6 @@ use std::io;
 use amalgam_core::Input;
 use amalgam_wire::{
     HostId,
-    frame::Framed,
     peer::{Message, Ping},
 };
 
@@ -93,7 +92,7 @@ impl Links {
         peer.link = Some((id, greeting));
         if peer.dial.is_some() && peer.queued.is_empty() {
             // It was dialled ahead. Each core takes the other for a stranger until it has spoken.
-            Message::from(Ping {}).write(&mut peer.queued);
+            peer.queued.push(&Ping {}.into());
         }
         if let Some(dial) = peer.dial.take().filter(|&dial| dial != id) {
             self.connections.remove(&dial);

@@ -12,7 +12,10 @@ use mio::event::Event;
 use nix::sys::socket::getsockopt;
 use socket2::Socket;
 
-use super::tls::{Identity, explain};
+use super::{
+    UNSENT_BYTES_MAX,
+    tls::{Identity, explain},
+};
 use crate::{
     poller::{Poller, Source},
     stream::{Stream, release_if_empty},
@@ -74,7 +77,7 @@ impl Connection {
     ) -> io::Result<Self> {
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_user_timeout(Some(silence_max))?;
-        // The stream bounds what is unsent.
+        // `flush` bounds what is unsent.
         tls.set_buffer_limit(None);
         let address = dialled.is_none().then(|| socket.peer_addr().ok()?.as_socket()).flatten();
         let stream = Stream::new(socket, source, poller)?;
@@ -158,6 +161,9 @@ impl Connection {
         }
         let any = !self.stream.unsent.is_empty();
         self.stream.flush(poller)?;
+        if self.stream.unsent.len() > UNSENT_BYTES_MAX {
+            return Err(io::Error::other("the other end is too far behind with reading"));
+        }
         Ok(any)
     }
 }

@@ -62,15 +62,16 @@ impl Links {
     }
 
     pub(super) fn gossip(&mut self, host: HostId, news: impl Into<News>) {
-        message(news).write(&mut self.peers[host as usize].queued);
+        self.peers[host as usize].queued.push(&message(news));
         self.addressed.push(host);
     }
 
     /// If that fails, the operator asks again.
     pub fn answer(&mut self, id: ConnectionId, answer: &Answer) {
         let mut frame = BytesMut::new();
-        answer.write(&mut frame);
-        if self.connections.get_mut(&id).is_some_and(|it| it.encrypt(&frame).is_ok()) {
+        if answer.write(&mut frame).is_ok()
+            && self.connections.get_mut(&id).is_some_and(|it| it.encrypt(&frame).is_ok())
+        {
             self.due.push(id);
         }
     }

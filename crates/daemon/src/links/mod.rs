@@ -1,6 +1,7 @@
 //! One link to each peer, made soon after the start or when there is something to say.
 //!
-//! Messages on a link keep their order. When a link breaks or cannot be made, whatever was queued
+//! Messages on a link keep their order, except that pings and the replicas' messages may pass the
+//! others ([`queue`]). When a link breaks or cannot be made, whatever was queued
 //! is dropped and the core hears `LinkLost`. Nothing is ever sent twice.
 //!
 //! TCP doubles its pauses while packets are lost, and so sleeps through the end of a cut. Breaking
@@ -13,6 +14,7 @@ mod ahead;
 mod choice;
 mod connection;
 mod gossip;
+mod queue;
 mod reunion;
 #[cfg(test)]
 mod tests;
@@ -21,20 +23,19 @@ mod tls;
 use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
-    mem,
     sync::Arc,
     time::Duration,
 };
 
 use acks::Acks;
 use ahead::Ahead;
-use amalgam_core::{Input, Time};
-use amalgam_wire::{HostId, fleet::State, frame::Framed, peer::Message};
+use amalgam_core::{Input, Outbox, Recipient, Time, UNREAD_BYTES_MAX};
+use amalgam_wire::{HostId, fleet::State, peer::Message};
 use anyhow::Context as _;
-use bytes::BytesMut;
 use connection::{Connection, Greeting, Stage};
 pub(crate) use gossip::Mail;
 use mio::event::Event;
+use queue::Queue;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
 pub(crate) use tls::{Credentials, explain};
@@ -42,8 +43,12 @@ pub(crate) use tls::{Credentials, explain};
 use crate::{
     Cluster, HostConfig, clock,
     poller::{Poller, Source, Turn},
-    stream::{Listener, UNSENT_BYTES_MAX},
+    stream::Listener,
 };
+
+/// A peer that leaves this much unread is given up. Calls and replies are pushed back long before,
+/// so the rest is for commits and logs, and no client can bring this about.
+const UNSENT_BYTES_MAX: usize = 4 * UNREAD_BYTES_MAX;
 
 /// The least time between two dials of one peer.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -85,10 +90,12 @@ pub(crate) struct Links {
     /// Those whose dials have timed out.
     unreached: BTreeSet<HostId>,
     acks: Acks,
-    /// Those with new messages in this turn.
+    /// Those with new messages in this turn, or with a slice that is due.
     addressed: Vec<HostId>,
     /// Those with something to write in this turn.
     due: Vec<ConnectionId>,
+    /// Those for which something could not be written at once.
+    behind: BTreeSet<HostId>,
     /// A peer with a bad certificate keeps dialling, and must not flood the daemon's output.
     quiet_until: Time,
 }
@@ -101,7 +108,7 @@ struct Peer {
     dial_from: Time,
     inspect_from: Time,
     losses: u64,
-    queued: BytesMut,
+    queued: Queue,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -140,6 +147,7 @@ impl Links {
             acks: Acks::default(),
             addressed: Vec::new(),
             due: Vec::new(),
+            behind: BTreeSet::new(),
             quiet_until: Time(0),
         })
     }
@@ -148,7 +156,7 @@ impl Links {
         match self.peers.get_mut(to as usize) {
             Some(_) if to == self.host => turn.inputs.push(Input::Message(to, message)),
             Some(peer) => {
-                message.write(&mut peer.queued);
+                peer.queued.push(&message);
                 self.addressed.push(to);
             }
             None => turn.inputs.push(Input::LinkLost(to)),
@@ -178,12 +186,16 @@ impl Links {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
+        if self.addressed.is_empty() { self.next_timer() } else { Some(Time(0)) }
+    }
+
+    fn next_timer(&self) -> Option<Time> {
         self.timers.first().map(|(due, _)| *due)
     }
 
     /// Fires timers, dials, and writes what this turn has gathered. Returns the number of writes.
     pub fn flush(&mut self, turn: &mut Turn) -> u64 {
-        while self.wake_at().is_some_and(|due| due <= turn.now)
+        while self.next_timer().is_some_and(|due| due <= turn.now)
             && let Some((_, timer)) = self.timers.pop_first()
         {
             self.fire(timer, turn);
@@ -197,16 +209,33 @@ impl Links {
         self.due.dedup();
         let mut writes = 0;
         while let Some(id) = self.due.pop() {
-            match self.connections.get_mut(&id).map(|connection| connection.flush(&turn.poller)) {
-                Some(Ok(true)) => writes += 1,
-                Some(Err(error)) => self.fail(id, &error, turn),
-                Some(Ok(false)) | None => {}
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            match connection.flush(&turn.poller) {
+                Ok(has_written) => {
+                    writes += u64::from(has_written);
+                    if let Stage::Linked(host) = connection.stage {
+                        let queued = &mut self.peers[host as usize].queued;
+                        queued.note_unsent(connection.stream.unsent.len());
+                        self.behind.extend((!queued.is_empty()).then_some(host));
+                        self.addressed.extend(queued.is_slice_due().then_some(host));
+                    }
+                }
+                Err(error) => self.fail(id, &error, turn),
             }
         }
         for id in self.acks.take_lapsed(turn.now) {
             self.connections.get(&id).inspect(|connection| connection.delay_acks());
         }
         writes
+    }
+
+    /// Tells the core which links are behind, so that it pushes back on those who fill them.
+    pub fn report_unread(&mut self, outbox: &mut Outbox) {
+        self.behind.retain(|&host| {
+            let bytes = self.peers[host as usize].queued.len();
+            outbox.note_unread(Recipient::Peer(host), bytes);
+            bytes > 0
+        });
     }
 
     fn fire(&mut self, timer: Timer, turn: &mut Turn) {
@@ -227,15 +256,21 @@ impl Links {
     /// Puts a peer's messages on its link, or sees to it that there will be one.
     fn dispatch(&mut self, host: HostId, turn: &mut Turn) {
         let peer = &mut self.peers[host as usize];
-        if let Some((id, _)) = peer.link {
-            let queued = mem::take(&mut peer.queued);
+        if peer.link.is_none() {
+            self.behind.insert(host);
+        }
+        if peer.queued.len() > UNSENT_BYTES_MAX {
+            match peer.link {
+                Some((id, _)) => self.fail(id, &io::Error::other("it is too far behind"), turn),
+                None => self.lose(host, turn),
+            }
+        } else if let Some((id, _)) = peer.link {
+            let queued = peer.queued.take();
             self.due.push(id);
             if let Err(error) = self.connection(id).encrypt(&queued) {
                 return self.fail(id, &error, turn);
             }
             self.bypass_if_stuck(host, id, turn);
-        } else if peer.queued.len() > UNSENT_BYTES_MAX {
-            self.lose(host, turn);
         } else if peer.dial.is_none() && !peer.queued.is_empty() {
             if turn.now < peer.dial_from {
                 self.timers.insert((peer.dial_from, Timer::Redial(host)));
@@ -328,7 +363,7 @@ impl Links {
     fn lose(&mut self, host: HostId, turn: &mut Turn) {
         let peer = &mut self.peers[host as usize];
         peer.losses += 1;
-        peer.queued = BytesMut::new();
+        peer.queued = Queue::default();
         turn.inputs.push(Input::LinkLost(host));
     }
 

@@ -91,7 +91,7 @@ fn exchange(
     order: Order,
 ) -> io::Result<Answer> {
     let (mut bytes, mut chunk) = (BytesMut::new(), [0; 16 << 10]);
-    order.write(&mut bytes);
+    order.write(&mut bytes).map_err(io::Error::other)?;
     line.write_all(&bytes.split())?;
     loop {
         if let Some(answer) = Answer::read(&mut bytes).map_err(io::Error::other)? {

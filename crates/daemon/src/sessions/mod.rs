@@ -14,14 +14,14 @@ use std::{
     time::Duration,
 };
 
-use amalgam_core::{Input, SessionId, Time};
+use amalgam_core::{Input, Outbox, Recipient, SessionId, Time};
 use amalgam_wire::{
     frame::Framed,
     local::{Notice, Refused},
 };
 use bytes::BytesMut;
 use mio::event::Event;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use socket2::{SockAddr, Socket};
 
 use crate::{
@@ -54,6 +54,8 @@ pub struct Sessions {
     waiting: Vec<SessionId>,
     /// Those with something to write in this turn.
     due: Vec<SessionId>,
+    /// Those for which something could not be written at once.
+    behind: FxHashSet<SessionId>,
 }
 
 struct Session {
@@ -110,6 +112,7 @@ impl Sessions {
             turned_away: VecDeque::new(),
             waiting: Vec::new(),
             due: Vec::new(),
+            behind: FxHashSet::default(),
         })
     }
 
@@ -144,7 +147,7 @@ impl Sessions {
     /// A new socket always has room for one frame.
     fn turn_away(&mut self, socket: Socket, why: String) {
         let mut frame = BytesMut::new();
-        Notice::from(Refused { tag: 0, why }).write(&mut frame);
+        let _ = Notice::from(Refused { tag: 0, why }).write(&mut frame);
         let _ = socket.send(&frame).and_then(|_| socket.shutdown(Shutdown::Write));
         self.turned_away.push_front(socket);
         self.turned_away.truncate(TURNED_AWAY_MAX);
@@ -176,8 +179,13 @@ impl Sessions {
             return;
         };
         self.guard.note(&mut session.client, notice);
-        notice.write(&mut session.stream.unsent);
         self.due.push(id);
+        if let Err(error) = notice.write(&mut session.stream.unsent) {
+            tracing::error!(%error, "dropped a notice for a process, which is a bug in Amalgam");
+            if let Some(tag) = notice.tag() {
+                self.send(id, &Refused { tag, why: error.to_string() }.into());
+            }
+        }
     }
 
     pub fn close(&mut self, id: SessionId) {
@@ -188,7 +196,7 @@ impl Sessions {
         }
     }
 
-    /// Writes what this turn has gathered, and drops whoever makes the daemon keep too much.
+    /// Writes what this turn has gathered, and drops a client that makes the daemon keep too much.
     pub fn flush(&mut self, turn: &mut Turn) {
         let Turn { poller, inputs, now, .. } = turn;
         self.due.sort_unstable();
@@ -202,8 +210,19 @@ impl Sessions {
                 self.remove(id, inputs);
             } else if failed || session.closing && session.stream.unsent.is_empty() {
                 self.remove(id, inputs);
+            } else if !session.stream.unsent.is_empty() {
+                self.behind.insert(id);
             }
         }
+    }
+
+    /// Tells the core who is behind with reading, so that it pushes back on those who send more.
+    pub fn report_unread(&mut self, outbox: &mut Outbox) {
+        self.behind.retain(|&id| {
+            let bytes = self.open.get(&id).map_or(0, |session| session.stream.unsent.len());
+            outbox.note_unread(Recipient::Session(id), bytes);
+            bytes > 0
+        });
     }
 
     fn remove(&mut self, id: SessionId, inputs: &mut Vec<Input>) {

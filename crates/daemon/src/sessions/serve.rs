@@ -15,7 +15,7 @@ enum Progress {
     Done,
     /// It has had its share.
     Some,
-    /// Its user has, or it waits for the log.
+    /// Its user has, or it waits for the log or for its own reading.
     None,
 }
 
@@ -78,6 +78,7 @@ impl Sessions {
             match self.guard.judge(client, &mut request, turn.now, || host.log_bytes(id)) {
                 Ok(()) => self.carry_out(id, request, host, turn)?,
                 Err(Ruling::Expel(why)) => return Err(why),
+                Err(Ruling::PushBack(call, abort)) => host.push_back(id, &call, abort),
                 Err(Ruling::Refuse(notice)) => {
                     self.complaints.make(turn.now, &client.identity, reason(&notice));
                     host.outbox().count("requests_refused");
@@ -113,7 +114,7 @@ impl Sessions {
             return Ok(());
         }
         if let (Request::Seize(seize), Some(session)) = (&request, self.open.get(&id)) {
-            let (uid, name) = (session.client.identity.uid, &seize.name);
+            let (uid, name) = (session.client.identity.uid, format!("{:.128}", seize.name));
             tracing::warn!(uid, name, "an admin seizes a server's name, to retire it");
         }
         let waits = host.reported_waits();

@@ -18,7 +18,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    VERSION,
+    VERSION, Vote,
     frame::Framed,
     local::{Cancel, Hello, Notice, Request, Welcome},
 };
@@ -46,6 +46,7 @@ struct State {
     questions: FxHashMap<u64, Question>,
     asked: u64,
     closed: bool,
+    has_voted_volatile: bool,
 }
 
 struct Question {
@@ -60,9 +61,18 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl State {
-    fn send(&mut self, request: &Request) {
-        if !self.closed {
-            request.write(&mut self.outgoing);
+    /// A field that is too long is dealt with here, before it can close a connection that is shared.
+    fn send(&mut self, mut request: Request) {
+        if let Err(refusal) = request.bound()
+            && let Some(question) = self.questions.remove(&refusal.tag)
+        {
+            _ = question.answer.send(refusal.into());
+        } else if !self.closed {
+            self.has_voted_volatile |= is_volatile_vote(&request);
+            if let Err(error) = request.write(&mut self.outgoing) {
+                tracing::error!(%error, "a request cannot be sent");
+                self.close();
+            }
             self.wake_socket();
         }
     }
@@ -80,7 +90,7 @@ impl State {
     /// Takes an answer whose asker has gone. A transaction would wait for its owner for ever.
     fn discard(&mut self, answer: Notice) {
         if let Notice::Begun(begun) = answer {
-            self.send(&Cancel { txn: begun.txn }.into());
+            self.send(Cancel { txn: begun.txn }.into());
         }
     }
 
@@ -122,7 +132,7 @@ impl Link {
 
     /// Sends a request that has no answer.
     pub fn send(&self, request: impl Into<Request>) {
-        self.state().send(&request.into());
+        self.state().send(request.into());
     }
 
     /// Sends a tagged request at once, and returns its future answer.
@@ -138,7 +148,7 @@ impl Link {
     ) -> Asked {
         let mut state = self.state();
         let (tag, answer) = state.expect(permit);
-        state.send(&request(tag).into());
+        state.send(request(tag).into());
         Asked { link: self.clone(), answer }
     }
 
@@ -159,6 +169,11 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         self.state().closed
+    }
+
+    /// Whether its server has kept committed changes in memory only, or was about to.
+    pub fn has_voted_volatile(&self) -> bool {
+        self.state().has_voted_volatile
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -268,6 +283,14 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         lock(&self.state).close();
+    }
+}
+
+fn is_volatile_vote(request: &Request) -> bool {
+    match request {
+        Request::Reply(reply) => reply.offer() == Vote::Volatile,
+        Request::Ballot(ballot) => ballot.vote() == Vote::Volatile,
+        _ => false,
     }
 }
 

@@ -2,14 +2,16 @@
 
 use std::collections::VecDeque;
 
-use amalgam_wire::deadlock::{
-    Change, Check, Checked, Edge, FromDetector, Open, Report, ToDetector, change, from_detector,
+use amalgam_wire::{
+    KEY_BYTES_MAX,
+    deadlock::{
+        Change, Check, Checked, Edge, FromDetector, Open, Report, ToDetector, change, from_detector,
+    },
 };
 use bytes::Bytes;
 
-/// These two keep a report well inside one frame.
+/// With the limit on keys, this keeps a report well inside one frame.
 const CHANGES_MAX: usize = 4096;
-const KEY_BYTES_MAX: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Reports {

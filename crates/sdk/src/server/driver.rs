@@ -44,7 +44,7 @@ impl<S: Server> Door<Visit<S>> {
             link.send(Ready {});
             run(&server, self.open(&link), link, socket, waits, timer).await
         };
-        keep_connected(socket.as_ref(), session).await
+        keep_connected(socket.as_ref(), name, session).await
     }
 }
 

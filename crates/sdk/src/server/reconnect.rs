@@ -1,6 +1,11 @@
 //! A server's life is a series of connections that share nothing.
 
-use std::{convert::Infallible, path::Path, time::Duration};
+use std::{
+    convert::Infallible,
+    io::{self, Write},
+    path::Path,
+    time::Duration,
+};
 
 use amalgam_wire::local::Welcome;
 use tokio::time::Instant;
@@ -17,6 +22,7 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// Runs `session` on a new connection whenever the daemon can be reached, until it fails for good.
 pub(crate) async fn keep_connected<F>(
     path: &Path,
+    name: &str,
     mut session: impl FnMut(Link, Socket, Welcome) -> F,
 ) -> Result<Infallible>
 where
@@ -32,7 +38,10 @@ where
             }
             opened => opened?,
         };
-        let Err(error) = session(link, socket, welcome).await;
+        let Err(error) = session(link.clone(), socket, welcome).await;
+        if link.has_voted_volatile() {
+            announce_loss(name, &error);
+        }
         match &error {
             Error::Disconnected(_) => (backoff, first_refusal) = (Backoff::new(), None),
             Error::Refused(_) => {
@@ -44,5 +53,15 @@ where
         }
         tracing::warn!(%error, "starting over");
         backoff.pause().await;
+    }
+}
+
+/// Committed data is gone, so this must be seen even by a program that has set up no logging.
+fn announce_loss(name: &str, error: &Error) {
+    let news = format!("the server {name:?} has lost its volatile state with its connection");
+    if tracing::event_enabled!(tracing::Level::ERROR) {
+        tracing::error!(%error, "{news}");
+    } else {
+        _ = writeln!(io::stderr(), "amalgam: {news}: {error}");
     }
 }

@@ -49,7 +49,8 @@ type Writes = BTreeMap<Bytes, Option<Bytes>>;
 pub enum Durability {
     /// Every commit.
     Recoverable,
-    /// Nothing: it starts empty whenever its process or its daemon does. It never uses a disk.
+    /// Nothing: it starts empty whenever its process or its daemon does, and in the second case
+    /// says so as an error of `tracing`, or else on standard error. It never uses a disk.
     Volatile,
 }
 
@@ -84,7 +85,7 @@ impl Door<Access> {
     {
         let session =
             |link, socket, _| run(self, link, socket, Machine::new(name, durability), &handler);
-        keep_connected(socket.as_ref(), session).await
+        keep_connected(socket.as_ref(), name, session).await
     }
 }
 

@@ -55,7 +55,12 @@ async def keep_connected(
             link = await Link.open(socket_path(socket))
             with closing(link), closing(await open_session(link)):
                 backoff, refused_at = pauses(), None
-                raise await asyncio.shield(link.closed)
+                why = await asyncio.shield(link.closed)
+                if link.has_voted_volatile:
+                    # Committed data is gone. Python shows an error even if no logging is set up.
+                    news = 'the server "%s" has lost its volatile state with its connection: %s'
+                    _logger.error(news, link.server_name, why)
+                raise why
         except Disconnected as error:
             _logger.debug("starting over: %s", error)
         except Refused:
@@ -68,6 +73,7 @@ async def keep_connected(
 async def attach(
     link: Link, name: str, style: Style, recover: Recover, can_bequeath: bool
 ) -> Session:
+    link.server_name = name
     request = local.Attach(name=name, style=style.value, can_bequeath=can_bequeath)
     attached: local.Attached = await answer(link.ask(request))
     log, locks = Log(link, attached.tail, attached.next), Locks(link)

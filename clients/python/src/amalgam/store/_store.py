@@ -25,8 +25,9 @@ async def serve(
     """Serves calls to `name` with `handler`, through any number of restarts of the daemon.
 
     A store that is not recoverable is volatile: it never uses a disk, and starts empty whenever
-    its process or its daemon does. A handler that raises after it has written aborts the
-    transaction, even with `Rejected`, so that half a call never commits.
+    its process or its daemon does, and in the second case logs an error. A handler that raises
+    after it has written aborts the transaction, even with `Rejected`, so that half a call never
+    commits.
     """
     await door(name, handler, recoverable=recoverable, socket=socket).serve()
 

@@ -5,7 +5,7 @@ mod inspect;
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
-    HostId, TxnId,
+    HostId, KEY_BYTES_MAX, TxnId,
     deadlock::{
         Claim, Open, Queue, QueueId, QueueRead, ReadQueue, Report, Seek, Sighting, Standing,
         change::Kind,
@@ -22,7 +22,6 @@ use crate::{Outbox, Time};
 
 /// Queues and claims together. A queue of this length still fits in a frame.
 const ENTRIES_MAX: usize = 1 << 17;
-const KEY_BYTES_MAX: usize = 256;
 
 /// How much of a queue a quick search is shown.
 const EXCERPT_HOLDERS_MAX: usize = 32;

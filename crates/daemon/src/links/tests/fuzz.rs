@@ -9,6 +9,8 @@ use std::{
 };
 
 use amalgam_fuzz::{fuzz, mutate};
+use amalgam_wire::frame::Framed;
+use bytes::BytesMut;
 use rand::seq::IndexedRandom;
 use socket2::SockRef;
 
@@ -49,12 +51,12 @@ impl Rogue {
         };
         if !self.tls.is_handshaking() {
             let mut plain = BytesMut::new();
-            if !mem::replace(&mut self.has_greeted, true) || rng.random_bool(spoiling / 4.0) {
+            if !std::mem::replace(&mut self.has_greeted, true) || rng.random_bool(spoiling / 4.0) {
                 let run: u64 = rng.random_range(0..2);
                 plain.extend([run, mutate::number(rng, 0)].into_iter().flat_map(u64::to_le_bytes));
             }
             for _ in 0..rng.random_range(0..3) {
-                Message::from(MayForget::default()).write(&mut plain);
+                Message::from(MayForget::default()).write(&mut plain).unwrap();
             }
             self.tls.writer().write_all(&spoil(rng, plain.into(), spoiling))?;
         }

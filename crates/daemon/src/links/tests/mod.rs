@@ -257,6 +257,35 @@ fn a_peer_that_stops_reading_is_lost_instead_of_filling_the_memory() {
 }
 
 #[test]
+fn a_ping_passes_a_flood_which_keeps_its_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
+    ends[0].say(1, 0);
+    run_until(&mut ends, |ends| !ends[1].heard.is_empty());
+    ends[1].pinged_by.clear();
+    let flood = 200_000;
+    (1..=flood).for_each(|sequence| ends[0].say(1, sequence));
+    let End { links, turn, .. } = &mut ends[0];
+    links.send(1, amalgam_wire::peer::Ping {}.into(), turn);
+    run_until(&mut ends, |ends| !ends[1].pinged_by.is_empty());
+    assert!(ends[1].heard.len() < flood as usize / 2);
+    run_until(&mut ends, |ends| ends[1].heard.len() > flood as usize);
+    assert!(ends[1].heard.iter().map(|heard| heard.1).eq(0..=flood));
+}
+
+#[test]
+fn a_message_that_fits_no_frame_is_dropped_and_the_link_stays() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
+    let payload = vec![0; amalgam_wire::frame::FRAME_BYTES_MAX].into();
+    let End { links, turn, .. } = &mut ends[0];
+    links.send(1, amalgam_wire::peer::Call { payload, ..Default::default() }.into(), turn);
+    ends[0].say(1, 1);
+    run_until(&mut ends, |ends| !ends[1].heard.is_empty());
+    assert!(ends.iter().all(|end| end.losses == 0));
+}
+
+#[test]
 fn a_host_at_the_address_of_another_cannot_speak_for_it() {
     let directory = tempfile::tempdir().unwrap();
     let mut configs = cluster(directory.path(), 3);

@@ -1,0 +1,110 @@
+//! How long each field of a request may be.
+//!
+//! A daemon passes fields on to other hosts, quotes them in errors and repeats them in reports. So
+//! each is bounded once, where it enters, and far enough below the size of a frame to allow for
+//! that. What a program must get exactly is refused if it is too long. What is only read by people
+//! is cut short, since an error about an error helps nobody.
+
+use crate::{
+    Abort, Answer, Reason,
+    local::{Attach, Redeem, Refused, Request, Seize, TakeOver},
+};
+
+/// The most that one call, reply or log record may carry.
+pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+/// The longest name of a server.
+pub const NAME_BYTES_MAX: usize = 128;
+/// How much of a lock's key is kept, to show to people.
+pub const KEY_BYTES_MAX: usize = 256;
+/// How much is kept of the text of a rejection or an abort.
+pub const TEXT_BYTES_MAX: usize = 4096;
+/// How much of a cycle an abort shows.
+pub const CYCLE_WAITS_MAX: usize = 4096;
+const TOKEN_BYTES_MAX: usize = 256;
+
+impl Request {
+    /// Cuts short what may be cut, and refuses a request that is still too long. A refusal with tag
+    /// 0 is for a request that has no answer, and so closes the connection.
+    pub fn bound(&mut self) -> Result<(), Refused> {
+        const NAME: &str = "a server's name";
+        match self {
+            Self::Call(call) => {
+                check(call.tag, NAME, call.service.len(), NAME_BYTES_MAX)?;
+                check(call.tag, "a call", call.payload.len(), PAYLOAD_BYTES_MAX)?;
+            }
+            Self::Attach(Attach { tag, name, .. }) | Self::Seize(Seize { tag, name }) => {
+                check(*tag, NAME, name.len(), NAME_BYTES_MAX)?;
+            }
+            Self::Redeem(Redeem { tag, token }) | Self::TakeOver(TakeOver { tag, token }) => {
+                check(*tag, "a token", token.len(), TOKEN_BYTES_MAX)?;
+            }
+            Self::Write(write) => check(0, "a record", write.data.len(), PAYLOAD_BYTES_MAX)?,
+            Self::Reply(reply) => reply.result.answer.iter_mut().for_each(Answer::bound),
+            Self::Quit(quit) => quit.abort.bound(),
+            // A secret counts only if it has exactly 16 bytes, and is not kept otherwise.
+            Self::HandOver(_) | Self::Issue(_) | Self::Recall(_) => {}
+            // These are not passed on as they are. The detector and the inspector bound their copies.
+            Self::Deadlock(_) | Self::Inspect(_) => {}
+            // These hold only numbers. They are listed so that a new request cannot be overlooked.
+            Self::Hello(_)
+            | Self::Begin(_)
+            | Self::Commit(_)
+            | Self::Cancel(_)
+            | Self::AskOutcome(_)
+            | Self::Confirm(_)
+            | Self::Checkpoint(_)
+            | Self::Ready(_)
+            | Self::Ballot(_)
+            | Self::Force(_)
+            | Self::Scan(_)
+            | Self::MoveTail(_)
+            | Self::AskStatus(_)
+            | Self::Reload(_) => {}
+        }
+        Ok(())
+    }
+}
+
+impl Answer {
+    fn bound(&mut self) {
+        match self {
+            Self::Reply(reply) if reply.len() > PAYLOAD_BYTES_MAX => {
+                *self = Self::Aborted(Abort::new(Reason::Vetoed, "a reply was too large"));
+            }
+            Self::Reply(_) => {}
+            Self::Rejected(why) => cut(why, TEXT_BYTES_MAX),
+            Self::Aborted(abort) => abort.bound(),
+        }
+    }
+}
+
+impl Abort {
+    /// Cuts its explanation short, if that is too long. The reason stays.
+    pub fn bound(&mut self) {
+        cut(&mut self.detail, TEXT_BYTES_MAX);
+        self.cycle.truncate(CYCLE_WAITS_MAX);
+        for wait in &mut self.cycle {
+            cut(&mut wait.server, NAME_BYTES_MAX);
+            if wait.key.len() > KEY_BYTES_MAX {
+                wait.key = wait.key[..KEY_BYTES_MAX].to_vec().into();
+            }
+        }
+    }
+
+    /// Leaves only the reason and a line of text, for a recipient that has no room for more.
+    pub fn abridge(&mut self) {
+        cut(&mut self.detail, 128);
+        self.cycle = Vec::new();
+    }
+}
+
+fn check(tag: u64, what: &str, bytes: usize, bytes_max: usize) -> Result<(), Refused> {
+    let refusal = || Refused { tag, why: format!("{what} has at most {bytes_max} bytes") };
+    (bytes <= bytes_max).then_some(()).ok_or_else(refusal)
+}
+
+fn cut(text: &mut String, bytes_max: usize) {
+    if text.len() > bytes_max {
+        *text = text[..text.floor_char_boundary(bytes_max)].into();
+    }
+}
