@@ -14,7 +14,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use self::{
     local::{demo, freight, orders, shell, up},
-    measure::{bench, cells, chaos, check, compare, merge, replay, takeover},
+    measure::{bare, bench, cells, chaos, check, compare, merge, replay, takeover},
     operate::{admin, daemon, fleet, init},
 };
 
@@ -74,6 +74,8 @@ enum Command {
     Replay(replay::Args),
     /// Measure the standard mix on a new local cluster, and check every answer
     Bench(bench::Args),
+    /// Measure only the packets and forces that the standard mix needs: what the machines allow
+    Bare(bare::Args),
     /// Run the same traffic on Amalgam and on PostgreSQL with two-phase commit, and print ratios
     Compare(compare::Args),
     /// Run the standard mix under random faults, and check every answer
@@ -134,6 +136,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Retire(args) => admin::retire(args),
         Command::Replay(args) => replay::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Bare(args) => bare::run(args),
         Command::Compare(args) => compare::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Takeover(args) => takeover::run(args),

@@ -6,6 +6,7 @@ use crate::{
     history::History,
     replay::{Options, Summary, replay},
     report::Facts,
+    segments::Segments,
     trace::Trace,
     workload::Workload,
 };
@@ -39,7 +40,8 @@ impl Summary {
             replicas: Some(self.replicas),
             warm_up_us,
             cpu_seconds: self.usage.machine_cpu_seconds,
-            packets: self.usage.counter("packets"),
+            socket_writes: self.usage.counter("packets"),
+            tcp_segments: self.usage.tcp_segments.as_ref().map(Segments::total),
             detector_messages: self.usage.counter("detector_messages"),
             fsyncs: self.usage.counter("fsyncs"),
             log_bytes: self.usage.counter("log_bytes"),

@@ -6,9 +6,10 @@
 //! 3. What was sent and heard is a [`history`], which [`check`] judges and [`report`] measures.
 //!
 //! [`bench`](mod@bench) and [`takeover`] are two uses of that. For comparison, [`peer`] runs the
-//! same traffic on [`postgres`] with two-phase commit.
+//! same traffic on [`postgres`] with two-phase commit, and [`bare`] only its packets and forces.
 
 mod alarm;
+pub mod bare;
 pub mod bench;
 pub mod cells;
 pub mod chaos;
@@ -21,6 +22,7 @@ pub mod peer;
 pub mod postgres;
 pub mod replay;
 pub mod report;
+pub mod segments;
 pub mod takeover;
 pub mod trace;
 pub mod workload;

@@ -43,8 +43,9 @@ impl Findings {
         let mut line = format!("{rate:.0}/s: p50 {p50}, p99 {p99}, p99.9 {p999}");
         for (figure, decimals, unit) in [
             (costs.commits_per_core_second, 0, "commits/core-s"),
-            (costs.packets_per_transaction, 1, "packets/txn"),
-            (costs.fsyncs_per_transaction, 2, "fsyncs/txn"),
+            (costs.socket_writes_per_transaction, 1, "writes/txn"),
+            (costs.tcp_segments_per_transaction, 1, "segments/txn"),
+            (costs.fsyncs_per_disk_second, 0, "fsyncs/disk-s"),
         ] {
             line.extend(figure.map(|figure| format!(", {figure:.decimals$} {unit}")));
         }

@@ -42,7 +42,8 @@ fn sum(a: Facts, b: Facts) -> Facts {
     }
     Facts {
         cpu_seconds: add(a.cpu_seconds, b.cpu_seconds),
-        packets: add(a.packets, b.packets),
+        socket_writes: add(a.socket_writes, b.socket_writes),
+        tcp_segments: add(a.tcp_segments, b.tcp_segments),
         detector_messages: add(a.detector_messages, b.detector_messages),
         fsyncs: add(a.fsyncs, b.fsyncs),
         log_bytes: add(a.log_bytes, b.log_bytes),

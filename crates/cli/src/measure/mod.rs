@@ -1,5 +1,6 @@
 //! The commands that put real processes under load and faults, and judge what happened.
 
+pub mod bare;
 pub mod bench;
 pub mod cells;
 pub mod chaos;

@@ -62,6 +62,8 @@ fn bench_reports_on_the_trace_that_it_can_also_write() {
     assert_eq!(printed["verdict"]["attempts"], history.attempts.len());
     assert!(printed["latency"]["p99_us"].as_u64().unwrap() > 0);
     assert!(printed["usage"]["counters"]["fsyncs"].as_u64().unwrap() > 0);
+    let each = |what: &str| printed["costs"][format!("{what}_per_transaction")].as_f64().unwrap();
+    assert!(each("socket_writes") > 2.0 && each("tcp_segments") > 0.9 * each("socket_writes"));
     assert!(fs::read_to_string(directory.path().join("page.html")).unwrap().contains("<svg"));
 }
 

@@ -50,6 +50,44 @@ fn the_histories_of_two_machines_merge_with_their_cycle_and_their_fault() {
     assert!(history.header.clock_error_us.unwrap() < 1_000_000);
 }
 
+#[test]
+fn a_series_on_three_machines_checks_each_build_between_two_bare_runs() {
+    let directory = tempfile::tempdir().unwrap();
+    // Loopback addresses and a port that no other test has.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let machines = [1, 2, 3].map(|it| format!("127.{}.{low}.{it}", high.max(1))).join(",");
+    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let options = format!(
+        "--port {port} --hosts-each 1 --services 3 --rate-each 30 --seconds 2 --warm-up 0 \
+         --bare-seconds 1 --start-up {START_SECONDS}"
+    );
+    let build = format!("two: {} --replicas 2 --retries 64", env!("CARGO_BIN_EXE_amalgam"));
+    let [first, others @ ..] = ["0", "1", "2"].map(|index| {
+        let mut series = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/series"));
+        series.current_dir(&directory).args([index, &machines, index, &build]);
+        series.args(options.split_whitespace()).stdout(Stdio::piped()).spawn().unwrap()
+    });
+    let _others = others.map(Machine);
+    let table = succeeded(first.wait_with_output().unwrap());
+
+    let rows: Vec<Vec<_>> = table.lines().map(|it| it.split_whitespace().collect()).collect();
+    assert_eq!(
+        rows.iter().map(|row| row[0]).collect::<Vec<_>>(),
+        ["run", "0-bare", "1-two", "2-bare"]
+    );
+    assert!(
+        rows[1..].iter().all(|row| row.contains(&"all")) && rows[2].contains(&"clean"),
+        "{table}"
+    );
+    let report = fs::read(directory.path().join("0/out/1-two.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    let due = amalgam_lab::workload::Workload::new(3, 3, 90.0, 2.0, 1).transactions().count();
+    assert_eq!(
+        (&report["verdict"]["commits"], &report["facts"]["replicas"]),
+        (&due.into(), &2.into())
+    );
+}
+
 /// Ends a machine's hosts when the test does, however it does.
 struct Machine(Child);
 

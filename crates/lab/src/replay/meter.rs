@@ -1,4 +1,4 @@
-//! What the load cost: CPU, and what the daemons counted.
+//! What the load cost: CPU, packets, and what the daemons counted.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,7 @@ use serde::Serialize;
 use crate::{
     cluster::LocalCluster,
     cpu::{machine_cpu_seconds, process_cpu_seconds},
+    segments::Segments,
 };
 
 /// What this machine has used. A part is `None` if it could not be read.
@@ -16,6 +17,9 @@ pub struct Usage {
     pub machine_cpu_seconds: Option<f64>,
     /// By the run's own processes.
     pub process_cpu_seconds: Option<ByRole>,
+    /// Sent by the daemons.
+    #[serde(skip)]
+    pub tcp_segments: Option<Segments>,
     /// The daemons' counters, summed.
     pub counters: Option<BTreeMap<String, u64>>,
 }
@@ -38,6 +42,7 @@ impl Usage {
         Self {
             machine_cpu_seconds: machine_cpu_seconds(),
             process_cpu_seconds: cluster.and_then(ByRole::read),
+            tcp_segments: cluster.and_then(|cluster| Segments::read(daemons(cluster))),
             counters: cluster.and_then(counters),
         }
     }
@@ -45,6 +50,7 @@ impl Usage {
     pub(super) fn since(self, earlier: Self) -> Self {
         let machine = self.machine_cpu_seconds.zip(earlier.machine_cpu_seconds);
         let processes = self.process_cpu_seconds.zip(earlier.process_cpu_seconds);
+        let segments = self.tcp_segments.zip(earlier.tcp_segments);
         let counters = self.counters.zip(earlier.counters).map(|(mut now, then)| {
             for (name, count) in &mut now {
                 *count = count.saturating_sub(then.get(name).copied().unwrap_or(0));
@@ -58,6 +64,7 @@ impl Usage {
                 services: now.services - then.services,
                 driver: now.driver - then.driver,
             }),
+            tcp_segments: segments.map(|(now, then)| now.since(&then)),
             counters,
         }
     }
@@ -78,6 +85,10 @@ impl ByRole {
         }
         Some(used)
     }
+}
+
+fn daemons(cluster: &LocalCluster) -> impl Iterator<Item = u32> {
+    cluster.hosts().into_iter().filter_map(|host| cluster.pids(host).first().copied())
 }
 
 fn counters(cluster: &LocalCluster) -> Option<BTreeMap<String, u64>> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::{WorstSecond, transactions::Transaction};
+use super::{Second, transactions::Transaction};
 use crate::history::{Attempt, Fault, Op};
 
 /// How long a host counts as failed after its fault is healed, and how long a lock may outlast a
@@ -17,9 +17,10 @@ const AFTERMATH_US: u64 = 5_000_000;
 /// A claim is dropped this long after it ended, when nobody who waited for it can still be waiting.
 const MEMORY_US: u64 = 10_000_000;
 
-pub fn worst_second(all: &[Transaction], faults: &[Fault], from_us: u64) -> Option<WorstSecond> {
+/// The bystanders' latency in each second, if there were faults.
+pub fn seconds(all: &[Transaction], faults: &[Fault], from_us: u64) -> Vec<Second> {
     if faults.is_empty() {
-        return None;
+        return Vec::new();
     }
     let mut seconds: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
     for (transaction, affected) in all.iter().zip(affected(all, faults)) {
@@ -28,11 +29,9 @@ pub fn worst_second(all: &[Transaction], faults: &[Fault], from_us: u64) -> Opti
             second.extend(transaction.latency_us());
         }
     }
-    let figures = |(second, waits): (u64, Vec<u64>)| WorstSecond {
-        second,
-        latency: waits.into_iter().collect(),
-    };
-    seconds.into_iter().map(figures).max_by_key(|it| it.latency.p99_us)
+    let figures =
+        |(second, waits): (u64, Vec<u64>)| Second { second, latency: waits.into_iter().collect() };
+    seconds.into_iter().map(figures).collect()
 }
 
 /// Whether each transaction was struck or held up, found in one sweep through time.

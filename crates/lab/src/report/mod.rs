@@ -38,8 +38,11 @@ pub struct Facts {
     pub warm_up_us: u64,
     /// The CPU time of the whole machine, the driver's included.
     pub cpu_seconds: Option<f64>,
-    /// Socket writes between hosts.
-    pub packets: Option<u64>,
+    /// Between hosts, as the daemons count them. Older histories call them packets.
+    #[serde(alias = "packets")]
+    pub socket_writes: Option<u64>,
+    /// As the kernel counts them, so with bare acknowledgements and retransmissions.
+    pub tcp_segments: Option<u64>,
     /// Messages between detectors, each in a packet of its own at worst.
     pub detector_messages: Option<u64>,
     /// Of all logs.
@@ -75,6 +78,8 @@ pub struct Report {
     pub hot_latency: Latency,
     /// From asking to commit until knowing that it did.
     pub commit_latency: Latency,
+    /// How many attempts they took.
+    pub tries: u64,
     /// Aborted attempts.
     pub aborts: BTreeMap<Reason, u64>,
     /// Attempts whose owner was told `unknown`.
@@ -87,7 +92,9 @@ pub struct Report {
     pub faults: Vec<Fault>,
     /// With faults: the second with the worst p99, among transactions that neither touched a failed
     /// host nor queued behind one that did.
-    pub worst_bystander_second: Option<WorstSecond>,
+    pub worst_bystander_second: Option<Second>,
+    /// And every second of theirs.
+    pub bystanders: Vec<Second>,
     /// The run in equal steps.
     pub timeline: Vec<Interval>,
 }
@@ -97,8 +104,10 @@ pub struct Report {
 pub struct Costs {
     /// For the whole machine.
     pub commits_per_core_second: Option<f64>,
-    /// Socket writes between hosts.
-    pub packets_per_transaction: Option<f64>,
+    /// Between hosts.
+    pub socket_writes_per_transaction: Option<f64>,
+    /// By the kernel's count.
+    pub tcp_segments_per_transaction: Option<f64>,
     /// Between hosts.
     pub detector_messages_per_transaction: Option<f64>,
     /// On all replicas together.
@@ -111,7 +120,7 @@ pub struct Costs {
 
 /// The transactions that were due in one second of the run.
 #[derive(Clone, Debug, Serialize)]
-pub struct WorstSecond {
+pub struct Second {
     /// Which second, from 0.
     pub second: u64,
     /// How long they took.
@@ -132,6 +141,7 @@ impl Report {
         for reason in attempts.iter().filter_map(|attempt| attempt.reason) {
             *aborts.entry(reason).or_default() += 1;
         }
+        let bystanders = bystanders::seconds(&all, &history.faults, facts.warm_up_us);
         Self {
             name: history.header.name.clone(),
             hosts: history.header.hosts,
@@ -146,16 +156,14 @@ impl Report {
                 .filter_map(|it| it.latency_us())
                 .collect(),
             commit_latency: measured().filter_map(Transaction::commit_call_us).collect(),
+            tries: attempts.len() as u64,
             aborts,
             unknowns: attempts.iter().filter(|it| it.outcome == Outcome::Unknown).count() as u64,
             costs: Costs::new(history, facts, measured(), seconds),
             convoys: facts.convoys_us.as_ref().map(|during_us| Convoys::new(history, during_us)),
             faults: history.faults.clone(),
-            worst_bystander_second: bystanders::worst_second(
-                &all,
-                &history.faults,
-                facts.warm_up_us,
-            ),
+            worst_bystander_second: bystanders.iter().max_by_key(|it| it.latency.p99_us).cloned(),
+            bystanders,
             timeline: timeline::intervals(&all),
         }
     }
@@ -175,7 +183,8 @@ impl Costs {
         let each = |total: Option<u64>| ratio(total? as f64, transactions);
         Self {
             commits_per_core_second: facts.cpu_seconds.and_then(|cpu| ratio(commits, cpu)),
-            packets_per_transaction: each(facts.packets),
+            socket_writes_per_transaction: each(facts.socket_writes),
+            tcp_segments_per_transaction: each(facts.tcp_segments),
             detector_messages_per_transaction: each(facts.detector_messages),
             fsyncs_per_transaction: each(facts.fsyncs),
             log_bytes_per_transaction: each(facts.log_bytes),

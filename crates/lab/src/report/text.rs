@@ -35,7 +35,7 @@ impl Report {
         let aborts: Vec<_> =
             self.aborts.iter().map(|(reason, n)| format!("{n} {reason}")).collect();
         let aborts = if aborts.is_empty() { "none".to_owned() } else { aborts.join(", ") };
-        let mut rows = vec![("aborted tries", aborts)];
+        let mut rows = vec![("aborted tries", format!("{aborts}, of {} tries", self.tries))];
         rows.extend((self.unknowns > 0).then(|| ("told unknown", self.unknowns.to_string())));
         if let Some(Convoys { waits, aborted, victims, without_victim, .. }) = self.convoys {
             rows.push(("convoys", format!("{waits} waits stood throughout, {aborted} aborted")));
@@ -43,7 +43,8 @@ impl Report {
         }
         for (label, figure, decimals) in [
             ("commits per core-second", self.costs.commits_per_core_second, 0),
-            ("packets a transaction", self.costs.packets_per_transaction, 1),
+            ("socket writes a transaction", self.costs.socket_writes_per_transaction, 1),
+            ("TCP segments a transaction", self.costs.tcp_segments_per_transaction, 1),
             ("detector messages a transaction", self.costs.detector_messages_per_transaction, 2),
             ("fsyncs a transaction", self.costs.fsyncs_per_transaction, 2),
             ("log bytes a transaction", self.costs.log_bytes_per_transaction, 0),

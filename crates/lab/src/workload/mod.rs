@@ -68,7 +68,8 @@ pub struct Workload {
     pub faults: Vec<Fault>,
 }
 
-fn positive(text: &str) -> Result<f64, &'static str> {
+/// Reads a number above zero from a command line.
+pub fn positive(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|n: &f64| n.is_finite() && *n > 0.0).ok_or("not a positive number")
 }
 
