@@ -66,6 +66,8 @@ of votes, and only recoverable servers. Three of its nine rules were not in the 
 | force before saying "no doubts" | a restart loses the end, the host is in doubt again, hears "forgotten", and aborts a commit |
 
 ### With early forces
+*The coordinator log needs the same two rules: a restart holds any logged redo of a trusted birth host in doubt.*
+
 Either subordinate may force at any moment, and a restart takes that for a promise: 769,968 states. Two more rules are needed:
 
 | rule | or else |
@@ -77,6 +79,8 @@ So refusing repeated calls, which had been a second line of defence, is now the 
 because a link ends with its daemon.
 
 ## Witnesses
+*This model has gone with the witnesses. [The coordinator log's models](coordinator-log-model.md) now cover old copies.*
+
 One transaction reads or writes at an old copy and then reads elsewhere, while a successor passes the gate and a rival
 writes both: 2 to 6 replicas, at most 46,324 states. The old copy commits nothing stale, and its successor has what it wrote.
 With 2, 3 and 4 replicas alike there is a counter-example if an early force counts as proof for read locks, a witness is

@@ -6,12 +6,13 @@
 //! the state counts and the counter-examples.
 #![cfg(test)]
 
+mod ballots;
 mod commit;
 mod deadlock;
 mod era;
+mod fence;
 mod gate;
 mod handover;
-mod witness;
 
 use std::{fmt::Debug, hash::Hash};
 

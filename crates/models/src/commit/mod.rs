@@ -1,4 +1,7 @@
 //! Commit with takeover, restarts and forgetting: what may happen, and what must hold.
+//!
+//! This is about how a decision is made and how branches learn of it, so all votes here are plain.
+//! [`crate::ballots`] and [`crate::fence`] add the implicit ones.
 
 mod protocol;
 
@@ -20,27 +23,28 @@ enum Rule {
     LaterTermFirst,
     /// A root that has proposed to commit never gives up.
     ProposalIsFinal,
-    /// Nor does a branch that has promised.
+    /// Nor does a branch that is prepared.
     NeverAlone,
     /// Only the branch that did the work may vote.
     Stamps,
-    /// A branch that has not promised aborts, even if it hears that the transaction committed.
+    /// A branch that is not prepared aborts, even if it hears that the transaction committed.
     OrphansAbort,
-    /// A branch that has promised takes an abort only from the branch that asked for its vote.
+    /// A branch that is prepared takes an abort only from the branch that asked for its vote.
     ObeyOnlyWhoAsked,
     AskBeforeForgetting,
     ForceBeforeNoDoubts,
-    /// A branch that forced early and is found after a restart may lack later work, so it only waits.
+    /// A branch that a restart finds in doubt may lack later work, so it only waits.
     RecoveredNeverVotes,
-    /// A repeated call starts no orphan, which an early force and a restart would make look promised.
+    /// A repeated call starts no orphan, which a restart could take for a branch in doubt.
     CallsRunOnce,
 }
 
 #[derive(Debug)]
 struct Commit {
     without: Option<Rule>,
-    /// Branches may force before they are asked. Otherwise calls may run twice, and do no harm.
-    forces_early: bool,
+    /// A restart may find a branch in doubt that never voted, because its birth host is trusted or
+    /// its redo was large. Otherwise calls may run twice, and do no harm.
+    doubts_before_voting: bool,
 }
 
 impl Commit {
@@ -51,7 +55,7 @@ impl Commit {
     fn has_no_mix(&self, cluster: &Cluster) -> bool {
         let committed = cluster.is_committed(self);
         let agrees = |host: &protocol::Host| match committed {
-            true => !host.withdrew_promise,
+            true => !host.withdrew_vote,
             false => host.committed == [0, 0],
         };
         cluster.hosts.iter().all(agrees)
@@ -88,7 +92,7 @@ impl Model for Commit {
         actions.extend(cluster.messages.iter().copied().map(Deliver));
         for host in [MIDDLE, LEAF] {
             actions.extend([GiveUp(host), Force(host), SayNoDoubts(host)]);
-            actions.extend(self.forces_early.then_some(ForceEarly(host)));
+            actions.extend(self.doubts_before_voting.then_some(LogRedo(host)));
             actions.extend((0..=cluster.entries()).map(|applied| Inquire(host, applied)));
             actions.extend((cluster.restarts < RESTARTS_MAX).then_some(Restart(host)));
         }
@@ -117,8 +121,8 @@ impl Model for Commit {
 
 #[test]
 fn commit_is_atomic_and_never_stranded() {
-    for forces_early in [false, true] {
-        assert_eq!(broken_property(Commit { without: None, forces_early }), None);
+    for doubts_before_voting in [false, true] {
+        assert_eq!(broken_property(Commit { without: None, doubts_before_voting }), None);
     }
 }
 
@@ -129,15 +133,15 @@ fn every_rule_is_needed() {
     for rule in
         rules.into_iter().chain([ObeyOnlyWhoAsked, AskBeforeForgetting, ForceBeforeNoDoubts])
     {
-        let model = Commit { without: Some(rule), forces_early: false };
+        let model = Commit { without: Some(rule), doubts_before_voting: false };
         assert!(broken_property(model).is_some(), "{rule:?}");
     }
 }
 
 #[test]
-fn an_early_force_needs_two_more() {
+fn doubt_without_a_vote_needs_two_more() {
     for rule in [Rule::RecoveredNeverVotes, Rule::CallsRunOnce] {
-        let model = Commit { without: Some(rule), forces_early: true };
+        let model = Commit { without: Some(rule), doubts_before_voting: true };
         assert!(broken_property(model).is_some(), "{rule:?}");
     }
 }

@@ -48,14 +48,14 @@ pub struct Branch {
     subordinate: Option<u8>,
     /// The stamp of the superior's branch that asked for the vote.
     asked_by: Option<u8>,
-    promised: bool,
-    forced_early: bool,
+    is_prepared: bool,
+    has_logged_redo: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct Host {
     branch: Option<Branch>,
-    /// What a restart finds, and must take for a promise, since its end has not been forced.
+    /// What a restart finds, and must hold in doubt, since its end has not been forced.
     on_disk: Option<Branch>,
     /// The calls that have run, a bit each. A real host may forget them when it restarts, because
     /// no call reaches two runs.
@@ -64,7 +64,7 @@ pub struct Host {
     said_no_doubts: bool,
     /// What only the model knows: the work of each branch that committed here.
     pub committed: [u8; BRANCHES_MAX as usize],
-    pub withdrew_promise: bool,
+    pub withdrew_vote: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -89,7 +89,7 @@ pub enum Step {
     Inquire(usize, usize),
     GiveUp(usize),
     Force(usize),
-    ForceEarly(usize),
+    LogRedo(usize),
     Restart(usize),
     SayNoDoubts(usize),
     Forget,
@@ -167,12 +167,12 @@ impl Cluster {
                 self.end(rules, host, committed)?;
             }
             Step::GiveUp(host) => {
-                let promised = self.hosts[host].branch?.promised;
-                (!promised || !rules.keeps(Rule::NeverAlone)).then_some(())?;
+                let is_prepared = self.hosts[host].branch?.is_prepared;
+                (!is_prepared || !rules.keeps(Rule::NeverAlone)).then_some(())?;
                 self.end(rules, host, false)?;
             }
             Step::Force(host) => self.hosts[host].force(),
-            Step::ForceEarly(host) => self.hosts[host].force_early()?,
+            Step::LogRedo(host) => self.hosts[host].log_redo()?,
             Step::Restart(host) => self.restart(host),
             Step::SayNoDoubts(host) if has_ended => self.hosts[host].say_no_doubts(rules)?,
             Step::Forget if has_ended && !self.log.contains(&Entry::Forget) => {
@@ -188,7 +188,7 @@ impl Cluster {
     fn deliver(&mut self, rules: &Commit, message: Message) -> Option<()> {
         let reply = match message {
             Message::Call { host, call, superior } => {
-                if rules.forces_early && rules.keeps(Rule::CallsRunOnce) {
+                if rules.doubts_before_voting && rules.keeps(Rule::CallsRunOnce) {
                     self.hosts[host].refuse_repeat(call, superior)?;
                 }
                 self.hosts[host].serve(host, call)?
@@ -203,23 +203,23 @@ impl Cluster {
             Message::Prepare { host, branch, superior } => {
                 let mine = self.hosts[host].branch.as_mut()?;
                 (mine.stamp == branch || !rules.keeps(Rule::Stamps)).then_some(())?;
-                let is_recovered = mine.promised && mine.asked_by.is_none();
+                let is_recovered = mine.is_prepared && mine.asked_by.is_none();
                 (!is_recovered || !rules.keeps(Rule::RecoveredNeverVotes)).then_some(())?;
                 mine.asked_by.get_or_insert(superior);
                 if host == LEAF {
-                    self.hosts[LEAF].promise(LEAF)?
+                    self.hosts[LEAF].prepare(LEAF)?
                 } else {
                     Message::Prepare { host: LEAF, branch: mine.subordinate?, superior: mine.stamp }
                 }
             }
-            Message::Voted { host: LEAF } => self.hosts[MIDDLE].promise(MIDDLE)?,
+            Message::Voted { host: LEAF } => self.hosts[MIDDLE].prepare(MIDDLE)?,
             Message::Voted { .. } => {
                 return (self.root == Root::Voting).then(|| self.root = Root::Proposed);
             }
             Message::Commit { host } => return self.end(rules, host, true),
             Message::Abort { host, superior } => {
                 let mine = self.hosts[host].branch?;
-                let from_stranger = mine.promised && mine.asked_by != Some(superior);
+                let from_stranger = mine.is_prepared && mine.asked_by != Some(superior);
                 (!from_stranger || !rules.keeps(Rule::ObeyOnlyWhoAsked)).then_some(())?;
                 return self.end(rules, host, false);
             }
@@ -245,11 +245,11 @@ impl Cluster {
     fn end(&mut self, rules: &Commit, host: usize, committed: bool) -> Option<()> {
         let me = &mut self.hosts[host];
         let branch = me.branch.take()?;
-        let committed = committed && (branch.promised || !rules.keeps(Rule::OrphansAbort));
+        let committed = committed && (branch.is_prepared || !rules.keeps(Rule::OrphansAbort));
         if committed {
             me.committed[branch.stamp as usize] = branch.work;
         }
-        me.withdrew_promise |= branch.promised && !committed;
+        me.withdrew_vote |= branch.is_prepared && !committed;
         if host == MIDDLE {
             let abort = Message::Abort { host: LEAF, superior: branch.stamp };
             self.messages.insert(if committed { Message::Commit { host: LEAF } } else { abort });
@@ -260,7 +260,7 @@ impl Cluster {
     fn restart(&mut self, restarted: usize) {
         self.restarts += 1;
         let host = &mut self.hosts[restarted];
-        host.branch = host.on_disk.map(|branch| Branch { promised: true, ..branch });
+        host.branch = host.on_disk.map(|branch| Branch { is_prepared: true, ..branch });
         self.messages.retain(|message| match *message {
             Message::Return { host, .. } | Message::Voted { host } => host != restarted + 1,
             Message::Call { host, .. }
@@ -285,7 +285,7 @@ impl Host {
             self.branch = Some(Branch { stamp: self.stamps, ..Branch::default() });
             self.stamps += 1;
         }
-        let branch = self.branch.as_mut().filter(|it| it.asked_by.is_none() && !it.promised)?;
+        let branch = self.branch.as_mut().filter(|it| it.asked_by.is_none() && !it.is_prepared)?;
         branch.work |= 1 << call;
         Some(match branch.subordinate {
             None if host == MIDDLE => Message::Call { host: LEAF, call: 0, superior: branch.stamp },
@@ -293,28 +293,28 @@ impl Host {
         })
     }
 
-    fn promise(&mut self, host: usize) -> Option<Message> {
-        self.branch.as_mut().filter(|branch| branch.asked_by.is_some())?.promised = true;
+    fn prepare(&mut self, host: usize) -> Option<Message> {
+        self.branch.as_mut().filter(|branch| branch.asked_by.is_some())?.is_prepared = true;
         self.force();
         Some(Message::Voted { host })
     }
 
-    fn force_early(&mut self) -> Option<()> {
-        self.branch.as_mut()?.forced_early = true;
+    fn log_redo(&mut self) -> Option<()> {
+        self.branch.as_mut()?.has_logged_redo = true;
         self.force();
         Some(())
     }
 
     fn force(&mut self) {
-        let logged = self.branch.filter(|branch| branch.promised || branch.forced_early);
+        let logged = self.branch.filter(|branch| branch.is_prepared || branch.has_logged_redo);
         self.on_disk =
-            logged.map(|it| Branch { asked_by: it.asked_by.filter(|_| it.promised), ..it });
+            logged.map(|it| Branch { asked_by: it.asked_by.filter(|_| it.is_prepared), ..it });
     }
 
     fn say_no_doubts(&mut self, rules: &Commit) -> Option<()> {
         if rules.keeps(Rule::ForceBeforeNoDoubts) {
             self.force();
         }
-        self.branch.is_none_or(|branch| !branch.promised).then(|| self.said_no_doubts = true)
+        self.branch.is_none_or(|branch| !branch.is_prepared).then(|| self.said_no_doubts = true)
     }
 }
