@@ -37,7 +37,7 @@ A history does not show the lock tables. So there are two rules, and each errs t
 | | a wait counts if | used for |
 | --- | --- | --- |
 | may have been | an operation was unanswered while another attempt had sent a conflicting one and not ended | a victim's cycle must be possible, with all its waits at one instant |
-| must have been | an operation that is not nested was unanswered while another attempt was known to hold the lock, and no fault had touched either | no such cycle may last 3 s |
+| must have been | an operation that is not nested was unanswered while another attempt was known to hold the lock, and no fault stopped the calls of either | no such cycle may last 3 s |
 
 The first was looser than we thought. A test that expected a false victim passed, because two requests for one cell
 overlapped and so each "may have" waited for the other. We now also use that nobody gets past an attempt which goes on to
@@ -51,8 +51,16 @@ A history has no word on when a host had recovered, and the format none on who g
 
 - Without the groups, one host out of action is no excuse and two are. Our driver adds `replica_groups` to the header, and
   then the majority is counted exactly.
-- A dead host is no excuse for its own transactions, since that is the case the promise exists for. A paused or cut-off
-  one is, because then the transaction's hosts cannot all reach a majority.
+- A dead host is no excuse for its own transactions, since that is the case the promise exists for. Nor is one that is paused, cut
+  off or on a stalled disk: its owner must hear `unknown`, and the other hosts the outcome. We first excused those, and so
+  passed a history that was doctored to 14.5 s.
+- A cut takes only its smaller side out of a group, and a cut link one of its ends.
+- A recorder on one of several machines can ask only that machine's hosts. It lists them as `informants`, and a fault that parts all of them from the
+  majority is an excuse.
+- A cycle is excused only while a fault hits a host, a server or a link that its own calls use, or one of its hosts has no majority. It is
+  judged before such a fault and after it. A slow disk is no excuse, since the detector uses none.
+- The audit follows the same rules, but does not excuse a cycle for a lost majority, or anything for a slow disk. With three replicas it lets one be away,
+  unless another has restarted and may still be at the gate.
 - The 5 s start again whenever an excuse ends. A restarted host counts as absent for 5 s more, and a disk as stalled from
   0.1 s an fsync. Both figures are guesses on the lenient side.
 - Whatever was excused is counted and printed as "not judged".

@@ -8,7 +8,7 @@ from math import inf
 MS, SECOND = 1_000, 1_000_000
 LANDING = 30 * MS  # A fault lands within this of its time.
 KILLS = {"kill", "kill_manager", "power_loss", "wipe", "rollback"}
-SILENCES = KILLS | {"pause", "cut"}
+STOPS = KILLS | {"pause"}
 
 
 def read_lines(path):
@@ -34,6 +34,34 @@ def cell(op):
 
 def ends(fault):
     return fault["at_us"] + fault.get("for_us", inf)
+
+
+def parts(fault, one, other):
+    """Whether the fault keeps two hosts from talking. An exchange needs both directions."""
+    hit = (one in fault["hosts"], other in fault["hosts"])
+    if fault["fault"] == "cut":
+        return hit[0] != hit[1]
+    if fault["fault"] == "cut_link":
+        return all(hit) and one != other
+    return fault["fault"] in STOPS and any(hit)
+
+
+def sidelined(fault, group):
+    """The fewest members without whom the rest of the group can all talk to each other."""
+    hit = group & set(fault["hosts"])
+    if fault["fault"] == "cut":
+        return min(hit, group - hit, key=len)
+    if fault["fault"] == "cut_link":
+        return set(sorted(hit)[1:])
+    return hit if fault["fault"] in STOPS else set()
+
+
+def gaps(start, end, excused):
+    """The stretches from start to end that are outside all the excused spans."""
+    for low, high in [*sorted(excused), (end, end)]:
+        if start < min(low, end):
+            yield start, min(low, end)
+        start = max(start, high)
 
 
 def committed(attempt):
@@ -127,10 +155,13 @@ class Record:
     def without_majority(self, host):
         """The spans in which the fault model lets the host's group stall."""
         group = self.group(host)
-        spare = 1 if len(group) >= 4 else 0  # With three, a restart needs both others.
-        faults = [f for f in self.faults if f["fault"] in SILENCES and group & set(f["hosts"])]
+        # A group that is not known may be any four hosts.
+        spare = (min(len(group), inf if "replica_groups" in self.header else 4) - 1) // 2
+        faults = [f for f in self.faults if sidelined(f, group)]
         edges = sorted({f["at_us"] for f in faults} | {ends(f) for f in faults})
         for start, end in zip(edges, edges[1:]):
-            down = {host for f in faults if f["at_us"] <= start < ends(f) for host in f["hosts"]}
-            if len(down & group) > spare:
+            down = {host for f in faults if f["at_us"] <= start < ends(f) for host in sidelined(f, group)}
+            # With three, a replica that has restarted may still need the word of both others.
+            restarted = (sidelined(f, group) for f in faults if f["fault"] in KILLS and ends(f) <= start)
+            if len(down.union(*restarted) if down and len(group) == 3 else down) > spare:
                 yield start, end

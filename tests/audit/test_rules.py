@@ -112,6 +112,21 @@ def close(story, kind, host):
     story.history.append({"fault": kind, "at_us": -1, "hosts": [host]})
 
 
+def beside(story, kind, hosts, at_s=0, **fields):
+    """A fault that lasts for the rest of the story, or nearly."""
+    story.history.append({"fault": kind, "at_us": int(at_s * SECOND), "hosts": hosts, "for_us": 20 * SECOND, **fields})
+
+
+def heard_late(story, **fields):
+    """The other hosts know the outcome 14.5 s after the request to commit."""
+    story.history[10].update(outcome="unknown", resolved="committed", resolved_us=17_509 * MS, **fields)
+
+
+def born_elsewhere(story):
+    """The members of the cycle are born on host 2, and wait on hosts 0 and 1."""
+    story.history[5]["from"] = story.history[6]["from"] = 2
+
+
 DOCTORINGS = [
     ("header_is_repeated", lambda story: story.history[0].pop("light_load")),
     ("every_try_is_listed", lambda story: story.history.pop(2)),
@@ -126,6 +141,7 @@ DOCTORINGS = [
     ("faults_land_on_time", lambda story: story.fault.update(at_us=1031 * MS)),
     ("faults_land_on_time", lambda story: story.fault.update(for_us=900 * MS)),
     ("faults_are_real", lambda story: story.history[8]["ops"][0].update(done_us=1102 * MS, saw=saw(None, 0))),
+    ("faults_are_real", lambda story: beside(story, "cut_link", [0, 1])),
     ("only_commits_are_seen", lambda story: story.finals[B].update(saw=saw("4.0", 14))),
     ("only_commits_are_seen", lambda story: story.history[12]["ops"][0].update(done_us=4010 * MS)),
     ("values_add_up", lambda story: story.finals[B].update(saw=saw("1.0", 10))),
@@ -152,6 +168,11 @@ DOCTORINGS = [
     ("victims_were_in_a_cycle", lambda story: story.history[6].update(cycle=["6.0", "1.0"])),
     ("victims_were_in_a_cycle", lambda story: story.history[5]["ops"][1].update(done_us=110 * MS)),
     ("cycles_are_broken", slow_detector),
+    ("cycles_are_broken", lambda story: (slow_detector(story), born_elsewhere(story), beside(story, "cut_link", [0, 1]))),
+    ("cycles_are_broken", lambda story: (slow_detector(story), beside(story, "cut", [0, 1]))),
+    ("cycles_are_broken", lambda story: (slow_detector(story), beside(story, "slow_disk", [1], fsync_us=MS))),
+    ("cycles_are_broken", lambda story: (slow_detector(story), beside(story, "kill_service", [1], service=0))),
+    ("cycles_are_broken", lambda story: (slow_detector(story), beside(story, "pause", [1], at_s=3.5))),
     ("rings_lose_only_victims", slow_detector),
     ("rings_lose_only_victims", lambda story: story.aborts(6, "timeout")),
     ("deadlines_are_kept", lambda story: story.aborts(8, "timeout")),
@@ -160,6 +181,10 @@ DOCTORINGS = [
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=8010 * MS, decided_us=4000 * MS)),
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=9000 * MS, decided_us=8010 * MS, on_old_copy=True)),
     ("decided_in_5_s", lambda story: story.history[10].update(outcome="unknown")),
+    ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut", [0], at_s=3))),
+    ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut", [1, 2, 3], at_s=3))),
+    ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut_link", [0, 1], at_s=3))),
+    ("decided_in_5_s", lambda story: (heard_late(story, informants=[1]), beside(story, "cut", [0], at_s=3))),
     ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),
     ("honest_work_commits", lambda story: story.aborts(3, "deadlock")),
     ("no_false_alarm", lambda story: story.aborts(9, "failure")),
@@ -223,3 +248,33 @@ class Rules(unittest.TestCase):
         story.history[10].update(end_us=12 * SECOND)
         story.history.append({"fault": "pause", "at_us": 3 * SECOND, "hosts": [1, 2], "for_us": 5 * SECOND})
         self.assertNotIn("decided_in_5_s", story.broken_rules())
+
+    def test_a_group_that_is_cut_in_halves_has_no_majority(self):
+        story = Story()
+        heard_late(story)
+        beside(story, "cut", [0, 1], at_s=3)
+        self.assertNotIn("decided_in_5_s", story.broken_rules())
+
+    def test_a_recorder_that_can_ask_only_the_minority_cannot_judge_the_majority(self):
+        for informants, is_late in (([4], False), ([4, 2], True)):
+            story = Story()
+            story.history[0].update(hosts=5, replica_groups=[[0, 1, 2, 3]] * 5)
+            heard_late(story, informants=informants)
+            beside(story, "cut", [0, 4], at_s=3)
+            self.assertEqual("decided_in_5_s" in judge(Record(None, story.history)), is_late)
+
+    def test_three_replicas_spare_one_unless_another_has_restarted(self):
+        for group, is_late in (([0, 1, 2], True), ([0, 1, 3], False)):  # Host 3 has been killed.
+            story = Story()
+            story.history[0]["replica_groups"] = [group] * 4
+            heard_late(story)
+            beside(story, "cut", [0], at_s=1.5)
+            self.assertEqual("decided_in_5_s" in story.broken_rules(), is_late)
+
+    def test_a_cycle_may_stand_while_its_own_calls_are_stopped(self):
+        for kind, hosts, fields in (("cut_link", [1, 2], {}), ("pause", [1], {}), ("kill_service", [1], {"service": 1})):
+            story = Story()
+            slow_detector(story)
+            born_elsewhere(story)
+            beside(story, kind, hosts, **fields)
+            self.assertNotIn("cycles_are_broken", story.broken_rules())

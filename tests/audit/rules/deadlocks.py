@@ -3,7 +3,7 @@
 from collections import defaultdict
 from math import inf
 
-from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, name
+from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
 
 BROKEN_WITHIN = 3 * SECOND
 
@@ -62,12 +62,23 @@ def long_waits(record):
                 yield start, end, waiter, holder
 
 
+def stops_calls(fault, birth, ops):
+    """Whether the fault hits a host, a server or a link that these ops use. Any op of its call may make a nested one."""
+    for op in ops:
+        callers = {each["host"] for each in ops if each["sent_us"] == op["sent_us"]} if op.get("nested") else {birth}
+        is_killed = op["host"] in fault["hosts"] and fault.get("service") == op["service"]
+        if is_killed or any(parts(fault, caller, op["host"]) for caller in callers):
+            return True
+    return False
+
+
 def cycles_are_broken(record):
     waits = []
     for start, end, waiter, holder in long_waits(record):
-        faults = record.faults_on(record.hosts_of(waiter), start, end)
-        start = max([start] + [ends(fault) for fault in faults])  # Only among reachable hosts.
-        waits.append((start + record.skew, end, name(waiter), name(holder)))
+        ops = waiter["ops"] + record.inherited(waiter)
+        faults = (fault for fault in record.faults if stops_calls(fault, waiter["from"], ops))
+        for low, high in gaps(start, end, [(fault["at_us"] - record.landing, ends(fault)) for fault in faults]):
+            waits.append((low + record.skew, high, name(waiter), name(holder)))
     while not (waiters := {waiter for _, _, waiter, _ in waits}).issuperset(holder for *_, holder in waits):
         waits = [wait for wait in waits if wait[3] in waiters]  # A wait for one who never waits is in no cycle.
     for instant in sorted({start for start, *_ in waits}):

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from record import KILLS, LANDING, SILENCES, cell, committed, ends, every_step, name, told
+from record import KILLS, LANDING, STOPS, cell, committed, ends, every_step, name, parts, told
 
 REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload"}
 
@@ -119,10 +119,9 @@ def faults_land_on_time(record):
 
 
 def out_of_reach(fault, birth, op):
-    inside = op["host"] in fault["hosts"]
-    if fault["fault"] == "cut":
-        return inside != (birth in fault["hosts"])
-    return inside and (fault["fault"] in SILENCES or fault.get("service") == op["service"])
+    if fault["fault"] == "cut" or fault["fault"] == "cut_link" and not op.get("nested"):
+        return parts(fault, birth, op["host"])
+    return op["host"] in fault["hosts"] and (fault["fault"] in STOPS or fault.get("service") == op["service"])
 
 
 def faults_are_real(record):

@@ -2,17 +2,13 @@
 
 from math import inf
 
-from record import SECOND, committed, ends, name, told
+from record import SECOND, committed, ends, gaps, name, parts, sidelined, told
 
 DECIDED_WITHIN = 5 * SECOND
 
 
 def longest_gap(start, end, excused):
-    """The longest stretch from start to end that is outside all the excused spans."""
-    longest = 0
-    for low, high in sorted(excused):
-        longest, start = max(longest, min(low, end) - start), max(start, high)
-    return max(longest, end - start)
+    return max((high - low for low, high in gaps(start, end, excused)), default=0)
 
 
 def daemon_stood_still(record, attempt):
@@ -21,14 +17,22 @@ def daemon_stood_still(record, attempt):
     return "on_old_copy" in attempt or any(fault["fault"] == "pause" for fault in faults)
 
 
+def nobody_to_ask(record, attempt):
+    """The spans in which a recorder that can ask only its own machine's hosts has none that reaches the majority."""
+    group = record.group(attempt["from"])
+    for fault in record.faults if "informants" in attempt else ():
+        majority = group - sidelined(fault, group)
+        if all(parts(fault, informant, member) for informant in attempt["informants"] for member in majority):
+            yield fault["at_us"], ends(fault)
+
+
 def decided_in_5_s(record):
+    """A birth host that is cut off is no excuse: its owner must hear `unknown`, and the other hosts the outcome."""
     for attempt in record.attempts:
         if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN:
-            birth = attempt["from"]
-            # An owner behind a cut cannot hear the decision. The probes of `locks_are_freed_in_5_s` do.
-            cuts = [(f["at_us"], ends(f)) for f in record.faults if f["fault"] == "cut" and birth in f["hosts"]]
             known = min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
-            took = longest_gap(attempt["commit_us"], known, [*cuts, *record.without_majority(birth)])
+            excused = [*record.without_majority(attempt["from"]), *nobody_to_ask(record, attempt)]
+            took = longest_gap(attempt["commit_us"], known, excused)
             if took > DECIDED_WITHIN:
                 yield f"{name(attempt)} was undecided for {took} with a majority in reach"
 

@@ -28,14 +28,16 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
             continue;
         }
         match longest_unexcused(undecided, index.outages.excuses_for_deciding(attempt)) {
-            Some(span) if length_us(&span) > limit_us => verdict.violate(Rule::LateDecision, || {
-                let (name, from, to) = (attempt.name(), At(*span.start()), At(*span.end()));
-                let sentence = format!(
-                    "{name} stayed undecided from {from} to {to}, although its hosts could reach a \
-                     majority of its coordinator's replicas."
-                );
-                tell(sentence, [attempt])
-            }),
+            Some(span) if length_us(&span) > limit_us => {
+                verdict.violate(Rule::LateDecision, || {
+                    let (name, from, to) = (attempt.name(), At(*span.start()), At(*span.end()));
+                    let sentence = format!(
+                        "{name} stayed undecided from {from} to {to}, although a majority of its \
+                     coordinator's replicas could reach each other."
+                    );
+                    tell(sentence, [attempt])
+                })
+            }
             _ => verdict.doubt(Doubt::ExcusedDelay),
         }
     }

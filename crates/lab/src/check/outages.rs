@@ -3,9 +3,9 @@
 //! A history says when a fault was applied and healed, but not when a host had recovered, and
 //! perhaps not who guards whom. Wherever it is silent we assume what excuses the most.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::OnceLock};
+use std::{cmp::min_by_key, collections::BTreeSet, ops::RangeInclusive, sync::OnceLock};
 
-use crate::history::{Attempt, Fault, FaultKind, History};
+use crate::history::{Attempt, Fault, FaultKind, History, Op};
 
 /// How far from its recorded time a fault may have landed.
 const LANDING_US: u64 = 30_000;
@@ -37,17 +37,25 @@ impl<'a> Outages<'a> {
         self.history.faults.iter().filter(resets).map(|fault| self.applied(fault)).collect()
     }
 
-    /// When some living host of the attempt may not have reached a majority of its coordinator's
-    /// replicas. A dead host is no excuse: the others must go on without it.
+    /// When the attempt's coordinator may have had no majority, or the recorder no way to hear from it.
+    /// A host of the attempt that is dead, silent or cut off is no excuse: the others must go on without it.
     pub fn excuses_for_deciding(&self, attempt: &Attempt) -> Vec<Span> {
-        let silent = self.touching(attempt).filter(|fault| silences(fault.kind));
-        silent.map(|fault| self.applied(fault)).chain(self.no_majority(attempt.from)).collect()
+        let group = self.group(attempt.from);
+        let hides_majority = |fault: &&Fault| {
+            let sidelined = sidelined(fault, &group);
+            let mut majority = group.iter().filter(|member| !sidelined.contains(member));
+            let is_hidden = |&member| attempt.informants.iter().all(|&it| parts(fault, it, member));
+            !attempt.informants.is_empty() && majority.all(is_hidden)
+        };
+        let hidden = self.history.faults.iter().filter(hides_majority);
+        hidden.map(|fault| self.felt(fault)).chain(self.no_majority(attempt.from)).collect()
     }
 
-    /// When any fault may have taken a lock from the attempt or hidden one of its waits.
+    /// When a fault may have taken a lock from the attempt or kept one of its calls from its server.
     pub fn disturbances(&self, attempt: &Attempt) -> Vec<Span> {
-        let faults = self.touching(attempt).map(|fault| self.felt(fault));
-        faults.chain(hosts(attempt).into_iter().flat_map(|host| self.no_majority(host))).collect()
+        let faults = self.history.faults.iter().filter(|fault| stops_calls(fault, attempt));
+        let stalls = hosts(attempt).into_iter().flat_map(|host| self.no_majority(host));
+        faults.map(|fault| self.felt(fault)).chain(stalls).collect()
     }
 
     /// When the attempt was over for its birth host. One that is paused has yet to hear that the
@@ -59,12 +67,11 @@ impl<'a> Outages<'a> {
         ends.fold(attempt.end_us, u64::max)
     }
 
-    fn touching(&self, attempt: &Attempt) -> impl Iterator<Item = &'a Fault> {
-        let hosts = hosts(attempt);
-        self.history
-            .faults
-            .iter()
-            .filter(move |it| it.hosts.iter().any(|host| hosts.contains(host)))
+    /// The hosts that may hold a host's replicas.
+    fn group(&self, ward: u16) -> Vec<u16> {
+        let header = &self.history.header;
+        let known = header.replica_groups.as_ref().and_then(|all| all.get(usize::from(ward)));
+        known.cloned().unwrap_or_else(|| (0..header.hosts).collect())
     }
 
     /// When a majority of a host's replicas may have been out of action.
@@ -74,17 +81,16 @@ impl<'a> Outages<'a> {
     }
 
     fn find_no_majority(&self, ward: u16) -> Vec<Span> {
-        let header = &self.history.header;
-        let group = header.replica_groups.as_ref().and_then(|all| all.get(usize::from(ward)));
+        let group = self.group(ward);
         // An unknown group may hold any host, and has the fewest replicas that survive a loss.
-        let replicas = group.map_or(usize::from(header.hosts).min(3), Vec::len);
-        let is_member = |host: &&u16| group.is_none_or(|group| group.contains(host));
+        let is_known = self.history.header.replica_groups.is_some();
+        let replicas = if is_known { group.len() } else { group.len().min(3) };
         let faults = &self.history.faults;
         let members_hit = |span: &Span, by: fn(FaultKind) -> bool| {
             let covers =
                 |fault: &&Fault| by(fault.kind) && overlap(&self.felt(fault), span) == *span;
-            let hosts = faults.iter().filter(covers).flat_map(|fault| &fault.hosts);
-            hosts.filter(is_member).collect::<BTreeSet<_>>().len()
+            let hit = faults.iter().filter(covers).flat_map(|fault| sidelined(fault, &group));
+            hit.collect::<BTreeSet<_>>().len()
         };
 
         let bounds = faults.iter().flat_map(|it| <[u64; 2]>::from(self.felt(it).into_inner()));
@@ -95,7 +101,7 @@ impl<'a> Outages<'a> {
             if members_hit(&span, forgets) >= replicas.min(2) {
                 // Too many copies were lost at once, so the group may stall for good.
                 spans.push(from_us..=u64::MAX);
-            } else if 2 * members_hit(&span, takes_out) >= replicas {
+            } else if 2 * members_hit(&span, |_| true) >= replicas {
                 spans.push(span);
             }
         }
@@ -143,18 +149,39 @@ fn hosts(attempt: &Attempt) -> BTreeSet<u16> {
     attempt.ops.iter().map(|op| op.host).chain([attempt.from]).collect()
 }
 
-/// The host lives on, but may not be heard from.
-fn silences(kind: FaultKind) -> bool {
-    match kind {
-        FaultKind::Pause | FaultKind::Cut { .. } => true,
-        FaultKind::SlowDisk { fsync_us } => fsync_us >= STALLED_FSYNC_US,
-        _ => false,
+/// Whether the fault keeps two hosts from talking. An exchange needs both directions.
+fn parts(fault: &Fault, one: u16, other: u16) -> bool {
+    let [hits_one, hits_other] = [one, other].map(|host| fault.hosts.contains(&host));
+    match fault.kind {
+        FaultKind::Cut { .. } => hits_one != hits_other,
+        FaultKind::CutLink => hits_one && hits_other && one != other,
+        kind => (hits_one || hits_other) && (kind == FaultKind::Pause || kind.kills_manager()),
     }
 }
 
-/// The host's replicas do not count.
-fn takes_out(kind: FaultKind) -> bool {
-    kind.kills_manager() || silences(kind)
+/// Whether the fault hits a host, a server or a link that the attempt's calls use.
+fn stops_calls(fault: &Fault, attempt: &Attempt) -> bool {
+    let is_stopped = |op: &Op| {
+        let is_killed = fault.kind == FaultKind::KillService { service: op.service };
+        // A history does not say which operation of its call made a nested one.
+        let mut callers = attempt.ops.iter().filter(|it| op.nested && it.sent_us == op.sent_us);
+        (is_killed && fault.hosts.contains(&op.host))
+            || (!op.nested && parts(fault, attempt.from, op.host))
+            || callers.any(|caller| parts(fault, caller.host, op.host))
+    };
+    attempt.ops.iter().any(is_stopped)
+}
+
+/// The fewest members of a group without whom the rest can work together.
+fn sidelined(fault: &Fault, group: &[u16]) -> Vec<u16> {
+    let (hit, spared): (Vec<_>, Vec<_>) = group.iter().partition(|it| fault.hosts.contains(it));
+    match fault.kind {
+        FaultKind::Cut { .. } => min_by_key(hit, spared, Vec::len),
+        FaultKind::CutLink => hit.into_iter().skip(1).collect(),
+        FaultKind::SlowDisk { fsync_us } if fsync_us < STALLED_FSYNC_US => Vec::new(),
+        FaultKind::KillService { .. } => Vec::new(),
+        _ => hit,
+    }
 }
 
 /// The host's replicas lose what they had saved.

@@ -2,15 +2,15 @@
 //!
 //! Where `victims` asks what may have been, this asks what must have been. An attempt must be
 //! waiting for another while its own operation is unanswered, the other has been granted a
-//! conflicting lock and has not asked to end, and no fault has touched either. A nested operation
-//! proves no wait, since it may not have been sent yet.
+//! conflicting lock and has not asked to end, and no fault stops the calls of either. A nested
+//! operation proves no wait, since it may not have been sent yet.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Doubt, Rule, Verdict,
     index::{Index, Place},
-    outages::{Span, length_us, overlap},
+    outages::{Span, length_us, longest_unexcused, overlap},
     story::{At, tell},
 };
 use crate::history::{Attempt, Op, OpKind};
@@ -68,17 +68,19 @@ fn proven_waits<'a>(index: &Index<'a>, suspects: &[Place]) -> Vec<Wait<'a>> {
     let mut locks: FxHashMap<_, Lock> = FxHashMap::default();
     for &place in suspects {
         let attempt = index.at(place);
-        let disturbances = index.outages.disturbances(attempt).into_iter();
-        let disturbed_us =
-            disturbances.filter(|it| *it.end() >= attempt.begin_us).map(|it| *it.start());
-        let calm_us = disturbed_us.fold(attempt.commit_us.unwrap_or(attempt.end_us), u64::min);
+        let disturbances = index.outages.disturbances(attempt);
+        let active_until_us = attempt.commit_us.unwrap_or(attempt.end_us);
+        let calm = |span| longest_unexcused(span, disturbances.clone());
         for op in &attempt.ops {
             let lock = locks.entry(op.address()).or_default();
+            // In a cycle the holder waits too, and that wait counts only while it is undisturbed.
             if let (Some(done_us), Some(_)) = (op.done_us, op.saw) {
-                lock.holders.push(Claim { place, op, span: done_us..=calm_us });
+                lock.holders.push(Claim { place, op, span: done_us..=active_until_us });
             }
-            let span = op.sent_us..=attempt.over_us(op).min(calm_us);
-            if !op.nested && length_us(&span) > LIMIT_US {
+            if !op.nested
+                && let Some(span) = calm(op.sent_us..=attempt.over_us(op).min(active_until_us))
+                && length_us(&span) > LIMIT_US
+            {
                 lock.waiters.push(Claim { place, op, span });
             }
         }

@@ -44,6 +44,8 @@ pub enum Fault {
         /// Only those that they send.
         one_way: bool,
     },
+    /// Packets between these two hosts vanish.
+    CutLink,
     /// A kill that also loses whatever was not synced.
     PowerLoss,
     /// A kill that leaves an empty disk.
@@ -62,7 +64,7 @@ impl Fault {
     /// Whether it needs [`crate::cluster::Spec::rigged`].
     pub fn needs_rig(&self) -> bool {
         use Fault::*;
-        matches!(self, Cut { .. } | PowerLoss | SlowDisk(_) | FailingFsync | FullDisk)
+        matches!(self, Cut { .. } | CutLink | PowerLoss | SlowDisk(_) | FailingFsync | FullDisk)
     }
 }
 
@@ -142,8 +144,9 @@ impl LocalCluster {
             }
             Fault::Pause => Effect::Paused(0..processes),
             Fault::Cut { one_way } => {
-                Effect::Imposed(Condition::Cut(Cut { hosts: hosts.to_vec(), one_way }))
+                Effect::Imposed(Condition::Cut(Cut::Around { hosts: hosts.to_vec(), one_way }))
             }
+            Fault::CutLink => Effect::Imposed(Condition::Cut(Cut::Between(hosts.to_vec()))),
             Fault::SlowDisk(delay) => Effect::Imposed(Condition::SlowDisk(delay)),
             Fault::FailingFsync => Effect::Imposed(Condition::FailingFsync),
             Fault::FullDisk => Effect::Imposed(Condition::FullDisk),

@@ -21,17 +21,24 @@ const TTL_MUTE: u32 = 1;
 const TTL_USUAL: u32 = 64;
 const TTL_MAX: u32 = 255;
 
-/// Parts `hosts` from all others.
+/// Which packets vanish.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
-pub struct Cut {
-    pub hosts: Vec<HostId>,
-    pub one_way: bool,
+pub enum Cut {
+    /// Parts `hosts` from all others.
+    Around { hosts: Vec<HostId>, one_way: bool },
+    /// Parts these hosts from each other.
+    Between(Vec<HostId>),
 }
 
 impl Cut {
     fn drops(&self, from: HostId, to: HostId) -> bool {
-        let (from_inside, to_inside) = (self.hosts.contains(&from), self.hosts.contains(&to));
-        from_inside != to_inside && (from_inside || !self.one_way)
+        match self {
+            Self::Around { hosts, one_way } => {
+                let (from_inside, to_inside) = (hosts.contains(&from), hosts.contains(&to));
+                from_inside != to_inside && (from_inside || !one_way)
+            }
+            Self::Between(hosts) => hosts.contains(&from) && hosts.contains(&to),
+        }
     }
 }
 
@@ -127,11 +134,18 @@ mod tests {
 
     #[test]
     fn a_cut_parts_its_hosts_from_the_others_only() {
-        let both_ways = Cut { hosts: vec![1, 2], one_way: false };
+        let both_ways = Cut::Around { hosts: vec![1, 2], one_way: false };
         assert!(both_ways.drops(1, 0) && both_ways.drops(0, 1));
         assert!(!both_ways.drops(1, 2) && !both_ways.drops(0, 3));
-        let one_way = Cut { one_way: true, ..both_ways };
+        let one_way = Cut::Around { hosts: vec![1, 2], one_way: true };
         assert!(one_way.drops(1, 0) && !one_way.drops(0, 1));
+    }
+
+    #[test]
+    fn a_cut_link_leaves_every_other() {
+        let link = Cut::Between(vec![1, 2]);
+        assert!(link.drops(1, 2) && link.drops(2, 1));
+        assert!(!link.drops(1, 0) && !link.drops(0, 2) && !link.drops(0, 3));
     }
 
     #[test]
@@ -141,7 +155,7 @@ mod tests {
         let near = Arc::new(Socket::from(listener.accept().unwrap().0));
         let network = CutNetwork::new(0);
         network.identified(1, &near);
-        network.set_cuts(vec![Cut { hosts: vec![1], one_way: true }]);
+        network.set_cuts(vec![Cut::Around { hosts: vec![1], one_way: true }]);
 
         far.write_all(b"late").unwrap();
         drop(far);
@@ -162,7 +176,7 @@ mod tests {
         CutNetwork::new(0).identified(1, &paused);
         let network = CutNetwork::new(1);
         network.identified(0, &sender);
-        network.set_cuts(vec![Cut { hosts: vec![1], one_way: true }]);
+        network.set_cuts(vec![Cut::Around { hosts: vec![1], one_way: true }]);
 
         (&*sender).write_all(b"x").unwrap();
         paused.set_read_timeout(Some(Duration::from_millis(100))).unwrap();

@@ -100,6 +100,9 @@ pub struct Attempt {
     /// Our addition to the format: the id that the system gave it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub txn: Option<Txn>,
+    /// Our addition: the hosts that were asked about an unknown outcome, if not all could be.
+    #[serde(default, skip_serializing_if = "<[u16]>::is_empty")]
+    pub informants: Box<[u16]>,
     /// Our addition: the cycle by those ids, until the histories that name its members are merged.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cycle_txns: Vec<Txn>,

@@ -123,6 +123,8 @@ pub enum FaultKind {
         #[serde(default, skip_serializing_if = "is_false")]
         one_way: bool,
     },
+    /// Packets between these two hosts vanish.
+    CutLink,
     /// A kill that also loses whatever was not fsynced.
     PowerLoss,
     /// A kill from which the host returns with an empty disk.
@@ -162,6 +164,7 @@ impl fmt::Display for FaultKind {
             Self::KillService { .. } => "kill_service",
             Self::Pause => "pause",
             Self::Cut { .. } => "cut",
+            Self::CutLink => "cut_link",
             Self::PowerLoss => "power_loss",
             Self::Wipe => "wipe",
             Self::Rollback { .. } => "rollback",

@@ -40,10 +40,19 @@ impl Informants {
         Self(sockets.iter().cloned().map(new).collect())
     }
 
+    /// Those that are asked about a transaction of `birth`, unless that is all the others of `hosts`.
+    pub fn if_only_some(&self, birth: u16, hosts: u16) -> Box<[u16]> {
+        let is_some = self.0.len() < hosts.into();
+        self.asked_about(birth.into()).filter(|_| is_some).map(|it| it.host as u16).collect()
+    }
+
+    fn asked_about(&self, birth: HostId) -> impl Iterator<Item = &Informant> {
+        self.0.iter().filter(move |it| it.host != birth || self.0.len() == 1)
+    }
+
     /// Asks other hosts than its birth host, if there are any, until one knows.
     pub async fn resolve(&self, txn: TxnId, is_past_hope: impl Fn() -> bool) -> Option<Outcome> {
-        let others = self.0.iter().filter(|it| it.host != txn.birth || self.0.len() == 1);
-        let mut others: Vec<_> = others.collect();
+        let mut others: Vec<_> = self.asked_about(txn.birth).collect();
         others.shuffle(&mut SmallRng::seed_from_u64(u64::from(txn.birth) << 32 ^ txn.sequence));
         // A new connection takes several turns of the recorder, which may be long ones.
         others.sort_by_key(|it| !it.connection.initialized());

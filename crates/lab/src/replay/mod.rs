@@ -161,10 +161,11 @@ impl Driver<'_> {
     ) -> Result<(Summary, Written)> {
         let Self { stage, options, .. } = *self;
         let (feeder, workers) = worker::connect(&stage.sockets, self.threads(&trace.header))?;
-        let run = &Arc::new(Run::new(match options.start_at {
+        let clock = match options.start_at {
             Some(seconds) => reading.clock_from(Duration::from_secs(seconds))?,
             None => Clock { zero: Instant::now() + HEAD_START },
-        }));
+        };
+        let run = &Arc::new(Run::new(clock, trace.header.hosts));
         let (report, attempts) = mpsc::sync_channel(UNRECORDED_MAX);
         let loads_ended = vec![OnceLock::new(); workers.len()];
         let mut recorder = Recorder::default();

@@ -78,6 +78,7 @@ impl<'a> Owner<'a> {
             Err(Error::Unknown(txn)) => {
                 attempt.outcome = Outcome::Unknown;
                 let Worker { informants, run, .. } = self.worker;
+                attempt.informants = informants.if_only_some(from, run.hosts);
                 let asked_at = clock.instant(attempt.end_us);
                 let resolved = informants.resolve(txn, || run.is_past_hope(asked_at));
                 attempt.resolved = Box::pin(resolved).await;

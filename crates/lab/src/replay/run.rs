@@ -31,6 +31,8 @@ impl Clock {
 
 pub struct Run {
     pub clock: Clock,
+    /// How many there are, on all machines.
+    pub hosts: u16,
     /// Set once every transaction has ended or outlasted its deadline.
     pub load_ended: OnceLock<()>,
     pub healed_at: OnceLock<Instant>,
@@ -38,9 +40,9 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(clock: Clock) -> Self {
+    pub fn new(clock: Clock, hosts: u16) -> Self {
         let (load_ended, healed_at, stopped) = Default::default();
-        Self { clock, load_ended, healed_at, stopped }
+        Self { clock, hosts, load_ended, healed_at, stopped }
     }
 
     /// On an error, stops the run: nothing new is begun, and what has begun is still recorded.
@@ -92,7 +94,7 @@ mod tests {
     #[test]
     fn an_outcome_is_waited_for_however_long_ago_the_last_fault_was() {
         let now = Instant::now();
-        let (run, long_ago) = (Run::new(Clock { zero: now }), now - 2 * RECOVERY_PATIENCE);
+        let (run, long_ago) = (Run::new(Clock { zero: now }, 1), now - 2 * RECOVERY_PATIENCE);
         assert!(!run.is_past_hope(long_ago), "a fault may still be on");
         run.healed_at.set(long_ago).unwrap();
         assert!(!run.is_past_hope(now));

@@ -24,7 +24,8 @@ const STATUS_PATIENCE: Duration = Duration::from_millis(10);
 
 /// Whether a fault of this kind needs daemons whose disk and network can be interfered with.
 pub fn needs_rig(kind: FaultKind) -> bool {
-    matches!(kind, FaultKind::Cut { .. } | FaultKind::PowerLoss | FaultKind::SlowDisk { .. })
+    use FaultKind::*;
+    matches!(kind, Cut { .. } | CutLink | PowerLoss | SlowDisk { .. })
 }
 
 /// Returns the faults with their real times, once all are healed. A failure stops the run.
@@ -122,6 +123,7 @@ impl Saboteur<'_> {
             FaultKind::KillService { service } => Action::KillService(service.into()),
             FaultKind::Pause => Action::Pause,
             FaultKind::Cut { one_way } => Action::Cut { one_way },
+            FaultKind::CutLink => Action::CutLink,
             FaultKind::PowerLoss => Action::PowerLoss,
             FaultKind::Wipe => Action::Wipe,
             FaultKind::Rollback { to_us } => {

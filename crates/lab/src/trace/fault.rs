@@ -38,6 +38,9 @@ impl FaultLine {
         self.fault.hosts.iter().try_for_each(|&host| check_host(header, host))?;
         match self.fault.kind {
             FaultKind::KillService { service } => check_service(header, service),
+            FaultKind::CutLink if !matches!(self.fault.hosts[..], [one, other] if one != other) => {
+                Err("`cut_link` takes two hosts".into())
+            }
             FaultKind::Rollback { to_us } if to_us > self.fault.at_us => {
                 Err("`to_us` is after `at_us`".into())
             }

@@ -124,6 +124,31 @@ fn a_fault_on_a_members_host_leaves_a_cycle_unproven() {
 }
 
 #[test]
+fn a_cycle_is_judged_again_once_the_fault_is_over() {
+    left_until(10_000).fault(FaultKind::Pause, &[1], 1000, 1000).breaks(Rule::UnbrokenCycle);
+}
+
+#[test]
+fn only_a_fault_that_stops_its_own_calls_excuses_a_cycle() {
+    // Born on hosts 0 and 3, they hold a cell on host 1 or 2, and wait on the other.
+    let member = |id, from, [here, there]: [u16; 2]| {
+        let holder = txn(id, 0).add("a", 1, EMPTY).but(|op| op.host = here);
+        let waiter = holder.at(10).wait_to_add("a").but(|op| op.host = there);
+        Attempt { from, ..gives_up(waiter, 10_000) }
+    };
+    let beside = |kind, hosts: &[u16]| {
+        run([member(1, 0, [1, 2]), member(2, 3, [2, 1])]).ring().fault(kind, hosts, 0, 10_000)
+    };
+    beside(FaultKind::CutLink, &[0, 3]).breaks(Rule::UnbrokenCycle);
+    beside(FaultKind::CutLink, &[1, 2]).breaks(Rule::UnbrokenCycle);
+    beside(FaultKind::Cut { one_way: false }, &[0, 1, 2, 3]).breaks(Rule::UnbrokenCycle);
+    beside(FaultKind::SlowDisk { fsync_us: 200_000 }, &[1]).breaks(Rule::UnbrokenCycle);
+    beside(FaultKind::KillService { service: 1 }, &[1]).breaks(Rule::UnbrokenCycle);
+    beside(FaultKind::CutLink, &[0, 2]).passes();
+    beside(FaultKind::KillService { service: 0 }, &[1]).passes();
+}
+
+#[test]
 fn long_waits_that_overlap_briefly_are_no_violation() {
     let late = txn(2, 0).add("b", 1, EMPTY).at(8000).wait_to_add("a");
     run([gives_up(crossing(1, "a", "b"), 10_000), gives_up(late, 18_000)]).passes();

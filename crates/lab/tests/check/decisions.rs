@@ -2,7 +2,7 @@
 
 use amalgam_lab::{
     check::{Doubt, Rule},
-    history::{FaultKind, Outcome},
+    history::{Attempt, FaultKind, Outcome},
 };
 
 use crate::script::*;
@@ -39,15 +39,41 @@ fn an_outcome_that_is_never_resolved_is_late_once_the_run_has_gone_on() {
 }
 
 #[test]
-fn a_silent_host_of_the_attempt_excuses_only_the_time_that_it_was_silent() {
+fn one_silent_host_is_no_excuse_and_two_only_for_as_long_as_they_are_silent() {
     for kind in [CUT, FaultKind::Pause, FaultKind::SlowDisk { fsync_us: 2_000_000 }] {
-        let verdict = decided_after(9000).fault(kind, &[1], 1000, 5000).passes();
+        for host in [0, 1, 4] {
+            decided_after(9000).fault(kind, &[host], 1000, 5000).breaks(Rule::LateDecision);
+        }
+        let verdict = decided_after(9000).fault(kind, &[0, 1], 1000, 5000).passes();
         assert_eq!(verdict.doubts[&Doubt::ExcusedDelay], 1);
-        decided_after(9000).fault(kind, &[1], 1000, 1000).breaks(Rule::LateDecision);
-        decided_after(9000).fault(kind, &[4], 1000, 5000).breaks(Rule::LateDecision);
+        decided_after(9000).fault(kind, &[0, 1], 1000, 1000).breaks(Rule::LateDecision);
     }
     let sluggish = FaultKind::SlowDisk { fsync_us: 5000 };
-    decided_after(9000).fault(sluggish, &[1], 0, 20_000).breaks(Rule::LateDecision);
+    decided_after(9000).fault(sluggish, &[0, 1], 0, 20_000).breaks(Rule::LateDecision);
+}
+
+#[test]
+fn the_side_of_a_cut_that_has_the_majority_must_decide() {
+    let heard_at = |ms, kind, hosts: &[u16]| {
+        run([asking().resolve(Outcome::Aborted, ms)]).ring().fault(kind, hosts, 1000, 14_000)
+    };
+    for hosts in [&[0][..], &[0, 4], &[0, 1, 2], &[1, 2, 3]] {
+        heard_at(6040, CUT, hosts).passes();
+        heard_at(15_500, CUT, hosts).breaks(Rule::LateDecision);
+    }
+    heard_at(15_500, FaultKind::CutLink, &[0, 1]).breaks(Rule::LateDecision);
+    heard_at(15_500, CUT, &[0, 1]).passes();
+}
+
+#[test]
+fn a_recorder_that_can_ask_only_the_minority_cannot_judge_the_majority() {
+    let from = |informants: &[u16]| {
+        let late = asking().resolve(Outcome::Aborted, 15_500);
+        let attempt = Attempt { informants: informants.into(), ..late };
+        run([attempt]).ring().fault(CUT, &[0, 4], 1000, 14_000)
+    };
+    from(&[4]).passes();
+    from(&[2, 4]).breaks(Rule::LateDecision);
 }
 
 #[test]
