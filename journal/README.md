@@ -58,6 +58,7 @@ We did not reach 60,000 a second at 25 ms.
 | --- | --- | --- |
 | [Finding cycles](deadlock-search.md) | Send probes along the waits, or pull the graph to one host? | Pull. Probes win only on the simplest cycle |
 | [When to search](when-to-search.md) | Which waits are worth a search? | At once, an older transaction's for a younger. The rest, once the lock stands still |
+| [Cut links](cut-links.md) | How is a cycle found when its hosts cannot all reach each other? | A repeated question also goes by way of the host that said whom to ask |
 | [Victims](deadlock-victims.md) | Who is aborted, and how do we know that the cycle is real? | One that frees all, once every server and root in it has confirmed it |
 
 ## Jams and overload

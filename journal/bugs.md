@@ -8,6 +8,8 @@
 | When a tail moved, records still on their way to the ledger were left out of the size of the stream, so checkpoints were asked for at the wrong times. | The simulator: a disk held far more than its ledgers accounted for | They count as kept (`servers/streams.rs`) |
 | After a pause of 2 s the hot locks jammed for good: 100 commits a second of 1,000, with 3,000 in flight | `amalgam chaos`, whose runs took 30 s to drain | a jammed lock turns newcomers away ([lock-jams.md](lock-jams.md)) |
 | A return that was lost in a short cut left its call hanging until the deadline, with its locks, since the callee's host answered pings again. So did a lost call, and a callee that restarted unnoticed. We first blamed tokens, but they only used up the 5 s that the hang had left | the simulator, seeds 10346424, 10821715 and 10978432; then `stories::lost_calls` | a caller probes the call itself, twice a second once it is 500 ms old (`txn/probe.rs`). Counting each link's messages would also show a loss, but only at the next message, which may be that of an innocent call an hour later |
+| One cut link that no call used left a cycle standing until its deadline. It could also abort a transaction whose nested calls all got through | an independent check; then the audit's `cycles_beside_cut_links` | [detours](cut-links.md) |
+| `amalgam check` and the audit excused any late outcome while the birth host was cut off, and any late cycle beside a fault | an independent check, with a history doctored to 14.5 s | [fewer excuses](history-checker.md#what-faults-excuse) |
 | A root that had every vote while a call was still outstanding started round after round until its stack overflowed. Only a peer that breaks the protocol can cause it | fuzzing peer messages | it aborts |
 | A pull that could not succeed (the holder's ledger named records that it lacked) was repeated at once, for ever | fuzzing peer messages | pulls start at least 5 ms apart |
 | Well-checksummed frames with an index of 0 or 2^64 - 1, or with entries of a later term than the replica's own, overflowed in recovery or were served to others for ever | fuzzing log frames | recovery refuses the disk |

@@ -18,6 +18,7 @@ from traffic import (
     payloads,
     read,
     rings,
+    rings_beside_cuts,
     sleep,
     strangers,
     trees,
@@ -91,6 +92,18 @@ def cycles(seed, groups):
     rings(trace, 80)
     near_misses(trace, 60)
     strangers(trace, 300, must_commit=True)
+    return trace
+
+
+@scenario
+def cycles_beside_cut_links(seed, groups):
+    """Every host has lost its link to one other, and so every host still has a majority."""
+    trace = Trace(seed, 8, 6, needs={"deadlocks": 100})
+    hosts = trace.random.sample(trace.hosts, 8)
+    cut = [{*pair} for pair in zip(hosts[::2], hosts[1::2])]
+    for link in cut:
+        trace.fault("cut_link", SECOND // 2, link)
+    rings_beside_cuts(trace, 40, cut)
     return trace
 
 

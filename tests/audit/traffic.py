@@ -140,6 +140,31 @@ def rings(trace, rate):
             trace.begin(at + 75 * MS, [add(cells[1], 1)], ring=ring)
 
 
+def rings_beside_cuts(trace, rate, cut):
+    """Cycles of 2 to 4, some through nested calls, none of whose own calls uses one of the `cut` links."""
+    draw = trace.random
+
+    def chain_to(birth, cell, depth):
+        """An add on the cell, passed on by so many servers, and the links that it uses."""
+        step, hosts = add(cell, 1), [cell[0]]
+        for _ in range(depth):
+            between = trace.fresh_cell()
+            step, hosts = read(between, step), [between[0], *hosts]
+        return step, [{*link} for link in zip([birth, *hosts], hosts)]
+
+    def member(mine, theirs):
+        while True:
+            birth, depth = draw.choice(trace.hosts), draw.choice([0, 0, 1, 2])
+            (take, first), (want, second) = chain_to(birth, mine, depth), chain_to(birth, theirs, depth)
+            if not any(link in cut for link in first + second):
+                return [take, sleep(400 * MS), want], birth
+
+    for ring, at in enumerate(trace.arrivals(rate)):
+        cells = [trace.fresh_cell([host]) for host in draw.sample(trace.hosts, draw.randint(2, 4))]
+        for mine, theirs in zip(cells, cells[1:] + cells[:1]):
+            trace.begin(SECOND + at, *member(mine, theirs), ring=ring)
+
+
 def buried_cycle(trace, at, between):
     """A cycle of two through a busy lock, and through a queue in which so many stand between its members."""
     busy, slow = trace.fresh_cell(), trace.fresh_cell()

@@ -34,6 +34,7 @@ pub const RARE_PATHS: &[&str] = &[
     "dead_guardians",
     "decisions_too_late",
     "depositions",
+    "detector_letters_relayed",
     "dissolutions",
     "early_forces",
     "epochs_skipped",

@@ -102,8 +102,8 @@ impl World {
                 );
             }
         }
-        let is_sound =
-            |host| self.is_awake(host) && !self.network.harms(now, host) && !self.is_excused(host);
+        // No cut excuses a cycle. One that stops a member's own calls must abort that member.
+        let is_sound = |host| self.is_awake(host) && !self.is_excused(host);
         let is_paused = |process: usize| {
             let Process { machine, paused_until, .. } = self.processes[process];
             paused_until > now && !self.current.contains(&machine)

@@ -38,7 +38,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Case {
-    /// Cycles of 2 to 8 hosts: amid 20,000 waits, and with lost messages and a silent host
+    /// Cycles of 2 to 8 hosts: amid 20,000 waits, with lost messages and a silent host, and beside cut links
     Cycles,
     /// The same while chains and queues form, and among hosts that are slow to answer
     Stress,
@@ -75,8 +75,10 @@ fn passes(case: Case, args: &Args) -> bool {
             let amid = cases::cycles_amid_convoys(seed, 1000, WAITS);
             let quick = amid.broken_within(0.99) <= CYCLE_P99_MAX;
             let stormy = cases::cycles_in_bad_weather(seed, 1000);
+            let cut = cases::cycles_beside_cuts(seed, 100);
             show("1,000 cycles amid 20,000 waits", &amid, quick && amid.victims == 1000)
                 & show("1,000 cycles in bad weather", &stormy, stormy.victims == 1000)
+                & show("100 cycles with no links but their calls'", &cut, cut.victims == 100)
         }
         Case::Stress => {
             let amid = cases::cycles_amid_arrivals(seed, 100);

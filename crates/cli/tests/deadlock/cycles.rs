@@ -1,5 +1,7 @@
 //! Every kind of cycle costs its youngest member, who is told the cycle, and nobody else.
 
+use amalgam_lab::faults::Fault;
+
 use crate::yard::{Yard, ask, at, cycle_of, finish, take};
 
 /// Each writes at one place, and then at the other's.
@@ -26,6 +28,22 @@ async fn inside_one_server_between_two_of_a_host_and_across_hosts() {
 async fn deep_in_the_tree() {
     let route = "4 south via 1 south via 0 south via ";
     crosswise(&Yard::start().await, ["2 north", "3 north"], route).await;
+}
+
+#[tokio::test]
+async fn beside_a_cut_link_that_no_call_uses() {
+    let nested = "4 south via ";
+    for (link, route) in [([0, 1], ""), ([2, 3], ""), ([1, 3], nested), ([0, 2], nested)] {
+        let yard = Yard::start_with(|spec| spec.rigged = true).await;
+        let _cut = yard.cluster.apply(Fault::CutLink, &link).unwrap();
+        let [old, young] = yard.begin().await;
+        take(&old, &format!("{route}2 north write a")).await;
+        take(&young, &format!("{route}3 north write b")).await;
+        let victim = ask(&young, &format!("{route}2 north write a"));
+        let survivor = ask(&old, &format!("{route}3 north write b"));
+        assert_eq!(cycle_of(victim).await, [at(&young, "2 north a"), at(&old, "3 north b")]);
+        finish(old, survivor).await;
+    }
 }
 
 #[tokio::test]

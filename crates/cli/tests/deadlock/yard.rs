@@ -31,11 +31,16 @@ pub type Pending = JoinHandle<Result<Bytes>>;
 
 impl Yard {
     pub async fn start() -> Self {
+        Self::start_with(|_| {}).await
+    }
+
+    pub async fn start_with(adjust: impl FnOnce(&mut Spec)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut spec = Spec::new(BINARY, directory.path().join("cluster"), 5);
         // Many yards share two cores, and a host that is merely starved must not count as down.
         spec.settings.patience_ms = Some(2000);
         spec.settings.segment_bytes = Some(2 << 20);
+        adjust(&mut spec);
         let cluster = LocalCluster::start(spec).unwrap();
         let mut hosts = Vec::new();
         for host in cluster.hosts() {

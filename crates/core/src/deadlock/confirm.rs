@@ -9,14 +9,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
-    deadlock::{Accusation, AskActive, AskStands, Check, Checked, FromDetector, Testimony},
+    deadlock::{Accusation, AskActive, AskStands, Check, Checked, FromDetector, Route, Testimony},
     inspect::Deadlock,
 };
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
-use super::{Transactions, patience::Patience, post::Post};
+use super::{
+    Transactions,
+    patience::Patience,
+    post::Post,
+    routes::{Routes, direct, for_repeat},
+};
 use crate::{Outbox, Recipient, SessionId, Time};
 
 /// More than one, so that a stale accusation does not keep out a true one.
@@ -41,6 +46,9 @@ pub(super) struct Confirmations {
 
 struct Confirmation {
     accusation: Accusation,
+    accuser: Route,
+    /// How the accuser reaches the hosts.
+    onward: Routes,
     /// Question 2n is about the edges of step n, and question 2n + 1 about its waiter.
     unanswered: BTreeSet<u32>,
     patience: Patience,
@@ -48,7 +56,7 @@ struct Confirmation {
 
 struct PassedOn {
     session: SessionId,
-    host: HostId,
+    asker: Route,
     topic: u64,
     question: u32,
 }
@@ -71,11 +79,14 @@ impl Confirmations {
     pub fn begin(
         &mut self,
         now: Time,
-        accusation: Accusation,
+        accuser: Route,
+        mut accusation: Accusation,
         txns: &impl Transactions,
         post: &mut Post,
         out: &mut Outbox,
     ) {
+        let mut onward = Routes::default();
+        accusation.detours.drain(..).for_each(|route| onward.note(route));
         let victim = accusation.precedence.victim;
         if accusation.steps.first().is_none_or(|step| step.waiter != victim)
             || accusation.cycle_length == 0
@@ -89,8 +100,8 @@ impl Confirmations {
         let id = self.random.random();
         let unanswered = (0..2 * accusation.steps.len() as u32).collect();
         let patience = Patience::due_at(now + post.round_trip.first_silence());
-        let confirmation = Confirmation { accusation, unanswered, patience };
-        confirmation.ask(id, post);
+        let confirmation = Confirmation { accusation, accuser, onward, unanswered, patience };
+        confirmation.ask(id, |host| [direct(host)], post);
         self.timers.insert((confirmation.patience.due(), id));
         self.by_victim.entry(victim).or_default().push(id);
         self.running.insert(id, confirmation);
@@ -107,7 +118,7 @@ impl Confirmations {
     /// Only the server knows: the detector's copy of its queues may be behind.
     pub fn pass_on(
         &mut self,
-        host: HostId,
+        asker: Route,
         topic: u64,
         AskStands { question, queue, edges }: AskStands,
         session: Option<SessionId>,
@@ -115,22 +126,22 @@ impl Confirmations {
         out: &mut Outbox,
     ) {
         let Some(session) = session.filter(|&it| out.reserve(Recipient::Session(it), 0)) else {
-            return post.send(host, topic, Testimony { question, yes: false });
+            return post.send(asker, topic, Testimony { question, yes: false });
         };
         if self.checks.len() == CHECKS_MAX {
             self.checks.pop_first();
         }
         self.last_check += 1;
-        self.checks.insert(self.last_check, PassedOn { session, host, topic, question });
+        self.checks.insert(self.last_check, PassedOn { session, asker, topic, question });
         let check = Check { id: self.last_check, table: queue.table, edges };
         out.notify(session, FromDetector { kind: Some(check.into()) });
     }
 
     pub fn handle_checked(&mut self, session: SessionId, checked: Checked, post: &mut Post) {
         if self.checks.get(&checked.id).is_some_and(|check| check.session == session)
-            && let Some(PassedOn { host, topic, question, .. }) = self.checks.remove(&checked.id)
+            && let Some(PassedOn { asker, topic, question, .. }) = self.checks.remove(&checked.id)
         {
-            post.send(host, topic, Testimony { question, yes: checked.stands });
+            post.send(asker, topic, Testimony { question, yes: checked.stands });
         }
     }
 
@@ -161,7 +172,7 @@ impl Confirmations {
             self.timers.remove(&(due, id));
             let Some(confirmation) = self.running.get_mut(&id) else { continue };
             if confirmation.patience.persist(now, post.round_trip) {
-                confirmation.ask(id, post);
+                confirmation.ask_again(id, post);
                 self.timers.insert((confirmation.patience.due(), id));
             } else {
                 out.count("confirmations_abandoned");
@@ -225,16 +236,28 @@ impl Confirmations {
 }
 
 impl Confirmation {
-    fn ask(&self, id: u64, post: &mut Post) {
+    fn ask_again(&self, id: u64, post: &mut Post) {
+        let here = post.host();
+        self.ask(id, |host| for_repeat(here, self.accuser.clone(), self.onward.to(host)), post);
+    }
+
+    fn ask<R: IntoIterator<Item = Route>>(
+        &self,
+        id: u64,
+        routes_to: impl Fn(HostId) -> R,
+        post: &mut Post,
+    ) {
         let Accusation { steps, precedence, .. } = &self.accusation;
         for &question in &self.unanswered {
             let step = &steps[question as usize / 2];
             if question % 2 == 0 {
                 let ask = AskStands { question, queue: step.queue, edges: step.edges.clone() };
-                post.send(step.queue.host, id, ask);
+                routes_to(step.queue.host)
+                    .into_iter()
+                    .for_each(|to| post.send(to, id, ask.clone()));
             } else {
                 let ask = AskActive { question, txn: step.waiter, precedence: *precedence };
-                post.send(step.waiter.birth, id, ask);
+                routes_to(step.waiter.birth).into_iter().for_each(|to| post.send(to, id, ask));
             }
         }
     }

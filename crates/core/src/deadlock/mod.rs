@@ -6,7 +6,8 @@
 //! 3. `graph` finds the knots in what was pulled, and `knot` chooses their victims.
 //! 4. Each victim's root `confirm`s the cycle with all its servers and roots.
 //!
-//! The first three steps work on stale copies and may be wrong. Only the last must be right.
+//! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
+//! a link is cut, their letters find other `routes`.
 
 mod budget;
 mod confirm;
@@ -16,6 +17,7 @@ mod knot;
 mod patience;
 mod post;
 mod queues;
+mod routes;
 mod search;
 mod searches;
 mod suspects;
@@ -44,6 +46,9 @@ pub trait Transactions {
 
     /// The other hosts to which this one has calls outstanding for the transaction.
     fn callees(&self, txn: TxnId) -> Vec<HostId>;
+
+    /// The host that first called this one for the transaction.
+    fn superior(&self, txn: TxnId) -> Option<HostId>;
 
     /// The session is a server that the transaction has called. Nobody else may say that it waits.
     fn has_joined(&self, txn: TxnId, session: SessionId) -> bool;
@@ -173,12 +178,19 @@ impl Detector {
     fn handle_letter(
         &mut self,
         now: Time,
-        from: HostId,
-        Letter { topic, kind }: Letter,
+        sender: HostId,
+        letter: Letter,
         txns: &impl Transactions,
         out: &mut Outbox,
     ) {
-        let Some(kind) = kind else { return };
+        if !letter.ahead.is_empty() {
+            if sender != self.host {
+                out.count("detector_letters_relayed");
+            }
+            return self.post.relay(sender, letter, txns);
+        }
+        let Letter { topic, kind: Some(kind), behind, .. } = letter else { return };
+        let from = routes::back(self.host, sender, &behind);
         let Self { queues, searches, confirmations, post, .. } = self;
         match kind {
             Kind::Seek(seek) => {
@@ -191,19 +203,22 @@ impl Detector {
                 post.send(from, topic, sighting);
             }
             Kind::ReadQueue(read) => {
-                post.send(from, topic, queues.read(now, from, read, post.round_trip))
+                let answer = queues.read(now, from.host, read, post.round_trip);
+                post.send(from, topic, answer);
             }
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
                 search.handle_sighting(from, sighting, post);
             }),
             Kind::QueueRead(read) => searches.advance(now, topic, post, out, |search, post| {
-                search.handle_queue(read, post);
+                search.handle_queue(from, read, post);
             }),
             Kind::Leads(leads) => searches.advance(now, topic, post, out, |search, post| {
                 search.handle_leads(leads, post);
             }),
-            Kind::Accusation(accusation) => confirmations.begin(now, accusation, txns, post, out),
+            Kind::Accusation(accusation) => {
+                confirmations.begin(now, from, accusation, txns, post, out)
+            }
             Kind::AskActive(ask) => post.send(from, topic, confirmations.testify(ask, txns)),
             Kind::AskStands(ask) => {
                 let session = queues.contains(ask.queue).then_some(ask.queue.reporter);

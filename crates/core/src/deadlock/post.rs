@@ -8,18 +8,21 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    deadlock::{DetectorMessage, Letter, letter::Kind},
+    deadlock::{DetectorMessage, Letter, Route, letter::Kind},
     frame::FRAME_BYTES_MAX,
 };
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use super::{budget::Budget, patience::RoundTrip};
+use super::{Transactions, budget::Budget, patience::RoundTrip};
 use crate::{Outbox, Time};
 
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
 const BATCH_BYTES: usize = 64 << 10;
 const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
+
+/// Superiors can name each other once a branch has been lost, so a letter climbs a tree only so far.
+const HOPS_MAX: usize = 256;
 
 /// Long enough for the other answers of a round to come in. Slow ones are further apart.
 const LINGER_MIN: Duration = Duration::from_millis(1);
@@ -44,6 +47,10 @@ impl Post {
         Self { budget, round_trip, host, hosts, local, remote, echoes, lingering, lingering_until }
     }
 
+    pub fn host(&self) -> HostId {
+        self.host
+    }
+
     pub fn open(&mut self, now: Time, from: HostId, message: DetectorMessage) -> Vec<Letter> {
         self.echoes.extend(message.sent_us.map(|sent_us| (from, sent_us)));
         if let Some(echo_us) = message.echo_us {
@@ -53,13 +60,28 @@ impl Post {
     }
 
     /// At the end of this turn, if the budget allows.
-    pub fn send(&mut self, to: HostId, topic: u64, kind: impl Into<Kind>) {
-        self.route(to, Letter { topic, kind: Some(kind.into()) });
+    pub fn send(&mut self, to: Route, topic: u64, kind: impl Into<Kind>) {
+        let (next, letter) = self.address(to, topic, kind.into());
+        self.route(next, letter);
     }
 
     /// A little later, in company.
-    pub fn send_soon(&mut self, to: HostId, topic: u64, kind: impl Into<Kind>) {
-        self.lingering.push((to, Letter { topic, kind: Some(kind.into()) }));
+    pub fn send_soon(&mut self, to: Route, topic: u64, kind: impl Into<Kind>) {
+        self.lingering.push(self.address(to, topic, kind.into()));
+    }
+
+    /// Passes on a letter that is on a detour. A question for a root climbs its transaction's tree.
+    pub fn relay(&mut self, sender: HostId, mut letter: Letter, txns: &impl Transactions) {
+        if let Some(Kind::Seek(seek)) = &letter.kind
+            && letter.ahead == [seek.txn.birth]
+            && letter.behind.len() < HOPS_MAX
+        {
+            letter.ahead.extend(txns.superior(seek.txn).filter(|&host| host != seek.txn.birth));
+        }
+        letter.behind.push(sender);
+        if let Some(next) = letter.ahead.pop() {
+            self.route(next, letter);
+        }
     }
 
     pub fn handle_time(&mut self, now: Time) {
@@ -101,6 +123,18 @@ impl Post {
     pub fn wake_at(&self) -> Option<Time> {
         let held = self.budget.silent_until().filter(|_| !self.remote.is_empty());
         held.into_iter().chain(self.lingering_until).min()
+    }
+
+    /// A letter, and the first host that gets it.
+    fn address(&self, to: Route, topic: u64, kind: Kind) -> (HostId, Letter) {
+        let mut letter = Letter { topic, kind: Some(kind), ..Letter::default() };
+        match to.via.split_first().filter(|_| to.host != self.host) {
+            Some((&first, rest)) => {
+                letter.ahead = rest.iter().copied().chain([to.host]).rev().collect();
+                (first, letter)
+            }
+            None => (to.host, letter),
+        }
     }
 
     fn route(&mut self, to: HostId, letter: Letter) {

@@ -8,7 +8,9 @@ use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{AskLeads, Leads, Queue, QueueId, QueueRead, ReadQueue, Seek, Sighting, Standing},
+    deadlock::{
+        AskLeads, Leads, Queue, QueueId, QueueRead, ReadQueue, Route, Seek, Sighting, Standing,
+    },
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,6 +20,7 @@ use super::{
     knot::Knot,
     patience::{Patience, RoundTrip},
     post::Post,
+    routes::{Routes, direct, for_repeat},
     suspects::Start,
 };
 use crate::Time;
@@ -44,15 +47,41 @@ enum Question {
     Read(QueueId),
 }
 
+impl Question {
+    fn host(self) -> HostId {
+        match self {
+            Self::Seek(host, _) | Self::Read(QueueId { host, .. }) => host,
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Quick { origin: TxnId, waits_for_younger: bool },
     Sweep { rank: u64, starts: usize },
 }
 
-struct Pending {
+/// What led to a question.
+#[derive(Clone, Copy)]
+struct Cause {
     /// How many waits led to it.
     depth: u32,
+    /// The host whose answer said whom to ask.
+    informant: HostId,
+}
+
+impl Cause {
+    fn start_at(informant: HostId) -> Self {
+        Self { depth: 0, informant }
+    }
+
+    fn deeper(self) -> Self {
+        Self { depth: self.depth + 1, ..self }
+    }
+}
+
+struct Pending {
+    cause: Cause,
     /// Runs from the first tick that finds it unanswered.
     patience: Option<Patience>,
 }
@@ -62,6 +91,7 @@ pub(super) struct Search {
     kind: Kind,
     asked: FxHashSet<Question>,
     unanswered: FxHashMap<Question, Pending>,
+    routes: Routes,
     leads_awaited: u32,
     queues: FxHashMap<QueueId, Arc<Queue>>,
     /// Those whose roots have vouched for them, and the queues in which a sweep saw them wait.
@@ -75,9 +105,10 @@ impl Search {
     pub fn quick(id: u64, start: Start, post: &mut Post) -> Self {
         let Start { origin, wait, waits_for_younger } = start;
         let mut search = Self::new(id, Kind::Quick { origin, waits_for_younger });
+        let cause = Cause::start_at(post.host());
         match wait {
-            Some(excerpt) => search.add_excerpt(origin, excerpt, 0, post),
-            None => search.follow(origin, 0, post),
+            Some(excerpt) => search.add_excerpt(origin, excerpt, cause, post),
+            None => search.follow(origin, cause, post),
         }
         search
     }
@@ -85,7 +116,7 @@ impl Search {
     /// Looks for every cycle that these queues lead to.
     pub fn sweep(id: u64, rank: u64, queues: Vec<QueueId>, post: &mut Post) -> Self {
         let mut search = Self::new(id, Kind::Sweep { rank, starts: queues.len() });
-        queues.into_iter().for_each(|queue| search.ask(Question::Read(queue), 0, post));
+        search.start_from(queues, post);
         search
     }
 
@@ -95,6 +126,7 @@ impl Search {
             kind,
             asked: FxHashSet::default(),
             unanswered: FxHashMap::default(),
+            routes: Routes::default(),
             leads_awaited: 0,
             queues: FxHashMap::default(),
             active: FxHashMap::default(),
@@ -128,9 +160,13 @@ impl Search {
         self.unanswered.is_empty()
     }
 
-    pub fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) {
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    pub fn handle_sighting(&mut self, from: Route, seen: Sighting, post: &mut Post) {
         let Sighting { txn, active, callees, queues, excerpts } = seen;
-        let Some(depth) = self.answered(Question::Seek(from, txn)) else { return };
+        let Some(cause) = self.answered(Question::Seek(from.host, txn), from) else { return };
         if active {
             self.active.entry(txn).or_default();
         }
@@ -138,31 +174,31 @@ impl Search {
         waits.extend(&queues);
         let seeks = callees.into_iter().map(|host| Question::Seek(host, txn));
         for question in seeks.chain(queues.into_iter().map(Question::Read)) {
-            self.ask(question, depth, post);
+            self.ask(question, cause, post);
         }
         for excerpt in excerpts {
-            self.add_excerpt(txn, excerpt, depth, post);
+            self.add_excerpt(txn, excerpt, cause, post);
         }
     }
 
-    pub fn handle_queue(&mut self, read: QueueRead, post: &mut Post) {
-        let Some(depth) = self.answered(Question::Read(read.id)) else { return };
+    pub fn handle_queue(&mut self, from: Route, read: QueueRead, post: &mut Post) {
+        let Some(cause) = self.answered(Question::Read(read.id), from) else { return };
         let Some(queue) = read.queue else { return };
         if let Some(forerunner) = read.forerunner
-            && depth > 0
+            && cause.depth > 0
             && self.leads_awaited < LEADS_AWAITED_MAX
         {
             self.leads_awaited += 1;
-            post.send(forerunner, self.id, AskLeads { id: read.id });
+            post.send(self.routes.to(forerunner), self.id, AskLeads { id: read.id });
         }
-        queue.claims.iter().for_each(|claim| self.follow(claim.txn, depth + 1, post));
+        queue.claims.iter().for_each(|claim| self.follow(claim.txn, cause.deeper(), post));
         self.queues.insert(read.id, Arc::new(queue));
     }
 
     /// Leads only say where to look. Nothing enters the graph that this search has not read itself.
     pub fn handle_leads(&mut self, leads: Leads, post: &mut Post) {
         self.leads_awaited = self.leads_awaited.saturating_sub(1);
-        leads.queues.into_iter().for_each(|queue| self.ask(Question::Read(queue), 0, post));
+        self.start_from(leads.queues, post);
     }
 
     /// The queues that this sweep found beyond one, nearest first.
@@ -192,7 +228,7 @@ impl Search {
     /// whether only such questions are left.
     pub fn handle_tick(&mut self, now: Time, post: &mut Post) -> bool {
         let (mut overdue, mut stalled) = (Vec::new(), true);
-        self.unanswered.retain(|&question, Pending { patience, .. }| {
+        self.unanswered.retain(|&question, Pending { cause, patience }| {
             stalled &= patience.is_some();
             match patience {
                 None => *patience = Some(Patience::due_at(now)),
@@ -201,13 +237,18 @@ impl Search {
                     if !patience.persist(now, post.round_trip) {
                         return false;
                     }
-                    overdue.push(question);
+                    overdue.push((question, cause.informant));
                 }
             }
             true
         });
         self.leads_awaited = 0;
-        overdue.into_iter().for_each(|question| _ = self.send(question, post));
+        for (question, informant) in overdue {
+            for route in for_repeat(post.host(), self.routes.to(informant), direct(question.host()))
+            {
+                self.send(question, route, post);
+            }
+        }
         stalled
     }
 
@@ -224,7 +265,13 @@ impl Search {
             .collect()
     }
 
-    fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
+    fn start_from(&mut self, queues: Vec<QueueId>, post: &mut Post) {
+        for queue in queues {
+            self.ask(Question::Read(queue), Cause::start_at(queue.host), post);
+        }
+    }
+
+    fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, cause: Cause, post: &mut Post) {
         // Those ahead matter only if they wait elsewhere too, so they get a small part of the budget.
         // A reader also needs a writer that links it to the readers who hold the lock.
         let ahead = post.budget.allows(Purpose::Roam)
@@ -238,10 +285,10 @@ impl Search {
                 holds && excerpt.pool
             } else {
                 let wanted = holds || links || ahead;
-                Some(claim.txn) == self.origin() || (wanted && depth < QUICK_DEPTH_MAX)
+                Some(claim.txn) == self.origin() || (wanted && cause.depth < QUICK_DEPTH_MAX)
             };
             if follow {
-                self.follow(claim.txn, depth + 1, post);
+                self.follow(claim.txn, cause.deeper(), post);
             }
         }
         match self.queues.entry(excerpt.id) {
@@ -252,11 +299,11 @@ impl Search {
         }
     }
 
-    fn follow(&mut self, txn: TxnId, depth: u32, post: &mut Post) {
-        self.ask(Question::Seek(txn.birth, txn), depth, post);
+    fn follow(&mut self, txn: TxnId, cause: Cause, post: &mut Post) {
+        self.ask(Question::Seek(txn.birth, txn), cause, post);
     }
 
-    fn ask(&mut self, question: Question, depth: u32, post: &mut Post) {
+    fn ask(&mut self, question: Question, cause: Cause, post: &mut Post) {
         let within_limit = match (self.origin(), question) {
             (None, _) => self.asked.len() < SWEEP_QUESTIONS_MAX,
             (Some(origin), Question::Seek(_, txn)) if txn == origin => true,
@@ -265,23 +312,24 @@ impl Search {
         if self.asked.contains(&question) {
             return;
         }
-        if within_limit && self.asked.insert(question) && self.send(question, post) {
-            self.unanswered.insert(question, Pending { depth, patience: None });
+        let route = self.routes.to(question.host());
+        if within_limit && self.asked.insert(question) && self.send(question, route, post) {
+            self.unanswered.insert(question, Pending { cause, patience: None });
         }
     }
 
-    fn send(&self, question: Question, post: &mut Post) -> bool {
+    fn send(&self, question: Question, route: Route, post: &mut Post) -> bool {
         match (self.kind, question) {
-            (Kind::Sweep { .. }, Question::Seek(host, txn)) => {
-                post.send_soon(host, self.id, Seek { txn, sweep: true, origin: None });
+            (Kind::Sweep { .. }, Question::Seek(_, txn)) => {
+                post.send_soon(route, self.id, Seek { txn, sweep: true, origin: None });
             }
             (Kind::Sweep { rank, starts }, Question::Read(id)) => {
                 let insists =
                     self.queues.len() >= starts * INSISTS_FROM_GROWTH && !post.round_trip.is_slow();
-                post.send_soon(id.host, self.id, ReadQueue { id, rank, insists });
+                post.send_soon(route, self.id, ReadQueue { id, rank, insists });
             }
-            (_, Question::Seek(host, txn)) if post.budget.spend(self.purpose()) => {
-                post.send(host, self.id, Seek { txn, sweep: false, origin: self.origin() });
+            (_, Question::Seek(_, txn)) if post.budget.spend(self.purpose()) => {
+                post.send(route, self.id, Seek { txn, sweep: false, origin: self.origin() });
             }
             (Kind::Quick { .. }, _) => return false,
         }
@@ -297,9 +345,11 @@ impl Search {
         }
     }
 
-    fn answered(&mut self, question: Question) -> Option<u32> {
-        let Pending { depth, .. } = self.unanswered.remove(&question)?;
+    /// Returns the cause of the questions that follow from the answer.
+    fn answered(&mut self, question: Question, by: Route) -> Option<Cause> {
+        let Pending { cause, .. } = self.unanswered.remove(&question)?;
         self.news = true;
-        Some(depth)
+        self.routes.note(by);
+        Some(Cause { informant: question.host(), ..cause })
     }
 }

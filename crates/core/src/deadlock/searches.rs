@@ -25,6 +25,7 @@ use super::{
     patience::RoundTrip,
     post::Post,
     queues::{ClaimId, Queues},
+    routes::Routes,
     search::Search,
     suspects::{Suspect, Suspects},
 };
@@ -64,7 +65,7 @@ pub(super) struct Searches {
     running: FxHashMap<u64, Running>,
     timers: BTreeSet<(Time, u64)>,
     suspects: Suspects,
-    cullings: VecDeque<Culling>,
+    cullings: VecDeque<(Culling, Routes)>,
     cull_at: Time,
     sweeps: VecDeque<u64>,
     next_sweep: Option<Time>,
@@ -129,11 +130,11 @@ impl Searches {
             }
         }
         if self.cull_at <= now
-            && let Some(mut culling) = self.cullings.pop_front()
+            && let Some((mut culling, routes)) = self.cullings.pop_front()
         {
-            accuse(culling.advance(), "sweep_accusations", post, out);
+            accuse(culling.advance(), &routes, "sweep_accusations", post, out);
             if !culling.is_done() {
-                self.cullings.push_front(culling);
+                self.cullings.push_front((culling, routes));
             }
             self.cull_at = now + CULLING_PAUSE;
         }
@@ -255,8 +256,10 @@ impl Searches {
         let counter = if running.search.is_sweep() { "sweep_accusations" } else { "accusations" };
         for knot in running.search.knots() {
             let (accusations, rest) = knot.choose(now);
-            accuse(accusations, counter, post, out);
-            self.cullings.extend(rest.filter(|_| self.cullings.len() < CULLINGS_MAX));
+            let routes = running.search.routes();
+            accuse(accusations, routes, counter, post, out);
+            let rest = rest.filter(|_| self.cullings.len() < CULLINGS_MAX);
+            self.cullings.extend(rest.map(|rest| (rest, routes.clone())));
         }
     }
 
@@ -272,9 +275,16 @@ impl Searches {
     }
 }
 
-fn accuse(accusations: Vec<Accusation>, counter: &'static str, post: &mut Post, out: &mut Outbox) {
-    for accusation in accusations {
+fn accuse(
+    accusations: Vec<Accusation>,
+    routes: &Routes,
+    counter: &'static str,
+    post: &mut Post,
+    out: &mut Outbox,
+) {
+    for mut accusation in accusations {
         out.count(counter);
-        post.send(accusation.precedence.victim.birth, 0, accusation);
+        accusation.detours = routes.detours_for(&accusation.steps);
+        post.send(routes.to(accusation.precedence.victim.birth), 0, accusation);
     }
 }

@@ -26,6 +26,10 @@ impl Transactions for View<'_> {
         self.txns.callees(txn)
     }
 
+    fn superior(&self, txn: TxnId) -> Option<HostId> {
+        self.txns.superior(txn)
+    }
+
     fn has_joined(&self, txn: TxnId, session: SessionId) -> bool {
         self.servers.of(session).is_some_and(|server| self.txns.has_joined(txn, server))
     }

@@ -344,8 +344,8 @@ impl Branch {
     /// The hosts without which it cannot get to its vote, or its vote cannot get to the root.
     pub fn depends_on(&self) -> impl Iterator<Item = HostId> {
         let unvoted = self.subordinates.iter().filter(|below| below.state != Asking::Answered);
-        let above = self.superior().filter(|_| !self.promised).map(|up| [up, self.txn.birth]);
+        let above = self.superior().filter(|_| !self.promised);
         let below = self.callees().chain(unvoted.map(|below| below.host));
-        below.chain(self.view.awaited()).chain(above.into_iter().flatten())
+        below.chain(self.view.awaited()).chain(above)
     }
 }

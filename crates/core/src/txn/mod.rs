@@ -243,6 +243,11 @@ impl Manager {
         hosts
     }
 
+    /// The host that first called this one for the transaction.
+    pub fn superior(&self, txn: TxnId) -> Option<HostId> {
+        self.branches.get(&txn)?.superior()
+    }
+
     /// How many transactions this host holds any state for.
     pub fn len(&self) -> usize {
         self.branches.len() + self.failed.len()

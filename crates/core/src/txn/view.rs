@@ -7,8 +7,10 @@
 //!
 //! An owner may also ask to *confirm* what it has read. That is a validation of all its hosts, in which
 //! each proves that it is no old copy.
+//!
+//! The root may have no link to a host deep in the tree, so a repeated request also goes down the tree.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId,
@@ -28,6 +30,8 @@ use super::{
 use crate::{SessionId, Time, context::Context, replica::Standing};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A host that is silent towards the root counts as lost only after so many repeats down the tree.
+const REPEATS_MAX: u32 = 2;
 
 /// What the replies that have passed through a branch rest on.
 #[derive(Default)]
@@ -44,6 +48,10 @@ struct Validation {
     held: Vec<(Caller, CallResult)>,
     asked: Vec<HostId>,
     repeat_at: Time,
+    /// Since the last answer.
+    repeats: u32,
+    /// Those of `asked` whose silence may abort the transaction.
+    overdue: Vec<HostId>,
     /// Names the owner's latest request to confirm, which these hosts have yet to meet.
     proof: Option<u64>,
     unproved: Vec<HostId>,
@@ -71,9 +79,9 @@ impl View {
         self.validation.is_some()
     }
 
-    /// The hosts that a validation waits for.
+    /// The hosts that a validation has waited for in vain. The tree watches the others by itself.
     pub fn awaited(&self) -> impl Iterator<Item = HostId> {
-        self.validation.iter().flat_map(|validation| validation.asked.iter().copied())
+        self.validation.iter().flat_map(|validation| validation.overdue.iter().copied())
     }
 
     pub fn abort(&mut self, cx: &mut Context, abort: &Abort) {
@@ -138,25 +146,41 @@ impl Branch {
     /// Asks for the vouchers that are missing, or hands over what was held.
     pub(super) fn validate(&mut self, cx: &mut Context) {
         let View { vouchers, shown, validation: Some(validation) } = &mut self.view else { return };
-        let Validation { asked, repeat_at, proof, unproved, .. } = &mut **validation;
+        let Validation { asked, repeat_at, repeats, overdue, proof, unproved, .. } =
+            &mut **validation;
         if *repeat_at <= cx.now {
             *repeat_at = cx.now + REPEAT_INTERVAL.max(cx.peers.lull());
+            *repeats += u32::from(!asked.is_empty());
             asked.clear();
+            overdue.clear();
         }
-        let mut is_valid = true;
+        let (mut is_valid, mut repeated) = (true, Vec::new());
         for &Voucher { host, branch, era } in &*vouchers {
             let proof = proof.filter(|_| unproved.contains(&host));
             if era < *shown || proof.is_some() {
                 is_valid = false;
                 if !asked.contains(&host) {
                     asked.push(host);
-                    cx.send(host, Vouch { txn: self.txn, branch, era: *shown, proof });
+                    let vouch = Vouch { txn: self.txn, branch, era: *shown, proof, host: None };
+                    cx.send(host, vouch);
+                    if *repeats > 0 && self.subordinates.iter().all(|below| below.host != host) {
+                        repeated.push(Vouch { host: Some(host), ..vouch });
+                    }
+                    if *repeats > REPEATS_MAX || host >= cx.config.placement.hosts() {
+                        overdue.push(host);
+                    }
                 }
             }
         }
+        repeated.into_iter().for_each(|vouch| self.pass_down(cx, vouch));
         if let Some(validation) = self.view.validation.take_if(|_| is_valid) {
             validation.held.into_iter().for_each(|(caller, result)| caller.answer(cx, result));
         }
+    }
+
+    fn pass_down(&self, cx: &mut Context, vouch: Vouch) {
+        let below = self.subordinates.iter().map(|below| below.host).chain(self.callees());
+        below.collect::<BTreeSet<_>>().into_iter().for_each(|host| cx.send(host, vouch));
     }
 }
 
@@ -181,6 +205,10 @@ impl Manager {
         let Vouch { txn, era, proof, .. } = vouch;
         self.hear_era(cx, era);
         let (host, standing) = (cx.config.host, cx.replicas.standing());
+        if vouch.host.is_some_and(|addressee| addressee != host) {
+            let branch = self.branches.get(&txn).filter(|it| it.superior() == Some(from));
+            return branch.into_iter().for_each(|branch| branch.pass_down(cx, vouch));
+        }
         let Some(branch) = self.branches.get_mut(&txn).filter(|it| it.stamp == vouch.branch) else {
             cx.out.count("branches_lost_before_reply");
             return send_objection(cx, from, txn, lost_its_part(host));
@@ -206,9 +234,14 @@ impl Manager {
     pub fn handle_vouched(&mut self, cx: &mut Context, vouched: Vouched) {
         let Vouched { txn, voucher, proof } = vouched;
         let Some(branch) = self.branches.get_mut(&txn) else { return };
+        if let Some(superior) = branch.superior() {
+            return cx.send(superior, vouched);
+        }
         if branch.view.merge(0, &[voucher]).is_ok()
             && let Some(validation) = &mut branch.view.validation
         {
+            validation.repeats = 0;
+            validation.overdue.clear();
             validation.asked.retain(|&host| host != voucher.host);
             validation.unproved.retain(|&host| host != voucher.host || proof != validation.proof);
             branch.since = cx.now;

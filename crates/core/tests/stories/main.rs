@@ -2,6 +2,7 @@
 //! servers, and a network that the story can stop at any message.
 
 mod commit;
+mod cut_links;
 mod early;
 mod impostors;
 mod leases;

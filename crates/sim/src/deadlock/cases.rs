@@ -103,6 +103,13 @@ pub fn cycles_in_bad_weather(seed: u64, cycles: u32) -> Measured {
     Measured::after_the_last_cycle(stage)
 }
 
+/// The same cycles, some through nested calls, on 400 hosts with no links but those that calls use.
+pub fn cycles_beside_cuts(seed: u64, cycles: u32) -> Measured {
+    let mut stage = Stagehand::new(400, Weather { cut: true, ..Weather::calm(NEAR_US) }, seed);
+    add_cycles(&mut stage, cycles);
+    Measured::after_the_last_cycle(stage)
+}
+
 /// The same cycles while long chains and queues are forming on only 8 hosts, whose budgets that drains.
 pub fn cycles_amid_arrivals(seed: u64, cycles: u32) -> Measured {
     let mut stage = Stagehand::new(8, Weather::calm(NEAR_US), seed);

@@ -18,6 +18,6 @@ mod truth;
 mod world;
 
 pub use jam::{Flow, Jam, flow, jam};
-pub use race::{Races, race};
+pub use race::{Races, race, race_beside_cuts};
 pub use shapes::Closing;
 pub use world::Cost;

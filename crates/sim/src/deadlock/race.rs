@@ -50,6 +50,15 @@ impl Races {
 
 /// Runs one cluster. With `forged`, the network answers yes to every question of a confirmation.
 pub fn race(seed: u64, forged: bool) -> Races {
+    run(seed, forged, false)
+}
+
+/// Runs the same cluster with no links but those that calls use, so that letters take detours.
+pub fn race_beside_cuts(seed: u64) -> Races {
+    run(seed, false, true)
+}
+
+fn run(seed: u64, forged: bool, cut: bool) -> Races {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut one_of = |choices: &[u64]| *choices.choose(&mut random).unwrap_or(&1);
     let weather = Weather {
@@ -59,6 +68,7 @@ pub fn race(seed: u64, forged: bool) -> Races {
         mishap: one_of(&[0, 1, 5]) as f64 / 100.0,
         skew: Duration::from_secs([0, 1, 3600][seed as usize % 3]),
         silent: 0..0,
+        cut,
         forged,
     };
     let (hosts, keys) = (one_of(&[1, 2, 3, 5, 8]), one_of(&[16, 32, 64]));

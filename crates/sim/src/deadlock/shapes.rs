@@ -56,6 +56,8 @@ impl Stagehand {
             let then = start + settle * 2 + spread.mul_f64(self.world.random.random());
             let mut wants = vec![locks[(at + 1) % length]];
             wants.extend(self.lock_held_in_silence(start));
+            let own = self.perhaps_nested(own);
+            wants[0] = self.perhaps_nested(wants[0]);
             self.run(group, vec![(start, vec![own]), (then, wants)]);
             closed_at = closed_at.max(then);
         }
@@ -163,6 +165,12 @@ impl Stagehand {
     fn lock_on(&mut self, host: HostId) -> Request {
         self.keys += 1;
         Request::lock(host, self.keys, Mode::Exclusive)
+    }
+
+    /// Where links are cut, it matters by which hosts a call comes.
+    fn perhaps_nested(&mut self, request: Request) -> Request {
+        let is_nested = self.world.weather.cut && self.world.random.random_bool(0.3);
+        Request { via: is_nested.then(|| self.world.any_host()), ..request }
     }
 
     /// A lock whose holder's root never answers a detector, if there is such a host.

@@ -56,6 +56,21 @@ fn lost_messages_and_a_silent_host_cost_only_time() {
 }
 
 #[test]
+fn a_cycle_needs_no_links_but_those_of_its_own_calls() {
+    let measured = cases::cycles_beside_cuts(1, 42);
+    assert_all_broken(&measured, PROMISED);
+    assert_eq!(measured.victims, 42);
+}
+
+#[test]
+fn detours_make_no_false_victim_and_no_lasting_deadlock() {
+    let races = (1..=24).map(race_beside_cuts).fold(Races::default(), Races::and);
+    assert!(races.victims > 5_000 && races.refuted > 100, "too tame: {races:?}");
+    assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
+    assert!(races.longest_deadlock < PROMISED, "{races:?}");
+}
+
+#[test]
 fn overlapping_cycles_share_a_victim() {
     for closing in [Closing::OneRequest, Closing::ParallelRequests, Closing::Petals] {
         let measured = cases::flowers(1, 100, closing);

@@ -31,6 +31,7 @@ pub(super) struct Branches {
     ages: FxHashMap<TxnId, u64>,
     ending: FxHashSet<TxnId>,
     callees: FxHashMap<TxnId, Vec<HostId>>,
+    superiors: FxHashMap<TxnId, HostId>,
 }
 
 impl deadlock::Transactions for Branches {
@@ -48,6 +49,10 @@ impl deadlock::Transactions for Branches {
 
     fn callees(&self, txn: TxnId) -> Vec<HostId> {
         self.callees.get(&txn).cloned().unwrap_or_default()
+    }
+
+    fn superior(&self, txn: TxnId) -> Option<HostId> {
+        self.superiors.get(&txn).copied()
     }
 
     fn has_joined(&self, _: TxnId, _: SessionId) -> bool {
@@ -78,6 +83,8 @@ struct Txn {
     next_stage: usize,
     calls: Vec<CallId>,
     servers: Vec<ServerId>,
+    /// Who has called whom.
+    hops: Vec<(HostId, HostId)>,
 }
 
 #[derive(Clone, Copy)]
@@ -101,6 +108,11 @@ impl Transactions {
 
     pub fn unfinished_groups(&self) -> impl Iterator<Item = usize> {
         self.active.values().filter_map(|txn| txn.script.group)
+    }
+
+    pub fn uses_link(&self, one: HostId, other: HostId) -> bool {
+        let mut hops = self.active.values().flat_map(|txn| &txn.hops);
+        hops.any(|&hop| hop == (one, other) || hop == (other, one))
     }
 
     pub fn touching(&self, host: HostId) -> Vec<TxnId> {
@@ -202,7 +214,8 @@ impl World {
         if let Some(at) = script.abort_at {
             self.schedule(at, Event::Txn(TxnEvent::Abort(id)));
         }
-        let txn = Txn { script, next_stage: 0, calls: Vec::new(), servers: Vec::new() };
+        let txn =
+            Txn { script, next_stage: 0, calls: Vec::new(), servers: Vec::new(), hops: Vec::new() };
         self.txns.active.insert(id, txn);
         self.proceed(id);
     }
@@ -227,12 +240,16 @@ impl World {
         self.txns.last_id += 1;
         let id = self.txns.last_id;
         txn.calls.push(id);
+        txn.hops.extend(call.hops());
         if !txn.servers.contains(&call.request.server) {
             txn.servers.push(call.request.server);
         }
         self.txns.calls.insert(id, call);
         for (caller, callee) in call.hops() {
             self.hosts[caller as usize].branches.callees.entry(call.txn).or_default().push(callee);
+            if callee != call.txn.birth {
+                self.hosts[callee as usize].branches.superiors.entry(call.txn).or_insert(caller);
+            }
         }
         let at = self.after(self.weather.one_way_us.clone());
         self.schedule(at, Event::Txn(TxnEvent::Invoke(id)));

@@ -36,6 +36,8 @@ pub(super) struct Weather {
     pub skew: Duration,
     /// Hosts whose detectors neither hear nor are heard.
     pub silent: Range<HostId>,
+    /// Every link is cut, except those that the calls of active transactions have used.
+    pub cut: bool,
     /// Turns every refusal in a confirmation into a yes, to show that the judge notices.
     pub forged: bool,
 }
@@ -51,6 +53,7 @@ impl Weather {
             mishap: 0.0,
             skew: Duration::ZERO,
             silent: 0..0,
+            cut: false,
             forged: false,
         }
     }
@@ -254,8 +257,11 @@ impl World {
     }
 
     fn send(&mut self, from: HostId, to: HostId, mut message: DetectorMessage) {
-        let Weather { mishap, forged, ref silent, .. } = self.weather;
-        if silent.contains(&from) || silent.contains(&to) || self.random.random_bool(mishap) {
+        let Weather { mishap, forged, ref silent, cut, .. } = self.weather;
+        let is_cut = silent.contains(&from)
+            || silent.contains(&to)
+            || (cut && !self.txns.uses_link(from, to));
+        if is_cut || self.random.random_bool(mishap) {
             return;
         }
         for letter in &mut message.letters {

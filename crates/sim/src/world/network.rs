@@ -80,14 +80,6 @@ impl Network {
         !self.cuts.iter().any(|cut| cut.stops(now, one, other) || cut.stops(now, other, one))
     }
 
-    /// Whether the host is on the smaller side of a cut.
-    pub fn harms(&self, now: Time, host: HostId) -> bool {
-        self.cuts.iter().filter(|cut| now < cut.until).any(|Cut { senders, receivers, .. }| {
-            (senders.len() <= receivers.len() && senders.contains(&host))
-                || (receivers.len() <= senders.len() && receivers.contains(&host))
-        })
-    }
-
     pub fn delay(&self, dice: &mut Dice) -> Duration {
         self.speeds.latency + dice.about(self.speeds.jitter)
     }

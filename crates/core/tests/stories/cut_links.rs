@@ -1,0 +1,56 @@
+//! A link is cut that none of the transaction's calls uses.
+
+use amalgam_core::Input;
+use amalgam_wire::{Outcome, TxnId, Vote, local::Confirm};
+
+use crate::stage::{Process, Stage, hears};
+
+/// An owner on host 0 calls host 4, which calls host 6, and that call waits. Hosts 0 and 6 cannot talk.
+fn wait_deep_in_the_tree(stage: &mut Stage) -> (TxnId, Process, [(Process, u64); 2]) {
+    let (owner, [middle, leaf]) = (stage.owner(0), [4, 6].map(|host| stage.server(host, "s")));
+    stage.lose(|from, to, _| matches!((from, to), (0, 6) | (6, 0)));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, middle);
+    let outer = hears!(stage, middle, Invoke).call;
+    stage.send_call(middle, Some(outer), txn, leaf);
+    let inner = hears!(stage, leaf, Invoke).call;
+    stage.pass_ms(3000);
+    (txn, owner, [(middle, outer), (leaf, inner)])
+}
+
+#[test]
+fn a_host_deep_in_the_tree_needs_no_link_to_the_birth_host() {
+    let mut stage = Stage::new(8);
+    let (txn, owner, [(middle, outer), (leaf, inner)]) = wait_deep_in_the_tree(&mut stage);
+    stage.reply(leaf, inner);
+    assert_eq!(stage.returned(middle), Ok(()));
+    stage.reply(middle, outer);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    [middle, leaf].into_iter().for_each(|server| stage.vote(server, Vote::Recoverable));
+    stage.pass_ms(100);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(leaf));
+}
+
+#[test]
+fn nor_does_it_need_one_to_renew_its_voucher() {
+    let mut stage = Stage::new(8);
+    let (txn, owner, [(middle, outer), (leaf, inner)]) = wait_deep_in_the_tree(&mut stage);
+    stage.reply(leaf, inner);
+    stage.reply(middle, outer);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.input(0, Input::LinkLost(6));
+    stage.ask(owner, Confirm { tag: 1, txn });
+    stage.pass_ms(1000);
+    assert_eq!(stage.returned(owner), Ok(()));
+}
+
+#[test]
+fn it_still_lets_go_soon_after_the_birth_host_dies() {
+    let mut stage = Stage::new(8);
+    let (_, _, [_, (leaf, _)]) = wait_deep_in_the_tree(&mut stage);
+    stage.crash(0);
+    stage.pass_ms(500);
+    assert!(!stage.ended(leaf));
+}
