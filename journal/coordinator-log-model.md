@@ -13,7 +13,7 @@ One model of trees, logs and restarts together would multiply their states. They
 | `fence` | Does a vote outlast its host? Two transactions lock one key of one participant, with up to three crashes, an old copy, a server's death, takeovers, a withdrawal and forgetting | nine scenarios of 28,718 to 321,930 |
 | `commit` | How is a decision made, learned and forgotten? It is [as it was](gate-model.md#commit), and the `witness` model has gone | 552,533; 769,968 |
 
-The two new ones have 40 rules. Each `Rule` says in a sentence what it is, and a test demands a wrong answer without it. They also check progress:
+The two new ones have 41 rules. Each `Rule` says in a sentence what it is, and a test demands a wrong answer without it. They also check progress:
 without a fault the root decides, and from every state the server can serve again. Together they take 12 s of CPU.
 `cargo test -p amalgam-models -- --nocapture` prints every counter-example, and `--ignored` runs larger bounds: four calls with two faults,
 and more kinds of event at once. Those pass too, with 55 million states in 8 minutes.
@@ -35,6 +35,8 @@ The third also makes it safe to dissolve a group that still holds redo. Waiting 
 writes no records.
 
 ## What we had guessed wrong
+- **"Only the records of a server that uses the coordinator log need be in doubt."** That would spare plain servers a wait, and the review itself
+  proposed it. But the log knows only how a server *last* attached. One that votes implicitly, dies and comes back as a plain server would lose that commit at the next crash.
 - **"Dropping the rule that only the run of the trusted term answers a fence must fail at once."** It passed while only the model's own two
   transactions could prompt trust. The one that does has its redo in the log *before* the trust, so it is safe without any fence. Trust may now be
   written at any time, as it would be for a third transaction. The rule for large redo hid in the same way.

@@ -85,7 +85,9 @@ enum Rule {
 
     /// Records without an end are in doubt if their birth host is trusted.
     InDoubtIfTrusted,
-    /// So trust outlasts the restart.
+    /// Even those of a plain server, which may have voted implicitly before it last attached.
+    InDoubtWhateverTheStyle,
+    /// Trust outlasts the restart, so that they still are after the next.
     KeepTrustAfterFencing,
     /// Collected redo is written only if the ledger lacks it.
     SkipLoggedRedo,
@@ -247,7 +249,8 @@ fn a_reader_at_an_old_copy_commits_nothing_stale() {
 }
 
 #[test]
-fn a_reader_outlasts_its_server() {
+fn a_vote_outlasts_its_server() {
+    use Rule::*;
     let scenario = Scenario {
         faults: &[Fault::ServerDies, Fault::Crash],
         withdrawals: 1,
@@ -256,7 +259,7 @@ fn a_reader_outlasts_its_server() {
         ..READER_AND_WRITER
     };
     scenario.holds();
-    scenario.needs(&[Rule::CloseDeadServer, Rule::KeepStyleWhileClosed]);
+    scenario.needs(&[CloseDeadServer, KeepStyleWhileClosed, InDoubtWhateverTheStyle]);
 }
 
 #[test]

@@ -70,7 +70,8 @@ impl Run {
         let mut run = Self { number: self.number + 1, ledger, start, ..Self::default() };
         for (txn, open) in self.ledger.open.iter().enumerate() {
             let Some(open) = open else { continue };
-            let is_trusted = self.ledger.trust[rules.txns[txn].birth].is_some();
+            let is_trusted = self.ledger.trust[rules.txns[txn].birth].is_some()
+                && (!self.ledger.is_server_plain || rules.keeps(Rule::InDoubtWhateverTheStyle));
             if open.is_prepared || is_trusted && rules.keeps(Rule::InDoubtIfTrusted) {
                 let (state, lsn, closes_server) = (State::Recovered, open.lsn, open.closes_server);
                 run.branches[txn] = Some(Branch { state, lsn, closes_server });
