@@ -48,6 +48,7 @@ We did not reach 60,000 a second at 25 ms.
 | [The replicated log](replicated-log.md) | Whose Raft? | The `raft` crate's, without its timers, storage or snapshots |
 | [Elections](elections.md) | Heartbeats? | None. A group elects only when somebody waits for it |
 | [The gate](gate.md) | What if a disk is an old backup? | No replica can tell, so each catches up after every start |
+| [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |
 | [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
 | [The ledger and cleaning](ledger-and-cleaning.md) | What is Raft's state machine, with 1 GB of state? | A small ledger of which records matter. They stay where they are |

@@ -87,21 +87,18 @@ thousands of readers that hold awaited locks, or several flooded servers of one 
 | 10992286 | host 0 cannot tell how its own transaction ended | it answers "undecided" in the middle of an election, with a replica whose incarnation is in dispute |
 | 10045224 | host 151 keeps 118,784 bytes on its disk | not looked at |
 
+| An old disk and a replica that was behind vouched for an empty one, and a confirmed commit was lost. Two old disks did the same if the sound one answered last | an independent check, then `an_old_disk_and_an_empty_one_…` | [a replica relies on those that have passed the gate, or hears everybody](two-bad-disks.md) |
+| A dead copy's late knock reached one guardian, whose word then stopped the healthy host as "replaced" | the simulator, seed 7099284, then `the_late_knock_of_a_dead_copy_…` | [a host that a majority still follows outbids its rival](two-bad-disks.md#a-copy-that-only-knocked) |
+| A host that had come to keep 96 replicas cleaned its idle log for ever, 400 segments a second. Each pass writes every replica's promises again, and they were counted as garbage | the simulator, seed 10045224, then `a_host_that_guards_hundreds_…` | they count as live. The judge saw only the size of the disk, which was right for so many replicas; it now allows for them, and demands that cleaning ends |
+| A fault of the judge: it demanded an outcome from a host that was cut off from everybody when it was asked. The owner was left over from the rush, and had been restarted in the outcast's season. The election that we first blamed had no part in it | the simulator, seed 10992286 | the outcast is asked again, and must tell once it is back |
+
+## Open
 **One key at three times its rate no longer recovers in 2 s** (`scripts/measure SEED hot-rush:750`, at b3f7851). `amalgam sim-load` shows the same with such a
 trace. Since [clogs](clogs.md), an overrun key refuses nobody until its queue is about 8 s long. From the first refusal on it refuses *everybody*, even after the
 rush, while that queue drains. By reading, that second part is `ClogGauge::note_abort`, which takes a refused owner that cannot yield for a jam, with no clog at all.
 The rule before clogs refused as soon as a moving queue kept growing, and recovered at once.
 
 **From reading, not reproduced.** One use by a host whose clock is far ahead can keep a key from counting as busy (`locks/demand.rs`).
-
-**A dead copy can stop its healthy host once** (`amalgam sim --seed 7099284 --runs 1`, at c27269d and still at b3f7851). An old copy knocked, and died.
-Its knock came 620 ms late, with the same count as the host's own incarnation and higher random bits. A guardian noted it, and seconds later
-told the host, which stopped as "replaced". That aborted its transactions. No answer was wrong, and starting it again is enough.
-
-The cause is in `admit` (`replica/group/gate.rs`): one replica's word stops a host, although it shows only that somebody knocked, not that anybody
-passed. Breaking ties by arrival would mend this seed, but not a late knock with a higher count. A cure, not built: the host polls its group first.
-If a majority still follows it in its own term, no successor has opened, so it takes a higher incarnation and passes the gate again. Otherwise it stops.
-But an old copy could then push out a real successor that is still at the gate, so the gate's model must try it first.
 
 ## Told elsewhere
 Bugs that were found while a part was being built are with that part.

@@ -5,6 +5,8 @@ explores it in full within small bounds, with stateright, and does the same for 
 Each model can leave out any one rule, and a test demands a counter-example for each. All of it takes 2 minutes of CPU.
 
 ## The gate
+The rules and runs for [two bad disks](two-bad-disks.md) came later, and have added to some of these counts.
+
 Four replicas, of which one is about to win term 1. Requests stay in flight for ever, replies may reach a later run of
 whoever asked, and the faults of a run strike any replica at any moment. *Progress* means that from every reachable state,
 whichever replica dies for good, one fair schedule takes the other three to a new commit.

@@ -1,5 +1,8 @@
 # The gate, as built
 
+> Two answers are no longer enough if they come from replicas that are at the gate themselves, and one replica's word no longer stops a host as
+> "replaced". See [two bad disks](two-bad-disks.md).
+
 A restored disk has valid checksums, so no replica can tell that it has forgotten a promise. So after every start a replica passes a *gate*: it
 neither votes nor acknowledges until it has caught up with enough of the others. [The model](gate-model.md) shows
 which rules are needed. This is about the choices between them, and about testing the code.

@@ -88,7 +88,7 @@ impl Inspector {
         let servers = cx.servers.iter().filter(|server| server.ready().is_some());
         let summary = Summary {
             open: standing == Standing::Open,
-            standing: standing.to_string(),
+            standing: cx.replicas.standing_in_words(),
             draining: cx.config.placement.state(cx.config.host) == Some(State::Draining),
             strained: cx.strain.is_high(),
             uptime_ms: cx.now.millis_since(self.started),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Host, Time};
+use amalgam_core::{Host, Time, replica::Standing};
 use amalgam_wire::HostId;
 
 use crate::{
@@ -19,13 +19,22 @@ impl World {
     pub fn expect_rest(&mut self, within: Duration) {
         let limit = self.now() + within;
         loop {
+            let cleanings = self.cleanings();
             self.run_until(self.now() + LOOK_INTERVAL);
             self.judge_timeliness();
-            let Some(unrest) = self.unrest() else { return };
+            let cleans =
+                (self.cleanings() != cleanings).then(|| "a log is still being cleaned".into());
+            let Some(unrest) = self.unrest().or(cleans) else { return };
             if self.now() >= limit || self.truth.violation().is_some() {
                 return require!(self.truth, self.may_stall(), Rest, "after {within:?}, {unrest}");
             }
         }
+    }
+
+    fn cleanings(&mut self) -> u64 {
+        let daemons = self.machines.iter_mut().filter_map(|machine| machine.daemon.as_mut());
+        let counters = daemons.flat_map(|daemon| daemon.host.outbox().counters());
+        counters.filter(|&(event, _)| event == "cleanings").map(|(_, count)| count).sum()
     }
 
     fn unrest(&self) -> Option<String> {
@@ -72,7 +81,9 @@ impl World {
         });
         // So is the roster of every group that has changed.
         let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);
-        3 * (live.sum::<u64>() + 128 * changed.count() as u64)
+        // The slack covers the promises and the empty ledgers of the first few replicas only.
+        let more_replicas = daemon.replicas().reports().len().saturating_sub(8);
+        3 * (live.sum::<u64>() + 128 * changed.count() as u64 + 256 * more_replicas as u64)
             + 16 * u64::from(self.mix.config.segment_bytes)
     }
 
@@ -123,13 +134,33 @@ impl World {
                 || daemon.is_some_and(|daemon| daemon.host.replicas().is_caught_up())
         };
         let near = group.iter().copied().filter(|&replica| self.are_in_touch(host, replica));
-        let near: Vec<_> = near.filter(may_vote).collect();
+        let near = near.filter(may_vote).filter(|&it| !self.awaits_rebuilding(it, ward));
+        let near: Vec<_> = near.collect();
         let is_clique_without = |left_out: Option<HostId>| {
             let rest = || near.iter().copied().filter(move |&replica| Some(replica) != left_out);
             rest().count() > group.len() / 2
                 && rest().all(|one| rest().all(|other| self.are_in_touch(one, other)))
         };
         is_clique_without(None) || near.iter().any(|&replica| is_clique_without(Some(replica)))
+    }
+
+    /// Whether a replica has lost its disk, and can hear neither all the others nor enough that have
+    /// passed the gate. Those that it can hear may have old disks, so it must not vote.
+    fn awaits_rebuilding(&self, replica: HostId, ward: HostId) -> bool {
+        let standing = |host| {
+            let reports = self.machine_of(host).daemon.as_ref()?.host.replicas().reports();
+            Some(reports.into_iter().find(|it| it.roster.group == ward)?.standing)
+        };
+        let group = self.members(ward);
+        let others = || group.iter().copied().filter(|&it| it != replica && !self.is_removed(it));
+        let vouches = |&other: &HostId| {
+            self.are_in_touch(replica, other)
+                && !matches!(standing(other), Some(Standing::AtGate | Standing::Rebuilding))
+        };
+        standing(replica) == Some(Standing::Rebuilding)
+            && self.machine_of(replica).soundness != Soundness::Sound
+            && others().any(|other| !self.are_in_touch(replica, other))
+            && others().filter(vouches).count() < group.len().div_ceil(2)
     }
 
     fn are_in_touch(&self, one: HostId, other: HostId) -> bool {

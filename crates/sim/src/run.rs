@@ -7,6 +7,7 @@
 //!    a crowd meets hosts that are short of processor time, and all must come to rest again.
 //!    In a few others a group loses its majority for good, and takes the last resort. In some, one
 //!    host becomes an *outcast* while owners work, and nobody who does not need it may notice.
+//!    In some, two disks of one group are *restored* or emptied at once.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
 
@@ -35,6 +36,7 @@ const RUSHES: Permille = 40;
 const LAST_RESORTS: Permille = 150;
 const OUTCASTS: Permille = 200;
 const OUTCAST_SPELLS: u32 = 2;
+const RESTORES: Permille = 150;
 const MIRAGES: Permille = 400;
 const CROWD: u32 = 32;
 /// No workload uses it.
@@ -120,6 +122,10 @@ impl World {
             if !self.mix.weather.changes_fleet && self.dice.chance(OUTCASTS) {
                 self.outcast();
             }
+            let has_four = !self.mix.weather.changes_fleet && self.members(0).len() >= 4;
+            if has_four && self.dice.chance(RESTORES) {
+                self.restore();
+            }
         }
 
         self.announce("audit");
@@ -188,6 +194,15 @@ impl World {
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         self.run_until(self.now() + GRUDGE);
         (self.truth.outcast, self.truth.healthy_since) = (None, Some(self.now()));
+    }
+
+    fn restore(&mut self) {
+        self.announce("restore");
+        self.truth.healthy_since = None;
+        self.stage_restore();
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        self.run_until(self.now() + GRUDGE);
+        self.truth.healthy_since = Some(self.now());
     }
 
     /// Reads all that the next host stores, and writes here and there.

@@ -214,11 +214,16 @@ impl<'a> Host<'a> {
             (summary.strained && summary.transactions > 0, "short of processor time".into()),
             (summary.draining, "draining".into()),
         ];
+        let notes = notes.into_iter().filter(|(is_so, _)| *is_so).map(|(_, note)| note);
+        // The standing says this of the host's own group.
+        let guarded = report.replicas.iter().filter(|it| it.group != host);
+        let stalls =
+            guarded.filter_map(|it| Some(format!("group {}: {}", it.group, it.stall.as_ref()?)));
         Self {
             host,
             address: None,
             state: if summary.open { State::Open } else { State::Closed },
-            notes: notes.into_iter().filter(|(is_so, _)| *is_so).map(|(_, note)| note).collect(),
+            notes: notes.chain(stalls).collect(),
             summary: Some(summary),
             counters: report.figures.as_ref().map(|figures| &figures.counters),
         }

@@ -58,6 +58,32 @@ fn a_host_with_an_old_disk_catches_up_before_it_answers() {
 }
 
 #[test]
+fn an_old_disk_and_an_empty_one_say_whom_they_wait_for_and_lose_nothing() {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[0]);
+    let snapshot = cluster.snapshot(&[0], Instant::now()).unwrap();
+    let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.deposit(0, &[0]);
+
+    let absent = cluster.apply(Fault::Kill, &[2]).unwrap();
+    let old = cluster.apply(Fault::Rollback(snapshot), &[0]).unwrap();
+    let empty = cluster.apply(Fault::Wipe, &[1]).unwrap();
+    [laggard, old, empty].into_iter().for_each(|fault| cluster.heal(fault).unwrap());
+    let why = "it waits for host 2, since its own copy is lost and the others' may be old";
+    eventually(|| {
+        let status = amalgam(cluster.directory(), &["status", "--dir", "."]).1;
+        let log = fs::read_to_string(cluster.layout().host(1).join("daemon.out"))?;
+        ensure!(status.contains(&format!("group 0: {why}")) && log.contains(why), "{status}{log}");
+        Ok(())
+    });
+    assert_says(cluster.status(0).unwrap().standing, "it waits for host 2");
+
+    cluster.heal(absent).unwrap();
+    assert_eq!(cluster.balance(0), 2);
+    cluster.check().unwrap();
+}
+
+#[test]
 fn the_others_carry_on_past_a_silent_host_and_it_rejoins() {
     let cluster = Fixture::rigged(4);
     let silences = [Fault::Cut { one_way: false }, Fault::Cut { one_way: true }, Fault::Pause];

@@ -19,7 +19,7 @@ impl Host {
         Status {
             tag: 0,
             open: standing == Standing::Open,
-            standing: standing.to_string(),
+            standing: cx.replicas.standing_in_words(),
             replicas: cx.replicas.guardians(cx.config.host).len() as u32 + 1,
             servers: servers.map(|server| server.name.clone()).collect(),
             transactions: self.txns.len() as u64,

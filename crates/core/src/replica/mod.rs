@@ -205,6 +205,7 @@ impl Replicas {
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         self.drain_disk(now, out);
         self.dismiss_apprentices(now, out);
+        self.outbid_rivals(now, out);
         let turn = &mut self.shared.turn(now, out);
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
@@ -231,6 +232,21 @@ impl Replicas {
             groups.chain(self.groups.iter().map(|it| it.dismissal_at(self.shared.directory.grace)));
         let others = [self.writer.wake_at(), self.cleaner.wake_at(disk), disk.log.wake_at()];
         groups.chain(others).flatten().min()
+    }
+
+    /// A replica here has heard of another copy of this host. That is no successor if a majority of
+    /// the host's own group has followed this run since.
+    fn outbid_rivals(&mut self, now: Time, out: &mut Outbox) {
+        let Some(heard_at) = self.groups.iter().filter_map(Group::rival_heard_at).max() else {
+            return;
+        };
+        let turn = &mut self.shared.turn(now, out);
+        if self.groups[OWN].answered(now).is_some_and(|answered| answered >= heard_at) {
+            self.groups.iter_mut().for_each(|group| group.outbid_rival(turn));
+            self.writer.observe(&self.groups[OWN], turn);
+        } else if !self.groups[OWN].is_polling() {
+            self.groups[OWN].poll_all(turn);
+        }
     }
 
     fn drain_disk(&mut self, now: Time, out: &mut Outbox) {

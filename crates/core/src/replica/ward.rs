@@ -73,6 +73,14 @@ impl Replicas {
         self.groups[OWN].standing()
     }
 
+    /// The same in plain words, with the reason if it has been at the gate for long.
+    pub fn standing_in_words(&self) -> String {
+        match self.groups[OWN].stall() {
+            Some(stall) => format!("{}: {stall}", self.standing()),
+            None => self.standing().to_string(),
+        }
+    }
+
     /// The size of the records that are written and not yet in the ledger.
     pub fn backlog_bytes(&self) -> usize {
         self.writer.backlog_bytes()

@@ -2,7 +2,7 @@
 
 use amalgam_core::{log::MemoryStorage, replica::Standing};
 use amalgam_wire::{
-    Outcome,
+    HostId, Outcome,
     replica::{Ballot, Body, Canvass, GroupMessage, Position},
 };
 
@@ -187,4 +187,172 @@ fn a_start_with_a_clock_that_is_centuries_ahead_spoils_nothing() {
         world.reopen().unwrap();
         world.force(1);
     }
+}
+
+/// Hosts 0, 1 and 2 hold 100 records that host 3 has missed. Returns the disks from before that.
+fn commit_without_host_3(world: &mut World) -> Vec<MemoryStorage> {
+    let backups = (0..4).map(|host| world.process(host).storage.clone()).collect();
+    world.cut_off(3);
+    world.force(100);
+    (0..3).for_each(|host| world.kill(world.runs[host]));
+    world.pass(ms(10));
+    world.weather.cuts.clear();
+    backups
+}
+
+fn assert_nothing_lost(world: &mut World) {
+    world.reopen().unwrap();
+    world.pass(ms(2000));
+    for host in 0..4 {
+        let replicas = &world.process(host).replicas;
+        assert!(replicas.is_caught_up(), "host {host}");
+        assert_eq!(replicas.ledger(0).unwrap().stream("hoarding").map(|it| it.next), Some(100));
+    }
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_wait_for_the_replica_that_knows_better() {
+    for (old, empty) in [(0, 1), (1, 0)] {
+        let mut world = open(0, 4);
+        let backups = commit_without_host_3(&mut world);
+        world.start_from(old, backups[old as usize].clone());
+        world.start_from(empty, MemoryStorage::new());
+        world.pass(ms(60_000));
+        let standing = world.process(0).replicas.standing_in_words();
+        assert!(standing.contains("it waits for host 2"), "{standing}");
+
+        world.start(2);
+        assert_nothing_lost(&mut world);
+    }
+}
+
+#[test]
+fn two_old_disks_lose_nothing_if_the_replica_that_knows_better_answers_last() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pass(ms(1000));
+    world.start(2);
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn a_replica_that_was_paused_at_the_gate_has_not_waited_meanwhile() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pass(ms(100));
+    (0..2).for_each(|host| world.pause(world.runs[host], ms(10_000)));
+    world.pass(ms(10_100));
+    world.start(2);
+    assert_nothing_lost(&mut world);
+}
+
+/// No more than two disks are bad at any time, but host 0 meets three on its way through the gate.
+#[test]
+fn an_answer_from_the_gate_is_void_once_another_replica_has_restarted() {
+    [false, true].into_iter().for_each(meet_three_bad_disks);
+}
+
+fn meet_three_bad_disks(answer_is_late: bool) {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    if answer_is_late {
+        world.weather.withholds =
+            Some(|from, to, body| (from, to) == (1, 0) && matches!(body, Body::Holding(_)));
+    }
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pass(ms(100));
+    world.weather.withholds = None;
+
+    // Host 0 has asked the old disk of host 1, which then catches up from host 2.
+    world.pause(world.runs[0], ms(3000));
+    world.weather.cuts.extend([(0, 1), (1, 0), (2, 0)]);
+    world.start(2);
+    world.pass(ms(2500));
+    assert!(world.process(1).replicas.is_caught_up());
+
+    world.kill(world.runs[2]);
+    world.weather.cuts = [(0, 1), (1, 0), (2, 1), (1, 2), (3, 1), (1, 3)].into();
+    world.start_from(2, MemoryStorage::new());
+    world.pass(ms(1000));
+    std::mem::take(&mut world.withheld).into_iter().for_each(|it| world.inject(1, 0, it));
+    world.pass(ms(10_000));
+    world.weather.cuts.clear();
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn a_fleet_that_lost_power_opens_within_two_seconds_although_one_host_stays_down() {
+    for down in 1..4 {
+        let mut world = open(0, 4);
+        world.force(5);
+        world.runs.clone().into_iter().for_each(|run| world.kill(run));
+        (0..4).filter(|&host| host != down).for_each(|host| world.start(host));
+        assert!(world.reopen().unwrap() < ms(2000));
+    }
+}
+
+#[test]
+fn an_empty_disk_is_rebuilt_at_once_from_two_replicas_that_have_passed() {
+    let mut world = open(0, 4);
+    world.force(5);
+    (0..2).for_each(|host| world.kill(world.runs[host]));
+    world.start_from(0, MemoryStorage::new());
+    assert!(world.reopen().unwrap() < ms(100));
+}
+
+impl World {
+    /// A copy of `host` starts and dies, and only its knock for host 0's group gets out, to `hearer`.
+    fn haunt(&mut self, host: HostId, hearer: HostId) {
+        let (healthy, cuts) = (self.runs[host as usize], self.weather.cuts.clone());
+        let mut storage = self.process(host).storage.clone();
+        storage.power_loss(0);
+        self.weather.withholds = Some(|_, _, body| matches!(body, Body::Knock(_)));
+        self.cut_off(host);
+        self.start_from(host, storage);
+        self.pass(ms(20));
+        let copy = std::mem::replace(&mut self.runs[host as usize], healthy);
+        self.kill(copy);
+        (self.weather.withholds, self.weather.cuts) = (None, cuts);
+        let knock = std::mem::take(&mut self.withheld).pop().unwrap();
+        self.inject(host, hearer, knock);
+    }
+}
+
+#[test]
+fn the_late_knock_of_a_dead_copy_does_not_stop_its_host() {
+    for (host, hearer) in [(0, 1), (1, 0), (1, 2)] {
+        let mut world = open(0, 4);
+        world.force(5);
+        world.haunt(host, hearer);
+        for _ in 0..3 {
+            world.pass(ms(1000));
+            world.force(5);
+        }
+        assert_eq!(world.count("rivals_outbid"), 1);
+
+        // Both count again: the group goes on without another replica.
+        world.kill(world.runs[3]);
+        world.force(5);
+    }
+}
+
+/// The old copy finds its majority, and is paused. Its successor opens before it can go on.
+#[test]
+fn an_old_copy_does_not_pass_the_gate_again_once_its_successor_has_led() {
+    let mut world = open(0, 4);
+    world.force(5);
+    world.haunt(0, 1);
+    world.pass_until(ms(1000), |world| world.count("rivals_outbid") == 1).unwrap();
+    let old = world.runs[0];
+    world.pause(old, ms(5000));
+
+    // Its clock is behind, so the old copy has the higher incarnation.
+    world.now.0 -= 100_000;
+    world.start_from(0, MemoryStorage::new());
+    world.reopen().unwrap();
+    world.kill(world.runs[0]);
+    world.pass(ms(10_000));
+    assert!(!world.processes.contains_key(&old));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use amalgam_core::{
-    Fatal, Time,
+    Fatal, Placement, Time,
     log::MemoryStorage,
     replica::{Replicas, Standing},
 };
@@ -362,4 +362,16 @@ fn a_disk_that_is_not_this_hosts_is_refused() {
     assert!(matches!(Replicas::init(&world.config(1), &mut storage), Err(Fatal::Unusable(_))));
     let alone = open(0, 1);
     assert!(matches!(recover(&alone, &mut MemoryStorage::new()), Err(Fatal::Unusable(_))));
+}
+
+#[test]
+fn a_host_that_guards_hundreds_of_idle_groups_finishes_cleaning() {
+    let mut sites = Placement::ring(200, 4).sites().to_vec();
+    sites[1..197].iter_mut().for_each(|site| site.guardians[2] = 0);
+    let mut world = World::placed(0, Placement::of(sites));
+    world.pass(ms(1000));
+    let cleanings = world.count("cleanings");
+    world.pass(ms(1000));
+    assert!(cleanings > 0);
+    assert_eq!(world.count("cleanings"), cleanings);
 }

@@ -77,10 +77,15 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, hosts: u32, replicas: u32) -> Self {
+        Self::placed(seed, Placement::ring(hosts, replicas))
+    }
+
+    pub fn placed(seed: u64, placement: Placement) -> Self {
+        let hosts = placement.hosts();
         let mut world = Self {
             now: Time(1_800_000_000_000_000),
             rng: SmallRng::seed_from_u64(seed),
-            placement: Placement::ring(hosts, replicas),
+            placement,
             weather: Weather::default(),
             processes: BTreeMap::new(),
             runs: vec![0; hosts as usize],

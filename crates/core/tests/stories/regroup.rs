@@ -178,10 +178,10 @@ fn a_newcomer_that_sleeps_through_the_next_move_is_no_lost_disk() {
     assert_eq!(members(&mut stage, 0), [0, 6, 7, 3]);
     let (txn, _) = leave_in_doubt(&mut stage);
 
-    // One dead host and one lost disk, which needs the word of both others.
+    // One host is dead and the others restart, so each needs the word of both others.
     stage.crash(0);
-    stage.swap_disk(3, MemoryStorage::new());
-    stage.restart(6);
+    [3, 7].into_iter().for_each(|host| stage.crash(host));
+    [3, 7, 6].into_iter().for_each(|host| stage.restart(host));
     stage.heal();
     stage.pass_ms(5000);
     assert!(stage.host(6).replicas().is_caught_up());
@@ -375,10 +375,8 @@ fn many_rosters_on_a_small_disk_leave_the_cleaner_at_rest() {
     assert_eq!(cleanings(&stage), before);
 }
 
-/// The disk that founded a group is an old disk ever after, and its group owes a decision with one.
-#[test]
-fn an_added_host_that_is_set_back_to_its_first_disk_waits_for_no_dead_guardian() {
-    let mut stage = Stage::new(4);
+/// Returns the disk that founded its group.
+fn add_host_4(stage: &mut Stage) -> MemoryStorage {
     let first = std::cell::OnceCell::new();
     stage.change_map(
         |sites| sites.push(site(4)),
@@ -388,13 +386,46 @@ fn an_added_host_that_is_set_back_to_its_first_disk_waits_for_no_dead_guardian()
         },
     );
     stage.pass_ms(2000);
+    first.into_inner().unwrap()
+}
+
+/// The disk that founded a group is an old disk ever after, and its group owes a decision with one.
+#[test]
+fn an_added_host_that_is_set_back_to_its_first_disk_waits_for_no_dead_guardian() {
+    let mut stage = Stage::new(4);
+    let first = add_host_4(&mut stage);
     let (owner, server) = (stage.owner(4), stage.server(3, "stock"));
     let txn = stage.begin(owner);
     stage.call(txn, &[owner, server]);
 
     stage.crash(0);
-    stage.swap_disk(4, first.into_inner().unwrap());
+    stage.swap_disk(4, first);
     stage.pass_ms(4000);
     assert_eq!(stage.outcome(3, txn), Outcome::Aborted);
     assert!(stage.status(4).open);
+}
+
+/// That disk tells an empty guardian that there has been nothing to forget.
+#[test]
+fn a_first_disk_beside_an_empty_one_waits_for_the_guardian_that_knows_better() {
+    let mut stage = Stage::new(4);
+    let first = add_host_4(&mut stage);
+    let (owner, server) = (stage.owner(4), stage.server(4, "stock"));
+    stage.lose(|_, to, _| to == 2);
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.commit(owner, txn);
+    stage.vote(server, Vote::Recoverable);
+    stage.pass_ms(1000);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+
+    [0, 1, 4].into_iter().for_each(|host| stage.crash(host));
+    stage.heal();
+    stage.swap_disk(4, first);
+    stage.swap_disk(1, MemoryStorage::new());
+    stage.pass_ms(10_000);
+    assert!(!stage.status(4).open);
+    stage.restart(0);
+    stage.pass_ms(3000);
+    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
 }

@@ -13,7 +13,9 @@ use crate::broken_property;
 const NOTHING_LOST: &str = "committed logs agree";
 const DURABLE: &str = "a majority holds what is committed, or is at the gate to fetch it";
 const ONE_LEADER: &str = "a term has one leader";
-const PROGRESS: &str = "any three replicas can commit";
+const PROGRESS: &str =
+    "any three replicas can commit, unless an empty one must wait for the fourth";
+const NO_RETURN: &str = "an old copy does not pass the gate again once its successor has led";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -42,7 +44,16 @@ enum Rule {
     AnswerAtGate,
     /// The answer of a replica that knows itself to be empty does not count.
     IgnoreEmpty,
-    /// Of the fault model: at most one replica at a time has forgotten, unless all of them know it.
+    /// An empty replica that lacks two answers from past the gate waits for everybody.
+    EmptyWaitsForAll,
+    /// So does any other, for as long as it takes to hear those who can be heard.
+    AllWaitForAll,
+    /// An answer from the gate counts only if it was made after all who answered had started.
+    AskAgainAfterAnyStart,
+    /// A replica that has outbid a rival passes only if there has been no election meanwhile.
+    StopIfTermChanged,
+    /// Of the fault model: an old disk has at most one other bad disk beside it, and that is an
+    /// empty one unless everybody can be heard.
     OneForgetter,
     /// Of the fault model: a replaced copy counts as that one for as long as it runs.
     OldCopyIsForgetter,
@@ -57,12 +68,32 @@ struct Gate {
     check_progress: bool,
     /// A pressed host hears every acknowledgement too, however long ago its leader gave up.
     has_listener: bool,
+    /// No replica is silent for so long that another gives it up.
+    everybody_is_heard: bool,
+    /// An old copy may take its successor for a dead rival, once, whatever its poll would have shown.
+    old_copy_outbids: bool,
 }
 
 impl Gate {
     fn new(faults: &[Fault], campaigns_max: u8) -> Self {
         let faults = faults.to_vec();
-        Self { without: None, faults, campaigns_max, check_progress: false, has_listener: false }
+        Self {
+            without: None,
+            faults,
+            campaigns_max,
+            check_progress: false,
+            has_listener: false,
+            everybody_is_heard: false,
+            old_copy_outbids: false,
+        }
+    }
+
+    fn with_everybody_heard(self) -> Self {
+        Self { everybody_is_heard: true, ..self }
+    }
+
+    fn with_outbidding(self) -> Self {
+        Self { old_copy_outbids: true, ..self }
     }
 
     fn with_listener(self) -> Self {
@@ -83,22 +114,34 @@ impl Gate {
 
     fn tolerates(&self, group: &Group, victim: usize, fault: Fault) -> bool {
         let old_copy_runs = group.replicas[OLD_COPY].role != Role::Stopped;
-        let mut others = (0..HOSTS).filter(|&it| it != victim).map(|it| &group.replicas[it]);
-        let clash = others.any(|it| it.forgot && !(it.disk.empty && fault == Wipe))
-            || old_copy_runs && self.keeps(Rule::OldCopyIsForgetter);
+        let others = (0..HOSTS).filter(|&it| it != victim).map(|it| &group.replicas[it]);
+        let (empty, old): (Vec<&Replica>, _) =
+            others.filter(|it| it.forgot).partition(|it| it.disk.empty);
+        let is_bearable = match (fault, empty.len(), old.len()) {
+            (_, 0, 0) | (Wipe, _, 0) | (Wipe, 0, 1) | (RollBack, 1, 0) => true,
+            (RollBack, 0, 1) => self.everybody_is_heard,
+            _ => false,
+        };
+        let clash = !is_bearable || old_copy_runs && self.keeps(Rule::OldCopyIsForgetter);
         fault == Restart || !clash || !self.keeps(Rule::OneForgetter)
     }
 
-    /// Whether the three others commit a new entry, if `dead` stays away and nothing more fails.
-    fn can_commit_without(&self, group: &Group, dead: usize) -> bool {
-        let live: Vec<_> = (0..HOSTS).filter(|&host| host != dead).collect();
+    /// Whether an empty replica has only `dead` and replicas at the gate to ask for a second voucher.
+    fn must_wait_for(group: &Group, dead: usize) -> bool {
+        let live = || (0..HOSTS).filter(|&it| it != dead).map(|it| &group.replicas[it]);
+        live().any(|it| it.disk.empty) && live().filter(|it| it.role == Role::AtGate).count() > 1
+    }
+
+    /// Whether the others commit a new entry, if `dead` stays away and nothing more fails.
+    fn can_commit_without(&self, group: &Group, dead: Option<usize>) -> bool {
+        let live: Vec<_> = (0..HOSTS).filter(|&host| Some(host) != dead).collect();
         let others = |me| live.iter().copied().filter(move |&host| host != me);
         let mut group = group.clone();
         for _round in 0..4 {
             for &me in &live {
                 let peers: Vec<_> = others(me).collect();
-                for step in [Step::Ask(peers[0]), Step::Ask(peers[1])] {
-                    group.step(self, me, step);
+                for &peer in &peers {
+                    group.step(self, me, Step::Ask(peer));
                 }
                 if group.replicas[me].role == Role::Leader {
                     self.exchange(&mut group, me, peers);
@@ -179,9 +222,20 @@ impl Model for Gate {
             }),
             Property::always(ONE_LEADER, |_, group: &Group| !group.two_leaders),
             Property::always(PROGRESS, |gate: &Gate, group| {
-                !gate.check_progress || (0..HOSTS).all(|dead| gate.can_commit_without(group, dead))
+                let can_spare = |dead| {
+                    let awaited = Self::must_wait_for(group, dead);
+                    gate.can_commit_without(group, (!awaited).then_some(dead))
+                };
+                !gate.check_progress || (0..HOSTS).all(can_spare)
             }),
+            Property::always(NO_RETURN, |_, group: &Group| !group.old_copy_returned),
         ]
+    }
+
+    /// Two copies could outbid each other for ever. With an election, the second bid is left out.
+    fn within_boundary(&self, group: &Group) -> bool {
+        !self.old_copy_outbids
+            || group.replicas.iter().all(|it| it.starts() + self.campaigns_max <= 3)
     }
 }
 
@@ -212,6 +266,41 @@ fn it_is_safe_with_two_empty_disks_or_an_old_copy() {
 }
 
 #[test]
+fn it_is_safe_with_an_old_disk_beside_an_empty_one() {
+    for faults in [[RollBack, Wipe], [Wipe, RollBack]] {
+        assert_eq!(broken_property(Gate::new(&faults, 0).with_progress()), None);
+    }
+}
+
+#[test]
+fn it_is_safe_with_two_old_disks_if_everybody_is_heard() {
+    let gate = Gate::new(&[RollBack; 2], 0).with_everybody_heard();
+    assert_eq!(broken_property(gate), None);
+}
+
+#[test]
+#[ignore = "it takes several minutes"]
+fn two_bad_disks_are_safe_through_an_election_or_a_third_fault() {
+    let heard = [Gate::new(&[RollBack, RollBack, Wipe], 0), Gate::new(&[RollBack; 2], 1)];
+    let unheard = [
+        Gate::new(&[RollBack, Wipe, Wipe], 0),
+        Gate::new(&[Wipe, RollBack, RollBack], 0),
+        Gate::new(&[RollBack, Wipe], 1),
+    ];
+    for gate in heard.map(Gate::with_everybody_heard).into_iter().chain(unheard) {
+        assert_eq!(broken_property(gate), None);
+    }
+}
+
+#[test]
+fn an_old_copy_may_outbid_a_successor_that_has_not_led() {
+    assert_eq!(broken_property(Gate::new(&[Replace], 0).with_outbidding()), None);
+    let gate = Gate::new(&[Replace], 1).with_outbidding();
+    assert_eq!(broken_property(gate.clone()), None);
+    assert_eq!(broken_property(gate.without(Rule::StopIfTermChanged)), Some(NO_RETURN));
+}
+
+#[test]
 fn a_listener_may_count_acknowledgements_if_it_minds_their_incarnations() {
     let once = [RollBack, Wipe, Replace].map(|fault| Gate::new(&[fault], 1));
     let twice = [[RollBack; 2], [Restart, RollBack], [Wipe; 2], [Replace, RollBack]];
@@ -233,7 +322,7 @@ fn any_three_replicas_can_always_go_on() {
 
 #[test]
 fn every_rule_for_safety_is_needed() {
-    let cases: [(Rule, &[Fault]); 11] = [
+    let cases: [(Rule, &[Fault]); 12] = [
         (Rule::Gate, &[RollBack]),
         (Rule::HearTwo, &[RollBack]),
         (Rule::Void, &[RollBack]),
@@ -242,12 +331,17 @@ fn every_rule_for_safety_is_needed() {
         (Rule::HigherIncarnation, &[RollBack, RollBack, RollBack]),
         (Rule::LearnIncarnations, &[RollBack, RollBack, RollBack]),
         (Rule::VoidAnswers, &[Restart, RollBack, RollBack]),
-        (Rule::IgnoreEmpty, &[Wipe, Wipe]),
+        (Rule::IgnoreEmpty, &[RollBack, Wipe]),
+        (Rule::EmptyWaitsForAll, &[RollBack, Wipe]),
         (Rule::OneForgetter, &[RollBack, RollBack]),
         (Rule::OldCopyIsForgetter, &[Replace, RollBack]),
     ];
     for (rule, faults) in cases {
         assert_eq!(broken_property(Gate::new(faults, 0).without(rule)), Some(DURABLE), "{rule:?}");
+    }
+    for rule in [Rule::AllWaitForAll, Rule::AskAgainAfterAnyStart] {
+        let gate = Gate::new(&[RollBack, RollBack, Wipe], 0).with_everybody_heard().without(rule);
+        assert_eq!(broken_property(gate), Some(DURABLE), "{rule:?}");
     }
     let gate = Gate::new(&[RollBack, RollBack], 1).without(Rule::SpendVote);
     assert_eq!(broken_property(gate), Some(ONE_LEADER));

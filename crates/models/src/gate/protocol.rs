@@ -54,8 +54,28 @@ pub struct Replica {
     pub disk: Disk,
     /// It has lost something, whether it can tell or not, and is not yet through the gate.
     pub forgot: bool,
-    /// The first of the two that it needs, and whose it is.
-    answer: Option<(u8, Disk)>,
+    answers: [Option<Answer>; HOSTS],
+    /// How many faults had struck when it started.
+    started: u8,
+    /// The term in which it outbid a rival, while it is at the gate for that.
+    outbid_in: Option<u8>,
+    /// A later copy of its host has led.
+    succeeded: bool,
+}
+
+/// What a peer said to a replica at the gate.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Answer {
+    disk: Disk,
+    /// Kept only by a replica that would wait for everybody.
+    proof: Option<Proof>,
+}
+
+/// The real answer shows when it was made by the incarnations that it carries.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+enum Proof {
+    Current { started: u8 },
+    MayBeOld { started: u8, made: u8 },
 }
 
 /// A candidate's request for a vote, or a leader's to store its log.
@@ -70,6 +90,13 @@ pub struct Request {
 
 /// Who asks, as what, and in which term.
 type Round = (u8, Role, u8);
+
+impl Proof {
+    fn started(self) -> u8 {
+        let (Self::Current { started } | Self::MayBeOld { started, .. }) = self;
+        started
+    }
+}
 
 impl Request {
     fn round(&self) -> Round {
@@ -116,6 +143,8 @@ pub struct Group {
     pub committed: Log,
     pub two_leaders: bool,
     pub diverged: bool,
+    pub has_outbid: bool,
+    pub old_copy_returned: bool,
 }
 
 impl Group {
@@ -166,11 +195,15 @@ impl Group {
         self.take_role(me, Role::Candidate);
     }
 
-    fn lead(&mut self, me: usize) {
+    fn lead(&mut self, rules: &Gate, me: usize) {
         let disk = &mut self.replicas[me].disk;
         disk.log |= 1 << disk.term;
         self.two_leaders |= self.led & 1 << disk.term != 0;
         self.led |= 1 << disk.term;
+        self.replicas[OLD_COPY].succeeded |= me != OLD_COPY
+            && self.replicas[me].host == self.replicas[OLD_COPY].host
+            && rules.old_copy_outbids
+            && !self.replicas[OLD_COPY].forgot;
         self.take_role(me, Role::Leader);
     }
 
@@ -224,7 +257,7 @@ impl Group {
         is_current(*host, disk.known).then_some(())?;
         disk.known = known;
         if *role == Role::Candidate {
-            self.lead(me);
+            self.lead(rules, me);
         } else {
             *role = Role::Follower;
             self.commit(self.replicas[me].disk.log);
@@ -273,8 +306,10 @@ impl Group {
         disk.known[old.host as usize] = above(disk.known[old.host as usize], random);
         let role = if rules.keeps(Rule::Gate) { Role::AtGate } else { Role::Follower };
         let forgot = role == Role::AtGate && (old.forgot || fault != Fault::Restart);
-        self.replicas[me] = Replica { host: old.host, role, disk, forgot, ..Replica::default() };
         self.faults += 1;
+        let started = self.faults;
+        self.replicas[me] =
+            Replica { host: old.host, role, disk, forgot, started, ..Replica::default() };
     }
 
     /// The peer notes the incarnation and answers, or says that the number is too low.
@@ -289,17 +324,40 @@ impl Group {
         let noted = &mut peer.disk.known[asker.host as usize];
         if *noted > *mine && rules.keeps(Rule::HigherIncarnation) {
             // Past the gate too: an earlier run may have got a higher one noted by a single peer.
-            (at_gate || me != OLD_COPY && rules.keeps(Rule::StartOverWhenOutranked))
-                .then_some(())?;
-            (*mine, asker.answer, asker.role) = (above(*noted, *mine % RUNS), None, Role::AtGate);
+            let may_start_over = match me {
+                OLD_COPY => rules.old_copy_outbids && !self.has_outbid,
+                _ => rules.keeps(Rule::StartOverWhenOutranked),
+            };
+            (at_gate && asker.outbid_in.is_none() || !at_gate && may_start_over).then_some(())?;
+            if me == OLD_COPY && !at_gate {
+                (asker.outbid_in, self.has_outbid) = (Some(asker.disk.term), true);
+            }
+            // Its rival may have made promises in its seat.
+            asker.forgot |= rules.old_copy_outbids && me != OLD_COPY;
+            *mine = above(*noted, *mine % RUNS);
+            (asker.answers, asker.role) = (Default::default(), Role::AtGate);
             return Some(());
         }
         at_gate.then_some(())?;
         *noted = (*noted).max(*mine);
-        if !peer.disk.empty || !rules.keeps(Rule::IgnoreEmpty) {
-            let second = (peer.host, peer.disk);
-            if let Some(first) = asker.answer.replace(second) {
-                asker.pass(rules, [first, second], self.committed);
+        let is_patient = asker.disk.empty && rules.keeps(Rule::EmptyWaitsForAll)
+            || rules.everybody_is_heard && rules.keeps(Rule::AllWaitForAll);
+        let proof = is_patient.then_some(match peer.role {
+            Role::AtGate => Proof::MayBeOld { started: peer.started, made: self.faults },
+            _ => Proof::Current { started: peer.started },
+        });
+        let mut disk = peer.disk;
+        disk.empty &= rules.keeps(Rule::IgnoreEmpty);
+        if is_patient || !disk.empty {
+            asker.answers[peer.host as usize] = Some(Answer { disk, proof });
+        }
+        let before = *asker;
+        if asker.try_to_pass(rules, self.committed).is_some() && me == OLD_COPY {
+            self.old_copy_returned |= before.outbid_in.is_some() && before.succeeded;
+            // Of two copies, the one that has passed with the higher incarnation is the host.
+            let host = before.host as usize;
+            if before.disk.known[host] > self.replicas[host].disk.known[host] {
+                self.replicas.swap(host, OLD_COPY);
             }
         }
         Some(())
@@ -307,22 +365,36 @@ impl Group {
 }
 
 impl Replica {
-    fn pass(&mut self, rules: &Gate, answers: [(u8, Disk); 2], committed: Log) {
-        let Self { host, disk, .. } = *self;
-        let [(first_host, first), (second_host, second)] = answers;
-        let mut known = merged(disk.known, merged(first.known, second.known));
+    fn try_to_pass(&mut self, rules: &Gate, committed: Log) -> Option<()> {
+        let Self { host, disk, started, .. } = *self;
+        let heard = || (0..HOSTS).filter_map(|peer| Some((peer, self.answers[peer]?)));
+        let mut known = heard().map(|(_, it)| it.disk.known).fold(disk.known, merged);
         known[host as usize] = disk.known[host as usize];
-        let current =
-            answers.iter().all(|(host, it)| it.known[*host as usize] == known[*host as usize]);
-        let best = first.log.max(second.log);
-        if first_host == second_host && rules.keeps(Rule::HearTwo)
-            || !current && rules.keeps(Rule::VoidAnswers)
+        let starts = heard().filter_map(|(_, it)| it.proof).map(Proof::started);
+        let last_start = starts.max().unwrap_or(0);
+        let is_valid = |&(peer, it): &(usize, Answer)| {
+            let is_early =
+                matches!(it.proof, Some(Proof::MayBeOld { made, .. }) if made < last_start);
+            (it.disk.known[peer] == known[peer] || !rules.keeps(Rule::VoidAnswers))
+                && !(is_early && rules.keeps(Rule::AskAgainAfterAnyStart))
+        };
+        let valid: Vec<_> = heard().filter(is_valid).map(|(_, it)| it).collect();
+        let logs = || valid.iter().filter(|it| !it.disk.empty);
+        let vouchers = logs().filter(|it| !matches!(it.proof, Some(Proof::MayBeOld { .. })));
+        let needed = if rules.keeps(Rule::HearTwo) { 2 } else { 1 };
+        let is_enough =
+            vouchers.count() >= needed || valid.len() == HOSTS - 1 && logs().count() >= needed;
+        let best = logs().map(|it| it.disk.log).max()?;
+        let term = valid.iter().map(|it| it.disk.term).fold(disk.term, u8::max);
+        let is_succeeded = self.outbid_in.is_some_and(|it| it < term);
+        if !is_enough
             || best > disk.log && !rules.keeps(Rule::CopyDirectly)
+            || is_succeeded && rules.keeps(Rule::StopIfTermChanged)
         {
-            return;
+            return None;
         }
         let disk = Disk {
-            term: disk.term.max(first.term).max(second.term),
+            term,
             vote_spent: rules.keeps(Rule::SpendVote) || disk.vote_spent,
             log: disk.log.max(if rules.keeps(Rule::CopyUncommitted) {
                 best
@@ -332,7 +404,12 @@ impl Replica {
             known: if rules.keeps(Rule::LearnIncarnations) { known } else { disk.known },
             empty: false,
         };
-        *self = Self { host, role: Role::Follower, disk, ..Self::default() };
+        *self = Self { host, role: Role::Follower, disk, started, ..Self::default() };
+        Some(())
+    }
+
+    pub fn starts(&self) -> u8 {
+        self.disk.known[self.host as usize] / RUNS
     }
 
     pub fn request(&self) -> Request {

@@ -265,6 +265,10 @@ impl Owner {
         cx.truth.answer(txn, known.outcome(), cx.host);
         let is_owed = self.insistent && cx.truth.healthy_since.is_some();
         let evasive = is_owed && known.outcome() == Outcome::Undecided;
+        if evasive && cx.truth.outcast == Some(cx.host) {
+            // A host that is cut off from its guardians cannot know. It must tell once it is back.
+            return self.ask(txn, cx);
+        }
         require!(cx.truth, !evasive, Rest, "host {} cannot tell how {txn} ended", cx.host);
         if known.outcome() == Outcome::Forgotten {
             cx.count("sim_answers_forgotten");

@@ -1,5 +1,7 @@
 //! Faults of disks.
 
+use std::collections::BTreeSet;
+
 use amalgam_core::{Time, log::MemoryStorage};
 use amalgam_wire::HostId;
 
@@ -43,7 +45,8 @@ impl World {
         if self.is_founding(host) {
             return trace!(self, id, "FAULT withheld");
         }
-        let bearable = self.are_partners_sound(host);
+        let is_paired = self.would_pair_old_with_empty(kind, host);
+        let bearable = is_paired || self.are_partners_sound(host);
         if !(bearable || self.mix.weather.reckless)
             || self.current[host as usize] != id
             || self.is_removed(host)
@@ -51,6 +54,8 @@ impl World {
             return trace!(self, id, "FAULT withheld");
         }
         self.nemesis.is_reckless |= !bearable;
+        self.count("sim_disks_spoilt_in_pairs", is_paired.into());
+        self.machines[id].was_wiped = false;
         self.note_spoilt(host);
         let disk = match kind {
             Kind::FlipBit => return self.flip_bit(id, until),
@@ -68,34 +73,52 @@ impl World {
         self.swap_disk(id, MemoryStorage::new(), self.now());
     }
 
-    fn swap_disk(&mut self, id: MachineId, disk: MemoryStorage, until: Time) {
+    pub(super) fn swap_disk(&mut self, id: MachineId, disk: MemoryStorage, until: Time) {
         self.cut_power(id, until);
         self.age_map(id);
+        self.machines[id].was_wiped = disk.used_bytes() == 0;
         self.machines[id].disk = disk;
         self.machines[id].soundness = Soundness::Spoilt;
         self.mend_disk(id);
     }
 
-    /// Whether all other hosts that share a group with this one hold what they have acknowledged.
-    /// An old copy is a bad disk while it runs: two of them may be a majority that has seen nothing.
+    /// A group of four also bears one old disk beside one empty disk, but no old copy beside either.
+    fn would_pair_old_with_empty(&self, kind: Kind, host: HostId) -> bool {
+        let [other] = self.unsound_partners(host)[..] else { return false };
+        let wanted = if self.machine_of(other).was_wiped { Kind::Rollback } else { Kind::Wipe };
+        kind == wanted
+            && self.members(host).len() >= 4
+            && !self.mix.weather.changes_fleet
+            && !self.mix.weather.reckless
+            && !self.has_other_copy(host)
+            && !self.has_other_copy(other)
+    }
+
     pub(super) fn are_partners_sound(&self, host: HostId) -> bool {
+        self.unsound_partners(host).is_empty()
+    }
+
+    /// The other hosts that share a group with this one, and may lack what they have acknowledged.
+    /// An old copy is a bad disk while it runs: two of them may be a majority that has seen nothing.
+    fn unsound_partners(&self, host: HostId) -> Vec<HostId> {
         let placement = &self.mix.config.placement;
         // Where guardians move, anybody may have shared one.
         let anybody = self.hosts().filter(|_| self.mix.weather.changes_fleet);
         let groups = placement.wards(host).chain([host]).chain(anybody);
-        let mut partners = groups.flat_map(|ward| [placement.guardians(ward), &[ward]].concat());
-        let is_sound = |other| {
-            self.machine_of(other).soundness == Soundness::Sound
-                && !self.nemesis.contested.contains(&other)
-                && !self.machines[..self.current[other as usize]]
-                    .iter()
-                    .any(|old| old.host == other && old.daemon.is_some())
+        let partners = groups.flat_map(|ward| [placement.guardians(ward), &[ward]].concat());
+        let is_unsound = |&other: &HostId| {
+            let machine = self.machine_of(other);
+            let is_gone = self.is_removed(other) && machine.daemon.is_none();
+            let is_bad = machine.soundness != Soundness::Sound || self.has_other_copy(other);
+            other != host && !is_gone && is_bad
         };
-        partners.all(|other| {
-            other == host
-                || self.is_removed(other) && self.machine_of(other).daemon.is_none()
-                || is_sound(other)
-        })
+        Vec::from_iter(BTreeSet::from_iter(partners.filter(is_unsound)))
+    }
+
+    fn has_other_copy(&self, host: HostId) -> bool {
+        let earlier = &self.machines[..self.current[host as usize]];
+        self.nemesis.contested.contains(&host)
+            || earlier.iter().any(|old| old.host == host && old.daemon.is_some())
     }
 
     fn backup_of(&mut self, id: MachineId) -> MemoryStorage {

@@ -4,6 +4,7 @@ mod aim;
 mod disks;
 mod fleet;
 mod mirage;
+mod restore;
 
 use std::{collections::BTreeSet, time::Duration};
 

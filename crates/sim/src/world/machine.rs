@@ -19,6 +19,8 @@ pub struct Machine {
     /// The version of the cluster's map that has reached it.
     pub map: Placement,
     pub soundness: Soundness,
+    /// Its disk was last spoilt by being emptied.
+    pub was_wiped: bool,
     /// It has started from a spoilt disk, and so may not know all of its host's incarnations.
     has_forgotten: bool,
     /// Some operation of its disk has been made to fail, or to find no room.
@@ -70,6 +72,7 @@ impl World {
             disk,
             map: self.mix.config.placement.clone(),
             soundness: Soundness::Sound,
+            was_wiped: false,
             has_forgotten: false,
             disk_harmed: false,
             slowness: (Duration::ZERO, Time(0)),

@@ -1,130 +1,191 @@
-//! The gate, and the incarnations that make it sound.
+//! The gate: what a replica must hear after a start, before it votes or acknowledges.
 //!
 //! A disk may be older than what its replica has promised, and look fine. So a replica that starts
-//! takes a new incarnation, and neither votes nor acknowledges until enough others to overlap every
+//! takes a new [incarnation](super::incarnation), and waits until enough others to overlap every
 //! majority have noted that incarnation and shown a log no better than its own. It pulls until
 //! that is so.
 //!
 //! That covers a forgotten promise which was complete when they answered. One that was still on its
 //! way can only be completed by one of them, whose message then carries the new incarnation, and
 //! makes the leader or candidate forget the promise too.
+//!
+//! Replicas that have passed the gate hold all that they promised, so their word is enough. One that
+//! has not, since it started, may have an old disk itself. To rely on it, a replica must hear everybody and
+//! match the best log, and so finds a commit as long as one disk has it. If somebody stays silent:
+//! - A replica that has lost its disk waits, since one old disk more could lose a commit.
+//! - Any other goes on after a while. This is a loss of power after which a host stays down, and
+//!   nothing tells that from two old disks.
 
-use amalgam_wire::replica::{Body, CaughtUp, Holding, Knock, Outdated, Position};
-use rand::Rng;
+use std::time::Duration;
 
-use super::{Group, backoff, post::Word};
-use crate::{
-    Fatal, Output, Time,
-    replica::{
-        Seat, Turn,
-        consensus::{NUMBER_MAX, Role},
-    },
+use amalgam_wire::{
+    HostId,
+    replica::{CaughtUp, Holding, Knock, Position, Rebuilding},
 };
 
-/// An incarnation is a count of milliseconds and this many random bits, which tell apart two runs
-/// that started from the same disk.
-const RANDOM_BITS: u32 = 20;
+use super::{Group, backoff};
+use crate::{
+    State, Time,
+    replica::{Seat, Turn},
+};
 
-/// A later clock counts as this one, in the year 2109, so that there is always a higher incarnation.
-const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
+/// How long a replica that has enough answers knocks for the rest. It is many times what a slow host
+/// takes to answer, and leaves most of the 5 s in which a decision is due.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// After so many rounds of knocks, 750 ms, it says what it waits for.
+const KNOCKS_UNTIL_STALLED: u32 = 5;
+
+/// What another replica held at some moment after it had noted this incarnation.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Answer {
+    /// It has lost its disk, or lacks what earlier epochs committed.
+    Empty,
+    MayBeOld(Position),
+    /// It holds all that it has promised.
+    Current(Position),
+}
+
+impl Answer {
+    fn last(self) -> Option<Position> {
+        match self {
+            Self::Empty => None,
+            Self::MayBeOld(last) | Self::Current(last) => Some(last),
+        }
+    }
+
+    /// Any answer of one incarnation will do. Of equal weight, the one that is easier to match is kept.
+    fn or(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Current(one), Self::Current(other)) => Self::Current(one.min(other)),
+            (Self::MayBeOld(one), Self::MayBeOld(other)) => Self::MayBeOld(one.min(other)),
+            (Self::Current(_), _) | (_, Self::Empty) => self,
+            _ => other,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    /// A start, for which no incarnation has been picked yet.
+    Start,
+    First,
+    /// This run has been in service, so a later incarnation is a rival's.
+    Again,
+}
 
 pub struct Gate {
-    has_incarnation: bool,
-    /// This run has been in service in an earlier epoch, so a later incarnation is a successor's.
-    is_again: bool,
-    /// Where each log ended at some moment after its holder had noted this incarnation.
-    answers: Vec<Option<Position>>,
-    /// None while everybody has answered.
+    occasion: Occasion,
+    answers: Vec<Option<Answer>>,
+    /// None while all the others are known to be current.
     knock_at: Option<Time>,
     knocks: u32,
-    /// When a founder first had enough answers, but not all.
-    waits_since: Option<Time>,
+    /// The sum of the waits between knocks since it has had enough answers. A pause adds nothing.
+    waited: Duration,
+    /// Some replica's disk says that the group is new.
+    has_met_founder: bool,
 }
 
 impl Gate {
     pub fn new(seats: usize) -> Self {
-        let knock_at = Some(Time::default());
         Self {
-            has_incarnation: false,
-            is_again: false,
+            occasion: Occasion::Start,
             answers: vec![None; seats],
-            knock_at,
+            knock_at: Some(Time::default()),
             knocks: 0,
-            waits_since: None,
+            waited: Duration::ZERO,
+            has_met_founder: false,
         }
     }
 
-    /// For another epoch, under the same incarnation.
+    /// For a run that has an incarnation, and has not been in service.
+    pub fn first(seats: usize) -> Self {
+        Self { occasion: Occasion::First, ..Self::new(seats) }
+    }
+
+    /// For a run that has been in service: in another epoch, or after it has outbid a rival.
     pub fn again(seats: usize) -> Self {
-        Self { has_incarnation: true, is_again: true, ..Self::new(seats) }
+        Self { occasion: Occasion::Again, ..Self::new(seats) }
+    }
+
+    pub fn needs_incarnation(&self) -> bool {
+        self.occasion == Occasion::Start
     }
 
     pub fn is_again(&self) -> bool {
-        self.is_again
+        self.occasion == Occasion::Again
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         self.knock_at
     }
 
+    /// A replica that has answered before gets the whole timeout to answer again.
     pub fn ask_again(&mut self, seat: Seat, now: Time) {
-        self.answers[seat] = None;
+        if self.answers[seat].take().is_some() {
+            self.waited = Duration::ZERO;
+        }
         (self.knock_at, self.knocks) = (Some(now), 0);
+    }
+
+    /// It may have handed a commit to one whose answer may have been old, and then lost its own
+    /// disk. So those are asked again too.
+    pub fn note_restart(&mut self, seat: Seat, now: Time) {
+        self.ask_again(seat, now);
+        self.answers
+            .iter_mut()
+            .for_each(|it| *it = it.filter(|it| matches!(it, Answer::Current(_))));
+    }
+
+    fn is_current(&self, seat: Seat) -> bool {
+        matches!(self.answers[seat], Some(Answer::Current(_)))
+    }
+
+    fn last_of(&self, seat: Seat) -> Option<Position> {
+        self.answers[seat]?.last()
+    }
+
+    fn logs_shown(&self) -> usize {
+        self.answers.iter().flatten().filter_map(|answer| answer.last()).count()
     }
 }
 
 impl Group {
-    /// Learns the incarnations that a message carries, and says whether to read on.
-    pub(super) fn admit(&mut self, from: Seat, told: &[u64], body: &Body, turn: &mut Turn) -> bool {
-        self.incarnate_once(turn);
-        let is_answerable = !matches!(body, Body::Outdated(_));
-        if told[from] < self.store.promises.incarnations[from] {
-            turn.out.count("stale_incarnations_refused");
-            if is_answerable {
-                self.send(from, Outdated {}, turn);
-            }
-            return false;
-        }
-        self.learn(told, turn);
-        let own = self.store.promises.incarnations[self.seat];
-        if told[self.seat] > own {
-            match &self.gate {
-                // It may be a forgotten run's. The next start can outbid that, if it finds this replica.
-                Some(gate) if gate.is_again => {
-                    self.post.hold(self.post.promises_frame, Word::Stop(Fatal::Replaced), turn);
-                }
-                Some(_) => self.incarnate_above(told[self.seat], turn),
-                None => turn.out.push(Output::Stop(Fatal::Replaced)),
-            }
-            return false;
-        }
-        if told[self.seat] < own && is_answerable && !matches!(body, Body::Knock(_)) {
-            self.send(from, Outdated {}, turn);
-            return false;
-        }
-        true
-    }
-
     pub(super) fn tick_gate(&mut self, turn: &mut Turn) {
         self.incarnate_once(turn);
-        let others = self.others();
+        self.is_current = self.is_current || self.gate.is_none() && !self.store.has_handover();
+        let (others, needed) = (self.others(), self.answers_needed());
         let Some(gate) = &mut self.gate else { return };
         if gate.knock_at.is_some_and(|due| due <= turn.now) {
-            let silent: Vec<_> = others.filter(|&seat| gate.answers[seat].is_none()).collect();
-            gate.knocks += 1;
-            gate.knock_at = (!silent.is_empty()).then(|| turn.now + backoff(gate.knocks));
-            silent.into_iter().for_each(|seat| self.send(seat, Knock {}, turn));
+            // Until that frame is durable, its knocks do not leave.
+            if gate.logs_shown() >= needed && turn.disk.is_durable(self.post.promises_frame) {
+                gate.waited += backoff(gate.knocks);
+            }
+            let asked: Vec<_> = others.filter(|&seat| !gate.is_current(seat)).collect();
+            gate.knocks = gate.knocks.saturating_add(1);
+            gate.knock_at = (!asked.is_empty()).then(|| turn.now + backoff(gate.knocks));
+            if gate.knocks == KNOCKS_UNTIL_STALLED
+                && let Some(stall) = self.stall()
+            {
+                tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
+            }
+            asked.into_iter().for_each(|seat| self.send(seat, Knock {}, turn));
         }
         self.try_gate(turn);
     }
 
-    /// The word of a half rebuilt replica is worth nothing, so it does not give it.
+    /// The log of a half rebuilt replica is worth nothing, so it does not show it.
     pub(super) fn tell_holding(&mut self, to: Seat, turn: &mut Turn) {
-        if !self.store.promises.rebuilding {
-            let founding = self.store.promises.founding.then_some(true);
-            let followed_us_ago = self.followed_us_ago(to, turn.now);
-            self.send(to, Holding { last: self.node.last(), founding, followed_us_ago }, turn);
+        if self.store.promises.rebuilding {
+            return self.send(to, Rebuilding {}, turn);
         }
+        let holding = Holding {
+            last: self.node.last(),
+            founding: self.store.promises.founding.then_some(true),
+            followed_us_ago: self.followed_us_ago(to, turn.now),
+            may_be_old: (self.gate.is_some() && !self.is_current).then_some(true),
+        };
+        self.send(to, holding, turn);
     }
 
     pub(super) fn handle_holding(&mut self, from: Seat, holding: Holding, turn: &mut Turn) {
@@ -133,55 +194,103 @@ impl Group {
             self.write_promises(turn);
             turn.out.count("groups_founded");
         }
+        if let Some(gate) = &mut self.gate {
+            gate.has_met_founder |= holding.founding();
+        }
         self.note_forerunner(&holding, turn.now);
-        self.note_answer(from, holding.last);
+        let answer = match holding.last {
+            last if last.index < self.roster().after.index => Answer::Empty,
+            last if holding.may_be_old() => Answer::MayBeOld(last),
+            last => Answer::Current(last),
+        };
+        self.note_answer(from, answer);
         if self.gate.is_none() && holding.last > self.node.last() {
             self.start_pull(from, turn);
         }
     }
 
-    /// Any one answer will do, so the one that is easiest to match is kept. But whoever passes must
-    /// have all that earlier epochs committed.
-    pub(super) fn note_answer(&mut self, from: Seat, last: Position) {
-        let has_earlier_epochs = last.index >= self.roster().after.index;
-        if let Some(gate) = self.gate.as_mut().filter(|_| has_earlier_epochs) {
-            gate.answers[from] = Some(gate.answers[from].map_or(last, |earlier| earlier.min(last)));
+    pub(super) fn note_answer(&mut self, from: Seat, answer: Answer) {
+        if let Some(gate) = &mut self.gate {
+            gate.answers[from] = Some(gate.answers[from].map_or(answer, |it| it.or(answer)));
         }
+    }
+
+    /// A pulled copy ends here. Its holder may have lost entries to a new leader since it answered.
+    pub(super) fn note_copy(&mut self, holder: Seat, last: Position, now: Time) {
+        if let Some(gate) = self.gate.as_mut().filter(|gate| gate.last_of(holder) > Some(last)) {
+            gate.ask_again(holder, now);
+        }
+    }
+
+    /// A majority that included this replica left out `seats - majority` others.
+    pub(super) fn answers_needed(&self) -> usize {
+        (self.seats() - self.majority() + 1).min(self.seats() - 1)
+    }
+
+    /// Why it has not passed, once that is taking long and is not for want of a pull.
+    pub fn stall(&self) -> Option<String> {
+        let gate = self.gate.as_ref().filter(|gate| gate.knocks >= KNOCKS_UNTIL_STALLED)?;
+        let hosts = |answer| {
+            let seats = self.others().filter(|&seat| gate.answers[seat] == answer);
+            in_words(seats.map(|seat| self.roster().members[seat]).collect())
+        };
+        Some(match (hosts(None), hosts(Some(Answer::Empty))) {
+            _ if self.pull.is_some() => return None,
+            (None, None) => return None,
+            (None, Some(empty)) => format!("too few copies are left, with none on {empty}"),
+            (Some(silent), Some(empty)) => {
+                format!("it waits for {silent}, since there is no copy on {empty}")
+            }
+            (Some(silent), None) if self.store.promises.rebuilding => format!(
+                "it waits for {silent}, since its own copy is lost and the others' may be old"
+            ),
+            (Some(silent), None) => format!("it waits for {silent}"),
+        })
     }
 
     /// Passes if it may, and otherwise pulls the best log that it has heard of.
-    pub(super) fn try_gate(&mut self, turn: &mut Turn) {
-        let Some(gate) = &self.gate else { return };
-        let own = self.node.last();
-        let matched = gate.answers.iter().flatten().filter(|&&last| last <= own).count();
-        // A majority that included this replica left out `seats - majority` others.
-        let needed = (self.seats() - self.majority() + 1).min(self.seats() - 1);
-        if matched >= needed {
-            if !self.awaits_first_guardians(turn) {
-                self.pass_gate(turn);
-            }
+    fn try_gate(&mut self, turn: &mut Turn) {
+        if self.stop_if_succeeded(turn) {
             return;
         }
-        let best = self.others().max_by_key(|&seat| gate.answers[seat]);
-        if let Some(holder) = best.filter(|&seat| gate.answers[seat] > Some(own)) {
+        let Some(gate) = &self.gate else { return };
+        let (own, needed) = (Some(self.node.last()), self.answers_needed());
+        let vouchers = self.others().filter(|&it| gate.is_current(it) && gate.last_of(it) <= own);
+        let best = self.others().max_by_key(|&seat| gate.last_of(seat));
+        if vouchers.count() >= needed && !self.is_founder() {
+            self.pass_gate(turn);
+        } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own) {
             self.start_pull(holder, turn);
+        } else if gate.logs_shown() >= needed && !self.awaits_the_rest(gate, turn) {
+            self.pass_gate(turn);
         }
     }
 
-    /// A guardian that has not heard the founder counts as a lost disk, and a new host should not open
-    /// with its slack used up. One that is silent for the whole grace is left to be replaced.
-    fn awaits_first_guardians(&mut self, turn: &Turn) -> bool {
-        // If it has pulled any entry, the group has been in service and this is an old disk.
-        let is_new = self.roster().epoch == 0 && self.node.last().index == 0;
-        let is_founder = self.store.promises.founding && is_new;
-        let mut others = self.others();
-        let Some(gate) = self.gate.as_mut().filter(|_| is_founder) else { return false };
-        others.any(|seat| gate.answers[seat].is_none())
-            && turn.now.since(*gate.waits_since.get_or_insert(turn.now)) < turn.directory.grace
+    fn awaits_the_rest(&self, gate: &Gate, turn: &Turn) -> bool {
+        if self.is_founder() {
+            // A guardian that has not heard the founder counts as a lost disk, and a new host should
+            // not open with its slack used up. One that stays silent is left to be replaced.
+            return gate.logs_shown() < self.seats() - 1 && gate.waited < turn.directory.grace;
+        }
+        // By removing a host, the operator has declared its disk lost.
+        let is_removed = |host| turn.directory.map.state(host) == Some(State::Removed);
+        let is_silent =
+            |seat: Seat| gate.answers[seat].is_none() && !is_removed(self.roster().members[seat]);
+        // A founder of a group that has entries is an old disk, and may have misled an empty one.
+        let has_false_founder = (self.store.promises.founding || gate.has_met_founder)
+            && self.roster().epoch == 0
+            && self.node.last().index > 0;
+        let knows_of_bad_disk = self.store.promises.rebuilding || has_false_founder;
+        self.others().any(is_silent) && (knows_of_bad_disk || gate.waited < SILENCE_TIMEOUT)
+    }
+
+    /// If it has pulled any entry, the group has been in service and this is an old disk.
+    fn is_founder(&self) -> bool {
+        self.store.promises.founding && self.roster().epoch == 0 && self.node.last().index == 0
     }
 
     fn pass_gate(&mut self, turn: &mut Turn) {
-        (self.gate, self.pull) = (None, None);
+        (self.gate, self.pull, self.outbid_in) = (None, None, None);
         // Every answer has raised the term to its own, and an earlier run may have voted in it.
         self.node.spend_vote();
         let was_rebuilding = std::mem::take(&mut self.store.promises.rebuilding);
@@ -194,50 +303,9 @@ impl Group {
         turn.out.count("gates_passed");
         self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
     }
+}
 
-    fn incarnate_once(&mut self, turn: &mut Turn) {
-        if self.gate.as_ref().is_some_and(|gate| !gate.has_incarnation) {
-            self.incarnate_above(self.store.promises.incarnations[self.seat], turn);
-        }
-    }
-
-    /// The clock only saves a round trip: an incarnation that is too low is refused, and raised.
-    fn incarnate_above(&mut self, known: u64, turn: &mut Turn) {
-        let count = ((known >> RANDOM_BITS) + 1).max(CLOCK_MS_MAX.min(turn.now.0 / 1000));
-        let incarnation = count << RANDOM_BITS | turn.rng.random_range(0..1 << RANDOM_BITS);
-        self.store.promises.incarnations[self.seat] = incarnation;
-        self.write_promises(turn);
-        self.gate = Some(Gate { has_incarnation: true, ..Gate::new(self.seats()) });
-        self.pull = None;
-    }
-
-    fn learn(&mut self, told: &[u64], turn: &mut Turn) {
-        let mut has_learnt = false;
-        for seat in self.others() {
-            if told[seat] > self.store.promises.incarnations[seat] {
-                self.store.promises.incarnations[seat] = told[seat];
-                self.forget(seat, turn.now);
-                has_learnt = true;
-            }
-        }
-        if has_learnt {
-            self.write_promises(turn);
-        }
-    }
-
-    /// Voids all that an earlier incarnation in this seat has said.
-    fn forget(&mut self, seat: Seat, now: Time) {
-        if let Some(gate) = &mut self.gate {
-            gate.ask_again(seat, now);
-        }
-        if let Some(leader) = &mut self.leader {
-            leader.forget(seat);
-            self.node.forget(seat);
-        }
-        if self.node.role() == Role::Candidate {
-            self.node.stand_down(self.node.term());
-        }
-        self.pull.take_if(|pull| pull.holder == seat);
-        self.kept_copies[seat] = None;
-    }
+fn in_words(hosts: Vec<HostId>) -> Option<String> {
+    let names: Vec<_> = hosts.iter().map(|host| format!("host {host}")).collect();
+    (!names.is_empty()).then(|| names.join(" and "))
 }

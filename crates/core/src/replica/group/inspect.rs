@@ -19,6 +19,7 @@ impl Group {
             term: self.node.term(),
             last,
             caught_up: self.is_caught_up(disk),
+            stall: self.stall(),
             leads: self.leader.is_some(),
             followers: self.others().filter(|_| self.leader.is_some()).map(follower).collect(),
         }

@@ -2,6 +2,7 @@
 //! Raft, the disk and the ledger in step. The others each add one protocol:
 //!
 //! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
+//! - [`incarnation`]: telling its runs apart, and what it does when it hears of a rival;
 //! - [`election`]: when it campaigns, and whom it hears out;
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
 //! - [`lease`]: when it was last answered, and when it last followed;
@@ -14,6 +15,7 @@ mod apprentice;
 mod election;
 mod gate;
 mod holder;
+mod incarnation;
 mod inspect;
 mod leader;
 mod lease;
@@ -34,8 +36,8 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use self::{
-    election::Election, gate::Gate, holder::KeptCopy, leader::Leader, mover::Mover, post::Post,
-    pull::Pull,
+    election::Election, gate::Gate, holder::KeptCopy, incarnation::Rival, leader::Leader,
+    mover::Mover, post::Post, pull::Pull,
 };
 use super::{
     Event, Seat, Standing, Turn, WARD,
@@ -63,6 +65,12 @@ pub struct Group {
     gate: Option<Gate>,
     /// The last frame that it had written when it passed.
     passed_with: Option<Location>,
+    /// This run has been past the gate of an epoch that had not ended. So it holds all that it has
+    /// promised, even while it is at the gate of a later one.
+    is_current: bool,
+    rival: Option<Rival>,
+    /// While a ward that has outbid a rival is at the gate, the term in which it last led.
+    outbid_in: Option<u64>,
     election: Election,
     /// While it leads.
     leader: Option<Leader>,
@@ -95,6 +103,9 @@ impl Group {
             post: Post::default(),
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
             passed_with: None,
+            is_current: false,
+            rival: None,
+            outbid_in: None,
             election: Election::default(),
             leader: None,
             followed_at: now,

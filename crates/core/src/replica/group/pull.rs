@@ -167,8 +167,7 @@ impl Group {
 
     /// Decides what else it takes to adopt a copy.
     fn examine(&mut self, holder: Seat, LogCopy { tail, snapshot }: LogCopy, turn: &mut Turn) {
-        // The holder may have lost entries to a new leader since it answered.
-        self.note_answer(holder, consensus::end_of(&tail));
+        self.note_copy(holder, consensus::end_of(&tail), turn.now);
         let is_needed = self.node.is_worse_than(&tail) && !self.node.has(tail.after);
         let snapshot = snapshot.filter(|snapshot| is_needed && snapshot.applied == tail.after);
         let base = snapshot.and_then(|snapshot| {

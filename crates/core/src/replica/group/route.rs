@@ -6,7 +6,7 @@ use amalgam_wire::{
     replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
 };
 
-use super::Group;
+use super::{Group, gate::Answer};
 use crate::{
     Time,
     replica::{Seat, Turn, WARD, consensus::NUMBER_MAX},
@@ -26,7 +26,7 @@ impl Group {
         if self.is_apprentice() {
             return self.handle_as_apprentice(from, term, body, turn);
         }
-        if self.admit(from, &incarnations, &body, turn) {
+        if self.admit(from, term, &incarnations, &body, turn) {
             self.note_present(from);
             if term > self.node.term() {
                 self.node.stand_down(term);
@@ -57,6 +57,7 @@ impl Group {
             Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}
             Body::Knock(_) => self.tell_holding(from, turn),
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
+            Body::Rebuilding(_) => self.note_answer(from, Answer::Empty),
             Body::Pull(request) => self.serve_pull(from, request, turn),
             Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
             Body::Fetch(request) => self.serve_fetch(from, request, turn),

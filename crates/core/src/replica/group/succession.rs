@@ -102,6 +102,8 @@ impl Group {
         self.store.enter(promises, turn.disk);
         *self = Self {
             forerunner_at: self.forerunner_at,
+            is_current: self.is_current,
+            outbid_in: self.outbid_in,
             ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.now)
         };
         (self.post.term_frame, self.post.promises_frame) = (self.store.written, self.store.written);

@@ -26,6 +26,9 @@ pub use self::recovery::{init, join, recover, replay};
 use super::{disk::Disk, parts::Whole};
 use crate::{Fatal, Time, ledger::Ledger, log::Location};
 
+/// At least what the frames of a replica's promises and snapshot take on disk besides those two.
+const OVERHEAD_BYTES: usize = 96;
+
 #[derive(Default)]
 pub struct Store {
     pub group: HostId,
@@ -44,6 +47,7 @@ pub struct Store {
     /// Before this segment, recovery needs only records. Zero until this run has saved a snapshot.
     saved_in: u64,
     snapshot_bytes: usize,
+    promises_bytes: usize,
 }
 
 impl Store {
@@ -96,9 +100,11 @@ impl Store {
         self.unapplied_bytes
     }
 
-    /// What this replica would take on a disk without garbage.
+    /// What this replica would take on a disk without garbage. It must count all that a pass of the
+    /// cleaner writes again, or each pass would leave enough to call for the next.
     pub fn live_bytes(&self) -> u64 {
-        self.index.live_bytes() + (self.snapshot_bytes + self.unapplied_bytes) as u64
+        let saved_bytes = self.snapshot_bytes + self.promises_bytes + OVERHEAD_BYTES;
+        self.index.live_bytes() + (saved_bytes + self.unapplied_bytes) as u64
     }
 
     /// The last entry that is durable here, unless it is applied already.
@@ -121,6 +127,7 @@ impl Store {
     }
 
     pub fn write_promises(&mut self, disk: &mut Disk) {
+        self.promises_bytes = self.promises.encoded_len();
         self.write(self.promises.clone(), disk);
     }
 

@@ -1,0 +1,176 @@
+//! Incarnations, which tell the runs of a replica apart.
+//!
+//! Every message carries the newest incarnation that its sender knows for each seat. Whoever learns
+//! of a newer one refuses the older from then on, and voids what it had said.
+//!
+//! A run in service that hears of a higher incarnation in its own seat has a *rival*. That may be its
+//! successor, but also a copy that knocked once and died. The host's own group decides which:
+//! - A successor has been noted by enough replicas to overlap every majority. So the run stops when
+//!   that many refuse it, or when one that does has reached a later term.
+//! - If a majority still follows it, it outbids the rival and passes the gate again. A live rival may
+//!   get through in between, but can do nothing without winning a term, and the gate shows that term.
+//!   So the run stops if the term has changed, and also if it is outbid in turn.
+
+use amalgam_wire::replica::{Body, Outdated};
+use rand::Rng;
+
+use super::{Gate, Group, post::Word};
+use crate::{
+    Fatal, Time,
+    replica::{
+        Seat, Turn,
+        consensus::{NUMBER_MAX, Role},
+    },
+};
+
+/// An incarnation is a count of milliseconds and this many random bits, which tell apart two runs
+/// that started from the same disk.
+const RANDOM_BITS: u32 = 20;
+
+/// A later clock counts as this one, in the year 2109, so that there is always a higher incarnation.
+const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
+
+/// Another copy of this host, with a higher incarnation in this group.
+pub struct Rival {
+    incarnation: u64,
+    heard_at: Time,
+    known_to: Vec<Seat>,
+}
+
+impl Group {
+    /// Learns the incarnations that a message carries, and says whether to read on.
+    pub(super) fn admit(
+        &mut self,
+        from: Seat,
+        term: u64,
+        told: &[u64],
+        body: &Body,
+        turn: &mut Turn,
+    ) -> bool {
+        self.incarnate_once(turn);
+        let is_answerable = !matches!(body, Body::Outdated(_));
+        if told[from] < self.store.promises.incarnations[from] {
+            turn.out.count("stale_incarnations_refused");
+            if is_answerable {
+                self.send(from, Outdated {}, turn);
+            }
+            return false;
+        }
+        self.learn(told, turn);
+        let own = self.store.promises.incarnations[self.seat];
+        if told[self.seat] > own {
+            match self.established_incarnation() {
+                Some(_) => self.note_rival(from, term, told[self.seat], turn),
+                None => self.incarnate_above(told[self.seat], Gate::first(self.seats()), turn),
+            }
+            return false;
+        }
+        if told[self.seat] < own && is_answerable && !matches!(body, Body::Knock(_)) {
+            self.send(from, Outdated {}, turn);
+            return false;
+        }
+        // Such an answer counts only if it was made after every start that is known here.
+        let is_unproven = match body {
+            Body::Holding(holding) => holding.may_be_old(),
+            _ => matches!(body, Body::Rebuilding(_)),
+        };
+        !is_unproven || told == self.store.promises.incarnations
+    }
+
+    pub fn rival_heard_at(&self) -> Option<Time> {
+        self.rival.as_ref().map(|rival| rival.heard_at)
+    }
+
+    /// Goes back to the gate, with an incarnation above its rival's, if it has one.
+    pub fn outbid_rival(&mut self, turn: &mut Turn) {
+        let Some(rival) = self.rival.take() else { return };
+        let (group, term) = (self.store.group, self.node.term());
+        tracing::warn!(group, "another copy of this host has knocked, but has not replaced it");
+        turn.out.count("rivals_outbid");
+        self.outbid_in = self.is_own().then_some(term);
+        self.is_current = false;
+        self.node.stand_down(term);
+        self.incarnate_above(rival.incarnation, Gate::again(self.seats()), turn);
+        self.settle(turn);
+    }
+
+    /// Stops a ward that has outbid a rival too late, and says whether it did.
+    pub(super) fn stop_if_succeeded(&mut self, turn: &mut Turn) -> bool {
+        let is_succeeded = self.outbid_in.is_some_and(|term| term < self.node.term());
+        if is_succeeded {
+            self.stop_as_replaced(turn);
+        }
+        is_succeeded
+    }
+
+    pub(super) fn incarnate_once(&mut self, turn: &mut Turn) {
+        if self.gate.as_ref().is_some_and(Gate::needs_incarnation) {
+            let known = self.store.promises.incarnations[self.seat];
+            self.incarnate_above(known, Gate::first(self.seats()), turn);
+        }
+    }
+
+    fn is_own(&self) -> bool {
+        self.store.group == self.store.promises.host
+    }
+
+    fn note_rival(&mut self, from: Seat, term: u64, incarnation: u64, turn: &mut Turn) {
+        let rival =
+            self.rival.get_or_insert(Rival { incarnation, heard_at: turn.now, known_to: vec![] });
+        rival.incarnation = rival.incarnation.max(incarnation);
+        if !rival.known_to.contains(&from) {
+            rival.known_to.push(from);
+        }
+        let is_replaced = rival.known_to.len() >= self.answers_needed()
+            || term > self.node.term()
+            || self.gate.is_some();
+        if self.is_own() && is_replaced {
+            self.stop_as_replaced(turn);
+        }
+    }
+
+    /// The next start can outbid a forgotten run, if it finds this replica on the disk.
+    fn stop_as_replaced(&mut self, turn: &mut Turn) {
+        let frame = self.post.promises_frame.filter(|_| self.gate.is_some());
+        self.post.hold(frame, Word::Stop(Fatal::Replaced), turn);
+    }
+
+    /// The clock only saves a round trip: an incarnation that is too low is refused, and raised.
+    fn incarnate_above(&mut self, known: u64, gate: Gate, turn: &mut Turn) {
+        let count = ((known >> RANDOM_BITS) + 1).max(CLOCK_MS_MAX.min(turn.now.0 / 1000));
+        let incarnation = count << RANDOM_BITS | turn.rng.random_range(0..1 << RANDOM_BITS);
+        self.store.promises.incarnations[self.seat] = incarnation;
+        self.write_promises(turn);
+        (self.gate, self.pull) = (Some(gate), None);
+    }
+
+    fn learn(&mut self, told: &[u64], turn: &mut Turn) {
+        let mut has_learnt = false;
+        for seat in self.others() {
+            if told[seat] > self.store.promises.incarnations[seat] {
+                self.store.promises.incarnations[seat] = told[seat];
+                self.forget(seat, turn.now);
+                has_learnt = true;
+            }
+        }
+        if has_learnt {
+            self.write_promises(turn);
+        }
+    }
+
+    /// Voids all that an earlier incarnation in this seat has said.
+    fn forget(&mut self, seat: Seat, now: Time) {
+        if let Some(gate) = &mut self.gate {
+            gate.note_restart(seat, now);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.forget(seat);
+            self.node.forget(seat);
+        }
+        if self.node.role() == Role::Candidate {
+            self.node.stand_down(self.node.term());
+        }
+        self.pull.take_if(|pull| pull.holder == seat);
+        self.kept_copies[seat] = None;
+    }
+}
