@@ -77,6 +77,9 @@
 | With 21 transactions that each waited for the same 1,024 locks, listing a sweep's leads stopped the daemon for over 30 s | `a_store_outlasts_a_crowd_of_waiters`, on two busy cores | each transaction is followed once |
 
 ## Open
+**A flooded host can be taken for silent.** The audit's `one_client_floods` loses nothing, but breaks `no_false_alarm` on a very busy machine, and has not
+been run on an idle one. See [push-back.md](push-back.md#what-a-ping-waits-behind).
+
 **Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of
 thousands of readers that hold awaited locks, or several flooded servers of one user, can pass the limit. The loss is then reported. See [push-back.md](push-back.md#every-limit).
 

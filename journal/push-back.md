@@ -40,6 +40,15 @@ is one connection's share, and small calls get the rest. That is no defence agai
 | `log_mib` | the server, which keeps all that was committed | unchanged: it is what the operator gave that server |
 | a host's transactions, calls and connections | the newcomer, which holds nothing and may try again | unchanged |
 
+## What a ping waits behind
+At first pings passed only what the daemon itself held. But in the audit's `one_client_floods` a link's kernels held up to 7.4 MB unread and 3.1 MB unsent, and
+the flooded host was taken for silent. Smaller socket buffers would also slow a replica that catches up from far away. So calls and all else that can wait have a
+window of two large calls, with a receipt for every 256 KiB. The kernels then held at most 1.8 and 1.1 MB. The price is that a link carries 1 to 2 MiB of calls in a round trip.
+
+That scenario broke seven rules before these changes, with 81 lost commits. It now breaks only `no_false_alarm`, but we have run it only with unoptimised
+daemons on 32 cores under a load of 38 to 99, where the audit is known to report false failures. Seeds 1 to 3 had 67, 170 and 88 such aborts without the window,
+and 19, 269 and 50 with one of 1.5 MiB, so those runs do not show that it helps. The scenario has yet to be run on an idle machine.
+
 ## Long fields
 `Request::bound` lists every request, so a new one cannot be forgotten, and both the core and the Rust SDK call it. Names and payloads are refused.
 Text for people is cut short. That is not enough, since a report repeats short fields without end, and an abort is copied to every outstanding call. So

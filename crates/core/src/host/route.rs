@@ -184,8 +184,8 @@ impl Host {
 
             Message::Ping(_) => cx.send(from, Pong {}),
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
-            // The daemon spreads the map itself.
-            Message::Pong(_) | Message::Fleet(_) => {}
+            // The daemon spreads the map and paces its links itself.
+            Message::Pong(_) | Message::Fleet(_) | Message::Receipt(_) => {}
             Message::Replica(message) => {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }

@@ -42,6 +42,10 @@ impl Links {
                 Stage::Spare(_) => return Ok(()),
                 Stage::Linked(host) => match connection.take_frame()? {
                     Some(Message::Fleet(gossip)) => self.on_gossip(id, host, gossip)?,
+                    Some(Message::Receipt(receipt)) => {
+                        self.peers[host as usize].queued.handle_receipt(receipt);
+                        self.addressed.push(host);
+                    }
                     // Until gossip has brought its admission, it has nothing else to say.
                     Some(_) if host as usize >= self.cluster.hosts.len() => {}
                     Some(message) => turn.inputs.push(Input::Message(host, message)),

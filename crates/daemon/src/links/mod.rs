@@ -90,7 +90,7 @@ pub(crate) struct Links {
     /// Those whose dials have timed out.
     unreached: BTreeSet<HostId>,
     acks: Acks,
-    /// Those with new messages in this turn, or with a slice that is due.
+    /// Those with new messages in this turn.
     addressed: Vec<HostId>,
     /// Those with something to write in this turn.
     due: Vec<ConnectionId>,
@@ -186,16 +186,12 @@ impl Links {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        if self.addressed.is_empty() { self.next_timer() } else { Some(Time(0)) }
-    }
-
-    fn next_timer(&self) -> Option<Time> {
         self.timers.first().map(|(due, _)| *due)
     }
 
     /// Fires timers, dials, and writes what this turn has gathered. Returns the number of writes.
     pub fn flush(&mut self, turn: &mut Turn) -> u64 {
-        while self.next_timer().is_some_and(|due| due <= turn.now)
+        while self.wake_at().is_some_and(|due| due <= turn.now)
             && let Some((_, timer)) = self.timers.pop_first()
         {
             self.fire(timer, turn);
@@ -217,7 +213,6 @@ impl Links {
                         let queued = &mut self.peers[host as usize].queued;
                         queued.note_unsent(connection.stream.unsent.len());
                         self.behind.extend((!queued.is_empty()).then_some(host));
-                        self.addressed.extend(queued.is_slice_due().then_some(host));
                     }
                 }
                 Err(error) => self.fail(id, &error, turn),
