@@ -75,6 +75,7 @@
 | A service's name of 2 MiB, a server's long reason or a report of many calls made a frame that the peer refused, which broke the link for everybody | an outside client, then `daemon/oversize.rs` | [fields are bounded where they enter](push-back.md#long-fields), and no such frame can be written |
 | A flood of calls held up the guardians' answers on the same link, so a healthy host had no majority and aborted calls as `failure` | `a_paused_store_keeps_its_data_…`, on two busy cores | pings and the replicas' messages go ahead (`links/queue.rs`) |
 | With 21 transactions that each waited for the same 1,024 locks, listing a sweep's leads stopped the daemon for over 30 s | `a_store_outlasts_a_crowd_of_waiters`, on two busy cores | each transaction is followed once |
+| A guardian that was behind, or empty, fetched every record before it voted. With its ward dead, a decision took 22 s after 1 GB | an independent check; now the simulator's straggler, `replicas::backfill` and `daemon/catching_up.rs` | [the ledger first, the records later](backfill.md) |
 
 ## Open
 **A flooded host can be taken for silent.** The audit's `one_client_floods` loses nothing, but breaks `no_false_alarm` on a very busy machine, and has not

@@ -1,5 +1,7 @@
 # The ledger, pulling and cleaning
 
+*A puller now takes the snapshot first, and [the records afterwards](backfill.md).*
+
 One disk holds four groups, each with 30 servers. Any of them may be dead for a week, a host may have 1 GB of state, and the
 log must stop growing all the same.
 

@@ -82,6 +82,8 @@ pub struct Weather {
     /// A few storms are as long and as busy as this many others, for the faults that need a past.
     pub rounds: u32,
     pub noise: Noise,
+    /// Slow fetches let the next fault find a replica that has a ledger, but not yet its records.
+    pub fetch_delay: Duration,
     /// The faults to draw from; none in a fair-weather run.
     pub kinds: Vec<Kind>,
     /// Between faults.
@@ -238,6 +240,7 @@ impl Weather {
             storm,
             rounds,
             noise,
+            fetch_delay: if dice.chance(250) { dice.span(ms(5), ms(500)) } else { Duration::ZERO },
             kinds,
             gap: storm / rounds / dice.spread(4, 60 + config.placement.hosts() / 4),
             spell_min: dice.pick(&[ms(1), ms(1), ms(64), ms(256)]),

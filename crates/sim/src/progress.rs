@@ -131,7 +131,7 @@ impl World {
             let daemon = self.machine_of(replica).daemon.as_ref();
             group.len() != 3
                 || group.iter().all(|&other| self.are_in_touch(replica, other) && is_sound(other))
-                || daemon.is_some_and(|daemon| daemon.host.replicas().is_caught_up())
+                || daemon.is_some_and(|daemon| daemon.host.replicas().has_passed_gates())
         };
         let near = group.iter().copied().filter(|&replica| self.are_in_touch(host, replica));
         let near = near.filter(may_vote).filter(|&it| !self.awaits_rebuilding(it, ward));

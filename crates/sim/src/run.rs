@@ -8,6 +8,7 @@
 //!    In a few others a group loses its majority for good, and takes the last resort. In some, one
 //!    host becomes an *outcast* while owners work, and nobody who does not need it may notice.
 //!    In some, two disks of one group are *restored* or emptied at once.
+//!    In others a *straggler* with much to copy is needed for a majority, and decisions are owed in time.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
 
@@ -37,6 +38,7 @@ const LAST_RESORTS: Permille = 150;
 const OUTCASTS: Permille = 200;
 const OUTCAST_SPELLS: u32 = 2;
 const RESTORES: Permille = 150;
+const STRAGGLERS: Permille = 150;
 const MIRAGES: Permille = 400;
 const CROWD: u32 = 32;
 /// No workload uses it.
@@ -95,6 +97,10 @@ impl World {
         self.begin_siege(end);
         self.run_until(self.work_until);
         self.disarm();
+        self.judge_until(end);
+    }
+
+    fn judge_until(&mut self, end: Time) {
         while self.now() < end && self.truth.violation().is_none() {
             self.judge_timeliness();
             self.run_until(end.min(self.now() + LOOK_INTERVAL));
@@ -125,6 +131,9 @@ impl World {
             let has_four = !self.mix.weather.changes_fleet && self.members(0).len() >= 4;
             if has_four && self.dice.chance(RESTORES) {
                 self.restore();
+            }
+            if !self.mix.weather.changes_fleet && self.dice.chance(STRAGGLERS) {
+                self.straggler();
             }
         }
 
@@ -200,6 +209,40 @@ impl World {
         self.announce("restore");
         self.truth.healthy_since = None;
         self.stage_restore();
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        self.run_until(self.now() + GRUDGE);
+        self.truth.healthy_since = Some(self.now());
+    }
+
+    /// One replica of four is away while its ward works, and may lose its disk. It returns just as
+    /// another fails, and the records that it lacks take longer to copy than a decision may.
+    fn straggler(&mut self) {
+        let ward = self.dice.below(self.mix.workload.hosts_called);
+        let [_, _, _, guardian] = self.members(ward)[..] else { return };
+        self.announce("straggler");
+        self.truth.healthy_since = None;
+        self.mix.workload.rest = self.dice.span(ms(2), ms(20));
+        self.work_until = Time(u64::MAX);
+        let [ward, guardian] = [ward, guardian].map(|host| self.current[host as usize]);
+        (0..3).for_each(|_| self.add_process(ward, Role::Owner));
+
+        let (straggler, victim) =
+            if self.dice.chance(750) { (guardian, ward) } else { (ward, guardian) };
+        let returns_at = self.now() + self.dice.span(ms(50), ms(400));
+        if straggler == guardian {
+            self.crash(straggler, returns_at);
+        }
+        self.run_until(returns_at);
+        let end = self.now() + SIEGE;
+        (self.work_until, self.nemesis.struck_at) = (self.now(), self.now());
+        self.network.fetch_delay = SIEGE;
+        self.crash(victim, end);
+        if straggler == ward || self.dice.chance(500) {
+            self.wipe(straggler);
+        }
+        self.judge_until(end);
+
+        (self.network.fetch_delay, self.nemesis.struck_at) = (Duration::ZERO, self.now());
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         self.run_until(self.now() + GRUDGE);
         self.truth.healthy_since = Some(self.now());

@@ -53,6 +53,7 @@ impl Group {
                 Some(replica) if replica.epoch < best.epoch => {
                     Some("has missed a change of members")
                 }
+                Some(replica) if replica.backfilling() => Some("is still fetching records"),
                 Some(replica) if !replica.caught_up => Some("is at the gate"),
                 _ if follower.is_some_and(|it| it.silent) => Some("does not answer its leader"),
                 _ => None,

@@ -207,7 +207,7 @@ impl<'a> Host<'a> {
         let doubt = text::time(summary.longest_doubt_ms);
         let notes = [
             (!summary.open, summary.standing.clone()),
-            (!summary.caught_up, format!("at the gate of the groups of {}", text::hosts(gated))),
+            (!summary.caught_up, format!("catching up in the groups of {}", text::hosts(gated))),
             (summary.longest_doubt_ms >= DOUBT_SHOWN_MS, format!("in doubt for {doubt}")),
             (!silent.is_empty(), format!("no answer from {}", text::hosts(silent))),
             (summary.disk_full, "its disk is full".into()),

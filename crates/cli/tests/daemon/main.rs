@@ -3,6 +3,7 @@
 mod access;
 mod bad_disks;
 mod bad_input;
+mod catching_up;
 mod commands;
 mod faults;
 mod fixture;

@@ -20,6 +20,8 @@ impl Ledger {
             bytes: stream.bytes,
             kept_bytes: stream.kept_bytes,
             aborted: stream.aborted.iter().copied().collect(),
+            term_ends: stream.terms.keys().copied().collect(),
+            terms: stream.terms.values().copied().collect(),
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
@@ -43,11 +45,10 @@ impl Ledger {
     pub fn decode(bytes: Bytes) -> Option<Self> {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
-            let StreamImage { server, tail, next, bytes, kept_bytes, aborted } = stream;
-            (
-                server,
-                Stream { tail, next, bytes, kept_bytes, aborted: aborted.into_iter().collect() },
-            )
+            let StreamImage { server, tail, next, bytes, kept_bytes, .. } = stream;
+            let aborted = stream.aborted.into_iter().collect();
+            let terms = stream.term_ends.into_iter().zip(stream.terms).collect();
+            (server, Stream { tail, next, bytes, kept_bytes, aborted, terms })
         });
         let open = image
             .open

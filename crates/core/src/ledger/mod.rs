@@ -29,6 +29,8 @@ pub struct Stream {
     pub kept_bytes: u64,
     /// Those whose transactions aborted.
     pub aborted: BTreeSet<Lsn>,
+    /// Each term in which some of them were logged, by the last of those.
+    pub terms: BTreeMap<Lsn, u64>,
 }
 
 /// A transaction that has records here and no fate yet.
@@ -85,6 +87,21 @@ impl Ledger {
         self.streams.get(server)
     }
 
+    /// Whether this record, found in an entry of `term`, is one that a server still needs. A record
+    /// that was never committed may have had the same name, but not in the same term.
+    pub fn names(&self, data: &Data, term: u64) -> bool {
+        let stream = self.stream(&data.server).filter(|stream| stream.tail <= data.lsn);
+        let logged_in = stream.and_then(|stream| stream.terms.range(data.lsn..).next());
+        logged_in.is_some_and(|(_, &logged_in)| logged_in == term)
+    }
+
+    /// Takes back a server's records from `first` on. Only the last resort does that.
+    pub fn abort_from(&mut self, server: &str, first: Lsn) {
+        if let Some(stream) = self.streams.get_mut(server) {
+            stream.aborted.extend(first..stream.next);
+        }
+    }
+
     /// The term of the last entry.
     pub fn term(&self) -> u64 {
         self.term
@@ -116,6 +133,10 @@ impl Ledger {
             None => self.streams.entry(data.server.clone()).or_default(),
         };
         stream.next = data.lsn.saturating_add(1);
+        if let Some(last) = stream.terms.last_entry().filter(|last| *last.get() == self.term) {
+            last.remove();
+        }
+        stream.terms.insert(data.lsn, self.term);
         stream.bytes = stream.bytes.saturating_add(data.data.len() as u64);
         if data.void {
             stream.aborted.insert(data.lsn);
@@ -131,6 +152,7 @@ impl Ledger {
         stream.bytes = tail.kept_bytes;
         stream.kept_bytes = tail.kept_bytes;
         stream.aborted = stream.aborted.split_off(&tail.lsn);
+        stream.terms = stream.terms.split_off(&tail.lsn);
     }
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.

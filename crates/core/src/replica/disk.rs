@@ -196,14 +196,17 @@ impl Reading {
 fn records_in(frame: Bytes) -> Option<Vec<Data>> {
     match Frame::decode(frame).ok()?.content? {
         Content::Copies(copies) => Some(copies.records),
-        Content::Entry(numbered) => {
-            let records = Batch::decode(numbered.entry.batch).ok()?.records.into_iter();
-            let data = records.filter_map(|frame| match frame.record {
-                Some(Record::Data(data)) => Some(data),
-                _ => None,
-            });
-            Some(data.collect())
-        }
+        Content::Entry(numbered) => data_in(numbered.entry.batch),
         _ => None,
     }
+}
+
+/// The servers' records in an entry's batch.
+pub fn data_in(batch: Bytes) -> Option<Vec<Data>> {
+    let records = Batch::decode(batch).ok()?.records.into_iter();
+    let data = records.filter_map(|frame| match frame.record {
+        Some(Record::Data(data)) => Some(data),
+        _ => None,
+    });
+    Some(data.collect())
 }

@@ -10,7 +10,7 @@ pub struct Ticket(pub u64);
 #[derive(Debug)]
 pub enum Event {
     /// This host leads its own group in this term, and its ledger holds all that earlier terms
-    /// committed. Records that it wrote in this run and Raft dropped are on their way again.
+    /// committed, and its disk their records. Records that it wrote in this run and Raft dropped are on their way again.
     Opened(u64),
     /// This host no longer leads its own group. It keeps trying to.
     Deposed,
@@ -35,6 +35,8 @@ pub enum Standing {
     AtGate,
     /// It waits at the gate, having found its disk empty or damaged.
     Rebuilding,
+    /// It has passed the gate and helps to decide, but lacks some of its servers' records.
+    Backfilling,
     /// It has passed the gate, but does not lead yet, or no longer.
     Campaigning,
     /// It leads, as far as it knows, but a majority has stopped answering.
@@ -47,6 +49,7 @@ impl std::fmt::Display for Standing {
             Self::Open => "open",
             Self::AtGate => "starting: waiting to hear from its guardians",
             Self::Rebuilding => "rebuilding its log from its guardians",
+            Self::Backfilling => "fetching its servers' records from its guardians",
             Self::Campaigning => "waiting for a majority of its replicas to elect it",
             Self::NoMajority => "waiting: a majority of its replicas does not answer",
         })

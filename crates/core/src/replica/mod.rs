@@ -34,9 +34,10 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use self::{
     cleaner::Cleaner,
-    disk::{Done, Reader},
+    disk::{Disk, Done, Reader},
     group::Group,
     turn::{Shared, Turn},
+    ward::Read,
     writer::Writer,
 };
 pub use self::{
@@ -70,6 +71,8 @@ const LINGER: Duration = Duration::from_millis(750);
 pub struct Replicas {
     groups: Vec<Group>,
     writer: Writer,
+    /// The host's reads that have run into a gap.
+    stalled_reads: Vec<Read>,
     cleaner: Cleaner,
     shared: Shared,
     /// After a start, the groups whose rosters may be ahead of the replicas on the disk.
@@ -105,6 +108,7 @@ impl Replicas {
         Ok(Self {
             groups: stores.into_iter().map(|store| Group::new(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
+            stalled_reads: Vec::new(),
             cleaner: Cleaner::default(),
             refounded: Vec::new(),
             unchecked: directory
@@ -148,16 +152,24 @@ impl Replicas {
     pub fn incarnation_of(&self, ward: HostId, epoch: u64) -> Option<u64> {
         let group = self.groups[OWN + 1..].iter().find(|group| group.store.group == ward)?;
         let is_guardian = group.roster().epoch == epoch && !group.is_apprentice();
-        (is_guardian && group.is_caught_up(&self.shared.disk))
+        (is_guardian && group.has_passed_gate(&self.shared.disk))
             .then(|| group.store.promises.incarnations[WARD])
     }
 
-    /// Every replica here has passed its gate, and what it copied is durable. Until then this disk
-    /// may be the one bad disk that each of its groups survives.
+    /// Every replica here votes and acknowledges.
+    pub fn has_passed_gates(&self) -> bool {
+        self.is_every_member(Group::has_passed_gate)
+    }
+
+    /// Every replica here has passed its gate, and has all its records on the disk. Until then this
+    /// disk may be the one bad disk that each of its groups survives.
     pub fn is_caught_up(&self) -> bool {
-        let is_good =
-            |group: &Group| group.is_apprentice() || group.is_caught_up(&self.shared.disk);
-        self.unchecked.is_empty() && self.groups.iter().all(is_good)
+        self.is_every_member(Group::is_caught_up)
+    }
+
+    fn is_every_member(&self, is_good: fn(&Group, &Disk) -> bool) -> bool {
+        let mut members = self.groups.iter().filter(|group| !group.is_apprentice());
+        self.unchecked.is_empty() && members.all(|group| is_good(group, &self.shared.disk))
     }
 
     /// The disk has refused more room.
@@ -206,6 +218,7 @@ impl Replicas {
         self.drain_disk(now, out);
         self.dismiss_apprentices(now, out);
         self.outbid_rivals(now, out);
+        std::mem::take(&mut self.stalled_reads).into_iter().for_each(|read| self.start_read(read));
         let turn = &mut self.shared.turn(now, out);
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));

@@ -21,6 +21,8 @@ pub struct Report {
     pub is_apprentice: bool,
     /// It has passed the gate, and its disk is as good as any.
     pub caught_up: bool,
+    /// Its ledger names records that it has yet to fetch.
+    pub lacks_records: bool,
     /// Where its log ends.
     pub last: Position,
     /// It leads, and has committed in its term.
@@ -37,6 +39,7 @@ impl Replicas {
             standing: group.standing(),
             is_apprentice: group.is_apprentice(),
             caught_up: group.is_caught_up(&self.shared.disk),
+            lacks_records: group.store.lacks_records(),
             last: group.last(),
             leads: group.open_term().is_some(),
             moving: group.moving().map(|it| (group.roster().members[it.seat], it.newcomer)),
@@ -96,6 +99,7 @@ impl Replicas {
             return Err("this host leads the group, and has not found its majority gone yet".into());
         }
         let was_rebuilding = group.standing() == Standing::Rebuilding;
+        let incomplete = Vec::from_iter(group.store.incomplete_servers().into_keys()).join(", ");
         let roster = group.refound(draft.members, &mut self.shared.turn(now, out));
         let Position { term, index } = roster.after;
         let mut loss = format!(
@@ -105,6 +109,13 @@ impl Replicas {
         );
         if was_rebuilding {
             let _ = write!(loss, " This replica was being rebuilt, so that may be nearly all.");
+        }
+        if !incomplete.is_empty() {
+            let _ = write!(
+                loss,
+                " It was still fetching the records of these servers, which keep only those before \
+                 their first gap, and so may have lost all: {incomplete}."
+            );
         }
         tracing::error!("a group is founded anew, with members {:?}. {loss}", roster.members);
         out.count("refoundings");

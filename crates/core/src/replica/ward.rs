@@ -6,6 +6,13 @@ use amalgam_wire::{Lsn, record::Record, replica::Audience};
 use super::{Event, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
 use crate::Time;
 
+pub(super) struct Read {
+    token: u64,
+    server: String,
+    from: Lsn,
+    limit: usize,
+}
+
 impl Replicas {
     /// Appends to this host's log, any time after the first [`Event::Opened`]. Records keep their
     /// order, and none is lost or doubled while this run lasts. An unforced one leaves with the
@@ -44,10 +51,20 @@ impl Replicas {
     /// Reads some of a server's records in this host's ledger, starting at `from`: at least one if
     /// there is one, at most `limit`, and about a megabyte at most.
     pub fn read(&mut self, token: u64, server: &str, from: Lsn, limit: usize) {
+        self.start_read(Read { token, server: server.into(), from, limit: limit.max(1) });
+    }
+
+    /// A ward that was deposed may have gaps while its servers run on. They must not take one for
+    /// the end of their records.
+    pub(super) fn start_read(&mut self, read: Read) {
+        let Read { token, ref server, from, limit } = read;
         let store = &self.groups[OWN].store;
-        let records = store.index.run(server, store.extent(server, from)).take(limit.max(1));
-        if self.shared.disk.read(Reader::Caller { token }, server, records).is_none() {
+        let lsns = store.extent(server, from);
+        let records = store.index.run(server, lsns.clone()).take(limit);
+        if lsns.is_empty() {
             self.shared.events.push_back(Event::Read(token, Vec::new()));
+        } else if self.shared.disk.read(Reader::Caller { token }, server, records).is_none() {
+            self.stalled_reads.push(read);
         }
     }
 
@@ -65,7 +82,7 @@ impl Replicas {
     /// The epoch of this host's group, unless it may have ended.
     pub fn steady_epoch(&self) -> Option<u64> {
         let own = &self.groups[OWN];
-        own.is_caught_up(&self.shared.disk).then_some(own.roster().epoch)
+        own.has_passed_gate(&self.shared.disk).then_some(own.roster().epoch)
     }
 
     /// Whether this host can commit.

@@ -1,9 +1,9 @@
 //! The ward's side of its own log: it gathers records into batches, keeps each batch until it is in
 //! the ledger, and tells when forces and confirmations are done.
 //!
-//! Batches are proposed only while the ward is *open*: it leads, and has applied an entry of its
-//! own term. By then the fate of every earlier entry is settled, so the last batch in the ledger
-//! says exactly which ones Raft dropped.
+//! Batches are proposed only while the ward is *open*: it leads, lacks no record, and has applied
+//! an entry of its own term. By then the fate of every earlier entry is settled, so the last batch in
+//! the ledger says exactly which ones Raft dropped.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -152,10 +152,11 @@ impl Writer {
         } else if self.inherited.is_some_and(|inherited| inherited != last_batch) {
             return turn.out.push(Output::Stop(Fatal::Replaced));
         }
-        if self.open != group.open_term() {
+        let open_term = group.open_term().filter(|_| !group.store.lacks_records());
+        if self.open != open_term {
             self.close(turn);
         }
-        let Some(term) = group.open_term() else { return };
+        let Some(term) = open_term else { return };
         if self.open.replace(term).is_none() {
             if self.inherited.is_none() {
                 self.inherited = Some(last_batch);

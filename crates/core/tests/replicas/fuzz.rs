@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     panic,
+    time::Duration,
 };
 
 use amalgam_core::{
@@ -25,10 +26,10 @@ const RARE_PATHS: [&str; 12] = [
     "appends_shed",
     "batches_proposed_again",
     "cleanings",
+    "fetches_in_vain",
     "gate_copies",
     "pulls",
     "pulls_abandoned",
-    "pulls_overtaken",
     "rebuilds",
     "records_moved",
     "snapshots_installed",
@@ -57,6 +58,10 @@ struct Fuzzer {
 
 impl Fuzzer {
     fn run(seed: u64, spoiling: Spoiling) -> World {
+        Self::run_with(seed, spoiling, Duration::ZERO)
+    }
+
+    fn run_with(seed: u64, spoiling: Spoiling, fetch_delay: Duration) -> World {
         let shapes = [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)];
         let (hosts, replicas) = match spoiling {
             Spoiling::OneAtATime => shapes[seed as usize % shapes.len()],
@@ -71,6 +76,7 @@ impl Fuzzer {
             flips_bits: seed % 5 < 2,
             idler: hosts,
         };
+        fuzzer.world.fetch_delay = fetch_delay;
         let fault_rate = [0.003, 0.02, 0.1][seed as usize % 3];
         for _ in 0..STEPS {
             fuzzer.work();
@@ -171,7 +177,8 @@ impl Fuzzer {
             1 if self.flips_bits => storage.flip_random_bit(world.rng.random()),
             _ => {}
         }
-        let is_past_gate = world.processes.get(&run).is_some_and(|old| old.replicas.is_caught_up());
+        let is_past_gate =
+            world.processes.get(&run).is_some_and(|old| old.replicas.has_passed_gates());
         if is_past_gate && world.rng.random_bool(0.4) {
             let duration = ms(1 << world.rng.random_range(0..11));
             world.pause(run, duration);
@@ -189,7 +196,9 @@ impl Fuzzer {
         let mut storage = process.storage.clone();
         storage.power_loss(world.rng.random());
         let replicas = Replicas::recover(&world.config(process.host), &mut storage, world.now, 0);
-        assert_eq!(replicas.unwrap().standing(), Standing::AtGate);
+        let replicas = replicas.unwrap();
+        assert_eq!(replicas.standing(), Standing::AtGate);
+        assert!(replicas.reports().iter().all(|report| !report.lacks_records));
     }
 
     fn kill_old_copies(&mut self) {
@@ -212,12 +221,13 @@ impl Fuzzer {
         self.kill_old_copies();
         let world = &mut self.world;
         let hosts = 0..world.placement.hosts();
-        world.weather = Weather::default();
+        (world.weather, world.fetch_delay) = Default::default();
         hosts.clone().for_each(|host| world.start(host));
         world.pass(ms(5000));
         for host in hosts.clone() {
             let Process { replicas, ward, .. } = world.process(host);
             assert_eq!(replicas.standing(), Standing::Open, "host {host}");
+            assert!(replicas.is_caught_up(), "host {host}");
             assert!(!ward.is_waiting() && replicas.backlog_bytes() == 0, "host {host}");
             world.turn(world.runs[host as usize], |process, _| {
                 process.ward.audit(&mut process.replicas);
@@ -261,6 +271,17 @@ fn four_replicas_survive_two_wiped_disks() {
     let fails =
         |&seed: &u64| panic::catch_unwind(|| Fuzzer::run(seed, Spoiling::TwoWipedAtOnce)).is_err();
     assert_eq!(seeds().step_by(4).filter(fails).collect::<Vec<_>>(), []);
+}
+
+/// Replicas then have gaps for most of the run, and vote and acknowledge all the same.
+#[test]
+fn nothing_is_lost_when_records_are_fetched_slowly() {
+    let fails = |&seed: &u64| {
+        let spoiling = [Spoiling::OneAtATime, Spoiling::TwoWipedAtOnce][seed as usize / 8 % 2];
+        let fetch_delay = ms([20, 100, 400, 2000][seed as usize / 16 % 4]);
+        panic::catch_unwind(|| Fuzzer::run_with(seed, spoiling, fetch_delay)).is_err()
+    };
+    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), []);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The replica groups alone, on a network and disks in memory.
 
+mod backfill;
 mod fuzz;
 mod gate;
 mod scripted;

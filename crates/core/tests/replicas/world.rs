@@ -61,6 +61,8 @@ pub struct World {
     pub rng: SmallRng,
     pub placement: Placement,
     pub weather: Weather,
+    /// How much longer fetched records take than other messages, as if there were far more of them.
+    pub fetch_delay: Duration,
     pub processes: BTreeMap<Run, Process>,
     /// The current run of each host.
     pub runs: Vec<Run>,
@@ -87,6 +89,7 @@ impl World {
             rng: SmallRng::seed_from_u64(seed),
             placement,
             weather: Weather::default(),
+            fetch_delay: Duration::ZERO,
             processes: BTreeMap::new(),
             runs: vec![0; hosts as usize],
             shelf: BTreeMap::new(),
@@ -250,7 +253,9 @@ impl World {
         if self.weather.cuts.contains(&(from, to)) || self.rng.random_bool(self.weather.loss) {
             return;
         }
+        let bulk = if matches!(body, Body::Fetched(_)) { self.fetch_delay } else { Duration::ZERO };
         let at = self.now
+            + bulk
             + Duration::from_micros(250 + self.rng.random_range(0..=self.weather.jitter_us));
         let copies = self.processes.iter().filter(|(_, process)| process.host == to);
         let Some((&run, _)) = copies.choose(&mut self.rng) else {

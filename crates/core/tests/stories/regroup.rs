@@ -203,7 +203,7 @@ fn a_newcomer_that_lost_its_copy_vouches_for_nobody_in_any_later_epoch() {
     stage.swap_disk(6, before);
     stage.pass_ms(100);
     let roster = stage.host(6).replicas().roster(0).unwrap();
-    let body = Some(Invite { roster, last: Default::default() }.into());
+    let body = Some(Invite { roster, ..Default::default() }.into());
     let invite = GroupMessage { incarnations: vec![0; 4], body, ..GroupMessage::default() };
     stage.input(6, amalgam_core::Input::Message(0, invite.into()));
     assert!(stage.host(6).replicas().reports().iter().any(|it| it.is_apprentice));

@@ -69,7 +69,7 @@ impl World {
         self.swap_disk(id, disk, until);
     }
 
-    pub(super) fn wipe(&mut self, id: MachineId) {
+    pub fn wipe(&mut self, id: MachineId) {
         self.swap_disk(id, MemoryStorage::new(), self.now());
     }
 
@@ -145,7 +145,8 @@ impl World {
         let old = &self.machines[id];
         let host = old.host;
         let roles = old.processes.iter().map(|&it| self.processes[it].role.clone()).collect();
-        let is_past_gate = old.daemon.as_ref().is_some_and(|it| it.host.replicas().is_caught_up());
+        let is_past_gate =
+            old.daemon.as_ref().is_some_and(|it| it.host.replicas().has_passed_gates());
         let restarts = self.dice.chance(200);
         // Whichever copy is last at the gate becomes the newer one.
         if restarts || !is_past_gate {

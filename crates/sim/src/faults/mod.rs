@@ -122,6 +122,7 @@ impl World {
     pub fn begin_storm(&mut self, horizon: Time) {
         self.nemesis.horizon = horizon;
         self.network.noise = self.mix.weather.noise;
+        self.network.fetch_delay = self.mix.weather.fetch_delay;
         if !self.mix.weather.kinds.is_empty() {
             self.agenda.after(self.dice.about(self.mix.weather.gap), Event::Fault(Action::Draw));
         }
@@ -129,7 +130,7 @@ impl World {
 
     /// Ends the storm, and aims a few faults that stand until `horizon`.
     pub fn begin_siege(&mut self, horizon: Time) {
-        self.network.noise = Noise::default();
+        (self.network.noise, self.network.fetch_delay) = (Noise::default(), Duration::ZERO);
         self.disarm();
         self.retire_old_copies();
         (self.nemesis.horizon, self.nemesis.standing) = (horizon, true);

@@ -196,7 +196,11 @@ impl World {
         let (now, from) = (self.now(), self.machines[id].host);
         let machine = self.route(id, to);
         match self.network.carry(now, from, to, &mut self.dice) {
-            Passage::Arrives { at, repeated } => {
+            Passage::Arrives { mut at, repeated } => {
+                if let Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }) = message
+                {
+                    at = at + self.network.fetch_delay;
+                }
                 trace!(self, id, "sends h{to} {message:?}");
                 self.agenda.at(at, Event::Arrive { from: id, to: machine, message, repeated });
             }

@@ -53,6 +53,9 @@ pub struct Network {
     speeds: Speeds,
     pub noise: Noise,
     pub cuts: Vec<Cut>,
+    /// Records that one replica fetches from another take this much longer. That stands for servers
+    /// with far more state than a run has time to write.
+    pub fetch_delay: Duration,
     /// A link keeps its order, unless noise or a cut holds a message up.
     last_arrivals: FxHashMap<(HostId, HostId), Time>,
     /// What one turn sends to one host is one packet, and meets the tail once.
@@ -71,8 +74,8 @@ impl Cut {
 
 impl Network {
     pub fn new(speeds: Speeds) -> Self {
-        let (last_arrivals, last_packets) = Default::default();
-        Self { speeds, noise: Noise::default(), cuts: Vec::new(), last_arrivals, last_packets }
+        let (noise, cuts, fetch_delay, last_arrivals, last_packets) = Default::default();
+        Self { speeds, noise, cuts, fetch_delay, last_arrivals, last_packets }
     }
 
     /// Whether messages pass both ways.

@@ -33,7 +33,7 @@ pub fn decode(body: Body, term: u64, last_index: u64) -> Option<Message> {
             message.entries = entries.map(|(index, entry)| library_entry(index, entry)).collect();
             (message.index, message.log_term, message.commit) = (after.index, after.term, commit);
         }
-        Body::Appended(Appended { index, commit, hint }) if index <= last_index => {
+        Body::Appended(Appended { index, commit, hint, .. }) if index <= last_index => {
             message.msg_type = MessageType::MsgAppendResponse;
             (message.index, message.commit, message.reject) = (index, commit, hint.is_some());
             let hint = hint.unwrap_or_default();
@@ -69,7 +69,7 @@ pub fn encode(message: Message) -> Option<Body> {
         }
         MessageType::MsgAppendResponse => {
             let hint = reject.then_some(Position { index: message.reject_hint, ..position });
-            Appended { index, commit, hint }.into()
+            Appended { index, commit, hint, lacks_records: None }.into()
         }
         MessageType::MsgRequestPreVote => Canvass { trial: true, last: position }.into(),
         MessageType::MsgRequestVote => Canvass { trial: false, last: position }.into(),

@@ -288,6 +288,13 @@ impl Node {
             || self.raft.store().position(position.index) == Some(position)
     }
 
+    /// Notes that a position is committed, if this log has reached it.
+    pub fn commit_through(&mut self, position: Position) {
+        if self.has(position) {
+            self.raft.raft_log.commit_to(position.index);
+        }
+    }
+
     /// Replaces the whole log by one that ends at a committed position which it has not reached.
     pub fn restart_at(&mut self, base: Position) {
         let log = &mut self.raft.raft_log;

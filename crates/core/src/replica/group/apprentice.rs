@@ -33,14 +33,9 @@ impl Group {
 
     /// When its copy is dropped, unless it has been invited again or given a seat.
     pub fn dismissal_at(&self, grace: Duration) -> Option<Time> {
-        if !self.is_apprentice() {
-            None
-        } else if self.node.last().index > 0 {
-            Some(self.invited_at + grace + RESPITE)
-        } else {
-            // Its first pull was cut short, so no handover names it.
-            (self.store.index.live_bytes() > 0).then(|| self.invited_at + RESPITE)
-        }
+        // No handover names an apprentice that has gaps.
+        let wait = if self.store.lacks_records() { RESPITE } else { grace + RESPITE };
+        (self.is_apprentice() && self.node.last().index > 0).then(|| self.invited_at + wait)
     }
 
     pub(super) fn handle_as_apprentice(
@@ -56,9 +51,12 @@ impl Group {
         match body {
             Body::Invite(invite) => {
                 self.invited_at = turn.now;
+                // A tail among those entries may close a gap that nobody could fill any more.
+                invite.applied.inspect(|&applied| self.node.commit_through(applied));
                 if invite.last > self.node.last() {
                     self.start_pull(from, turn);
                 }
+                self.start_backfill(from, turn);
                 self.tell_ready(from, turn);
             }
             Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
@@ -71,7 +69,7 @@ impl Group {
     pub(super) fn tell_ready(&mut self, to: Seat, turn: &mut Turn) {
         // The message waits for the entries that this writes.
         self.settle(turn);
-        let last = self.pull.is_none().then(|| self.node.last());
+        let last = (self.pull.is_none() && !self.store.lacks_records()).then(|| self.node.last());
         self.send(to, Ready { ticket: self.store.promises.ticket, last }, turn);
     }
 }

@@ -1,4 +1,4 @@
-//! The other end of a pull. The holder promises nothing, and keeps no record for the puller's sake.
+//! The other end of a pull and of a backfill. The holder promises nothing, and keeps no record for the puller's sake.
 
 use std::time::Duration;
 

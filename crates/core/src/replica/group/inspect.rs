@@ -20,6 +20,7 @@ impl Group {
             last,
             caught_up: self.is_caught_up(disk),
             stall: self.stall(),
+            backfilling: Some(self.has_passed_gate(disk) && !self.is_caught_up(disk)),
             leads: self.leader.is_some(),
             followers: self.others().filter(|_| self.leader.is_some()).map(follower).collect(),
         }

@@ -37,6 +37,8 @@ pub struct Leader {
 struct Follower {
     /// The latest round that it has answered.
     round: u64,
+    /// The last entry that it has acknowledged while it lacked no record.
+    holds_through: u64,
     /// Set while it owes an acknowledgement or an answer.
     retry_at: Option<Time>,
     /// Set while it owes nothing, but has not been told everything.
@@ -116,6 +118,15 @@ impl Group {
         Progress { index: self.node.committed(), round: self.confirmed_round() }
     }
 
+    /// Whether a replica has the entries up to `index`, and all records that they left to be kept.
+    pub(super) fn holds_through(&self, seat: Seat, index: u64) -> bool {
+        match &self.leader {
+            Some(_) if seat == self.seat => !self.store.lacks_records(),
+            Some(leader) => leader.followers[seat].holds_through >= index,
+            None => false,
+        }
+    }
+
     /// It leads and waits for something, and too few followers answer.
     pub(super) fn has_lost_majority(&self) -> bool {
         let answering = self.others().filter(|&seat| !self.is_silent(seat));
@@ -171,6 +182,9 @@ impl Group {
         let Some(leader) = &mut self.leader else { return };
         let follower = &mut leader.followers[from];
         let matched_before = self.node.matched(from);
+        if appended.hint.is_none() && !appended.lacks_records() {
+            follower.holds_through = follower.holds_through.max(appended.index);
+        }
         self.node.receive(from, appended.into());
         follower.silences = 0;
         // Progress with entries puts off a retry, unless a poll may have been lost.

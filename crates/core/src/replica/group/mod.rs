@@ -9,9 +9,11 @@
 //! - [`thrift`]: asking only a majority promptly;
 //! - [`rush`]: sparing nothing when others wait for a transaction's locks;
 //! - [`pull`] and [`holder`]: copying a better log from another replica;
+//! - [`backfill`]: fetching afterwards the records that such a copy only names;
 //! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host.
 
 mod apprentice;
+mod backfill;
 mod election;
 mod gate;
 mod holder;
@@ -36,8 +38,8 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use self::{
-    election::Election, gate::Gate, holder::KeptCopy, incarnation::Rival, leader::Leader,
-    mover::Mover, post::Post, pull::Pull,
+    backfill::Backfill, election::Election, gate::Gate, holder::KeptCopy, incarnation::Rival,
+    leader::Leader, mover::Mover, post::Post, pull::Pull,
 };
 use super::{
     Event, Seat, Standing, Turn, WARD,
@@ -80,6 +82,9 @@ pub struct Group {
     pub forerunner_at: Option<Time>,
     pull: Option<Pull>,
     next_pull_at: Time,
+    backfill: Option<Backfill>,
+    /// The last frame that it had written when it last came to lack no record.
+    filled_with: Option<Location>,
     /// For each seat that is pulling from here.
     kept_copies: Vec<Option<KeptCopy>>,
     mover: Mover,
@@ -112,6 +117,8 @@ impl Group {
             forerunner_at: None,
             pull: None,
             next_pull_at: Time::default(),
+            backfill: None,
+            filled_with: store.written,
             kept_copies: (0..=members.len()).map(|_| None).collect(),
             mover: Mover::default(),
             invited_at: now,
@@ -138,8 +145,14 @@ impl Group {
     }
 
     /// Not while it holds a handover: a later epoch may have begun, and this disk have forgotten it.
-    pub fn is_caught_up(&self, disk: &Disk) -> bool {
+    pub fn has_passed_gate(&self, disk: &Disk) -> bool {
         self.gate.is_none() && !self.store.has_handover() && disk.is_durable(self.passed_with)
+    }
+
+    /// Its disk is as good as any.
+    pub fn is_caught_up(&self, disk: &Disk) -> bool {
+        let is_filled = !self.store.lacks_records() && self.backfill.is_none();
+        self.has_passed_gate(disk) && is_filled && disk.is_durable(self.filled_with)
     }
 
     pub fn standing(&self) -> Standing {
@@ -149,6 +162,8 @@ impl Group {
             Standing::AtGate
         } else if self.has_lost_majority() {
             Standing::NoMajority
+        } else if self.store.lacks_records() {
+            Standing::Backfilling
         } else if self.open_term().is_some() {
             Standing::Open
         } else {
@@ -191,6 +206,7 @@ impl Group {
 
     /// Fires timers.
     pub fn flush(&mut self, turn: &mut Turn) {
+        self.tick_backfill(turn);
         if self.is_apprentice() {
             return self.tick_pull(turn);
         }
@@ -206,7 +222,8 @@ impl Group {
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
         let timers = [
             self.gate.as_ref().and_then(Gate::wake_at),
-            self.pull.as_ref().and_then(|pull| pull.wake_at(disk)),
+            self.pull.as_ref().map(Pull::wake_at),
+            self.backfill.as_ref().and_then(|backfill| backfill.wake_at(disk)),
             self.election_wake_at(),
             self.leader.as_ref().and_then(Leader::wake_at),
             self.kept_copies.iter().flatten().map(KeptCopy::expires_at).min(),

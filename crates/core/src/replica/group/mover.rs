@@ -1,10 +1,10 @@
 //! Giving a seat to another host, one at a time, by whoever leads.
 //!
 //! The newcomer first copies the log as an [`apprentice`](super::apprentice). When it is nearly
-//! level, the leader holds back new entries for a moment. Once the newcomer has every entry and all
-//! are committed, the leader proposes a *handover*: the next roster, and the last entry of this
-//! epoch that can ever be applied. Then a majority of the new members holds the whole log, and the
-//! leaver may drop its own.
+//! level, the leader holds back new entries for a moment. Once the newcomer and a majority have every
+//! entry and every record, the leader proposes a *handover*: the next roster, and the last entry of
+//! this epoch that can ever be applied. Then a majority of the new members holds the whole log, and
+//! the leaver may drop its own.
 //!
 //! Nobody would notice a dead guardian of an idle group, so the leader polls a few times in each
 //! period of grace.
@@ -134,9 +134,13 @@ impl Group {
     }
 
     pub(super) fn handle_ready(&mut self, ready: Ready, turn: &mut Turn) {
+        let is_held = self.is_held_by_majority();
         let Some(moving) = self.moving_mut() else { return };
         moving.unanswered = 0;
         let Some(last) = ready.last else { return };
+        if !is_held {
+            return self.ask_who_holds(turn);
+        }
         moving.ready = Some((ready.ticket, last));
         moving.pulls += 1;
         if moving.pulls == PULLS_BEFORE_HOLD {
@@ -190,6 +194,23 @@ impl Group {
         }
     }
 
+    /// A majority has committed all that is applied, but some of those may have had gaps.
+    fn is_held_by_majority(&self) -> bool {
+        let holds = |&seat: &Seat| self.holds_through(seat, self.store.applied.index);
+        (0..self.seats()).filter(holds).count() >= self.majority()
+    }
+
+    /// In an idle group, no further acknowledgement would say that a follower has filled its gaps.
+    fn ask_who_holds(&mut self, turn: &mut Turn) {
+        let last = self.node.last().index;
+        for seat in self.others() {
+            if self.node.matched(seat) == last && !self.holds_through(seat, last) {
+                self.node.locate(seat);
+            }
+        }
+        self.settle(turn);
+    }
+
     fn may_move(&self) -> bool {
         self.open_term().is_some()
             && self.moving().is_none()
@@ -220,11 +241,15 @@ impl Group {
 
     fn tick_move(&mut self, turn: &mut Turn) {
         let (now, last, applied) = (turn.now, self.node.last(), self.store.applied);
-        let Some(moving) = self.moving_mut() else { return };
-        if let Some((ticket, _)) = moving.ready.filter(|&(_, held)| held == last && last == applied)
+        if let Some((ticket, held)) = self.moving().and_then(|moving| moving.ready)
+            && held == last
+            && last == applied
+            && self.is_held_by_majority()
+            && turn.disk.is_durable(self.store.written)
         {
             return self.hand_over(ticket, turn);
         }
+        let Some(moving) = self.moving_mut() else { return };
         if moving.held_until.take_if(|until| *until <= now).is_some() {
             (moving.pulls, moving.invite_at) = (0, now + LOOK_SOON);
             turn.out.count("holds_expired");
@@ -237,7 +262,7 @@ impl Group {
             return self.abandon_move(turn);
         }
         (moving.unanswered, moving.invite_at) = (moving.unanswered + 1, now + INVITE_INTERVAL);
-        let invite = Invite { roster: self.roster().clone(), last };
+        let invite = Invite { roster: self.roster().clone(), last, applied: Some(applied) };
         self.send(self.seats(), invite, turn);
     }
 

@@ -62,7 +62,10 @@ impl Word {
 
 impl Group {
     pub(super) fn send(&mut self, to: Seat, body: impl Into<Body>, turn: &mut Turn) {
-        let body = body.into();
+        let mut body = body.into();
+        if let Body::Appended(appended) = &mut body {
+            appended.lacks_records = self.store.lacks_records().then_some(true);
+        }
         let frame = self.frame_promised_by(&body);
         let Some(to) = self.host_in(to) else { return };
         // Stamped now, so that an answer to one incarnation never passes for one to the next.

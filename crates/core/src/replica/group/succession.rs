@@ -82,6 +82,8 @@ impl Group {
             ..Promises::default()
         };
         self.begin_epoch(promises, None, turn);
+        // Only now, so that no crash leaves blanks in the old epoch.
+        self.store.give_up_gaps(turn.now, turn.disk);
         roster
     }
 

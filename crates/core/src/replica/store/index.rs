@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use amalgam_wire::{Lsn, record::Data};
 
-use crate::{ledger::Ledger, log::Location};
+use crate::log::Location;
 
 /// At least what a record takes on disk besides its data and its server's name.
 const OVERHEAD_BYTES: u64 = 48;
@@ -14,7 +14,7 @@ struct Slot {
     data_bytes: u32,
 }
 
-/// Every record that the ledger needs, and those of a later ledger that a pull has fetched.
+/// The records that the ledger needs, but for its [gaps](super::gaps).
 #[derive(Default)]
 pub struct Index {
     streams: BTreeMap<String, BTreeMap<Lsn, Slot>>,
@@ -71,22 +71,6 @@ impl Index {
 
     pub fn data_bytes(&self, server: &str, lsns: Range<Lsn>) -> u64 {
         self.slots(server, lsns).map(|(_, slot)| u64::from(slot.data_bytes)).sum()
-    }
-
-    /// The records that `ledger` needs and that are not here.
-    pub fn gaps(&self, ledger: &Ledger) -> Vec<(String, Range<Lsn>)> {
-        let mut gaps = Vec::new();
-        for (server, stream) in ledger.streams() {
-            let mut expected = stream.tail;
-            let present = self.find(server, stream.tail..stream.next).map(|(lsn, _)| lsn);
-            for lsn in present.chain([stream.next]) {
-                if expected < lsn {
-                    gaps.push((server.clone(), expected..lsn));
-                }
-                expected = lsn.saturating_add(1);
-            }
-        }
-        gaps
     }
 
     fn slots(&self, server: &str, lsns: Range<Lsn>) -> impl Iterator<Item = (&Lsn, &Slot)> {

@@ -3,13 +3,17 @@
 //! Every change is a frame, and recovery replays the frames through the same code. A crash leaves a
 //! prefix of them, and every prefix is a state that the replica could have been in.
 
+mod gaps;
 pub mod handover;
 mod index;
 mod recovery;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use amalgam_wire::{
     HostId, Lsn,
@@ -21,9 +25,12 @@ use amalgam_wire::{
 };
 use prost::Message;
 
-use self::index::Index;
 pub use self::recovery::{init, join, recover, replay};
-use super::{disk::Disk, parts::Whole};
+use self::{gaps::Gaps, index::Index};
+use super::{
+    disk::{Disk, data_in},
+    parts::Whole,
+};
 use crate::{Fatal, Time, ledger::Ledger, log::Location};
 
 /// At least what the frames of a replica's promises and snapshot take on disk besides those two.
@@ -40,6 +47,7 @@ pub struct Store {
     /// The last batch in the ledger.
     pub last_batch: BatchId,
     pub index: Index,
+    gaps: Gaps,
     /// The newest frame that a promise may rest on.
     pub written: Option<Location>,
     unapplied: VecDeque<(Entry, Location)>,
@@ -118,6 +126,47 @@ impl Store {
         self.ledger.stream(server).map_or(0..0, |stream| from.max(stream.tail)..stream.next)
     }
 
+    /// Whether the ledger names records that are not here.
+    pub fn lacks_records(&self) -> bool {
+        self.first_gap().is_some()
+    }
+
+    /// The server and the records to fetch next.
+    pub fn first_gap(&self) -> Option<&(String, Range<Lsn>)> {
+        self.gaps.iter().next()
+    }
+
+    /// The servers that lack records here, each with the first of those.
+    pub fn incomplete_servers(&self) -> BTreeMap<String, Lsn> {
+        self.gaps.iter().rev().map(|(server, lsns)| (server.clone(), lsns.start)).collect()
+    }
+
+    /// False unless these are the records that [`Self::first_gap`] begins with.
+    pub fn fill_first_gap(&mut self, now: Time, records: Vec<Data>, disk: &mut Disk) -> bool {
+        let fits = records.iter().all(|data| disk.fits(data.encoded_len()));
+        let fills = fits && self.gaps.fill_first(&records);
+        if fills {
+            self.written = self.write_copies(now, records, disk);
+        }
+        fills
+    }
+
+    /// For the last resort. A server can recover from a prefix of its log but not from one with holes,
+    /// so all from its first gap on counts as aborted. Blanks stand in for the missing records.
+    pub fn give_up_gaps(&mut self, now: Time, disk: &mut Disk) {
+        if !self.lacks_records() {
+            return;
+        }
+        for (server, lsn) in self.incomplete_servers() {
+            self.ledger.abort_from(&server, lsn);
+        }
+        self.write_snapshot(&self.snapshot(), disk);
+        for (server, lsns) in std::mem::take(&mut self.gaps).iter() {
+            let blank = |lsn| Data { server: server.clone(), lsn, void: true, ..Data::default() };
+            self.written = self.write_copies(now, lsns.clone().map(blank).collect(), disk);
+        }
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         Snapshot {
             applied: self.applied,
@@ -136,8 +185,13 @@ impl Store {
         self.place(index, entry, location);
     }
 
-    /// Writes committed records, as one step of bulk copying.
-    pub fn write_copies(&mut self, now: Time, records: Vec<Data>, disk: &mut Disk) {
+    /// Writes committed records, as one step of bulk copying, and returns its last frame.
+    pub fn write_copies(
+        &mut self,
+        now: Time,
+        records: Vec<Data>,
+        disk: &mut Disk,
+    ) -> Option<Location> {
         let (mut rest, mut total_bytes, mut last_frame) = (&records[..], 0, None);
         while !rest.is_empty() {
             let mut bytes = 0;
@@ -151,9 +205,7 @@ impl Store {
             (rest, last_frame) = (later, Some(location));
             total_bytes += location.len as usize;
         }
-        if let Some(last_frame) = last_frame {
-            disk.note_bulk(now, total_bytes, last_frame);
-        }
+        last_frame.inspect(|&last_frame| disk.note_bulk(now, total_bytes, last_frame))
     }
 
     /// Makes sure that recovery needs nothing but records from the segments below `horizon`.
@@ -172,11 +224,20 @@ impl Store {
         }
     }
 
-    /// Replaces the log by another replica's snapshot, all of whose records are here.
-    pub fn install(&mut self, snapshot: &Snapshot, ledger: Ledger, disk: &mut Disk) {
+    /// Replaces the log by another replica's snapshot, whose records may be lacking here.
+    ///
+    /// The entries that it gives up may have been committed with this replica's help. Their records
+    /// must then stay, or they would be on too few disks until they were fetched again.
+    pub fn install(&mut self, now: Time, snapshot: &Snapshot, ledger: Ledger, disk: &mut Disk) {
+        let committed = self.unapplied().flat_map(|Entry { term, batch }| {
+            let ledger = &ledger;
+            data_in(batch).into_iter().flatten().filter(move |data| ledger.names(data, term))
+        });
+        self.write_copies(now, committed.collect(), disk);
         self.write_snapshot(snapshot, disk);
         self.drop_unapplied(0);
         self.restore(snapshot, ledger);
+        self.gaps = Gaps::between(&self.index, &self.ledger);
     }
 
     /// Moves the entries up to `commit` into the ledger, but none from a handover on.
@@ -198,7 +259,10 @@ impl Store {
             for record in records {
                 match record {
                     Record::Data(data) => self.index.insert(data, location),
-                    Record::Tail(tail) => self.index.drop_below(&tail.server, tail.lsn),
+                    Record::Tail(tail) => {
+                        self.index.drop_below(&tail.server, tail.lsn);
+                        self.gaps.drop_below(&tail.server, tail.lsn);
+                    }
                     // Until the next snapshot the cleaner would take what was forgotten for live.
                     Record::Forget(_) => self.snapshot_bytes = self.snapshot().encoded_len(),
                     _ => {}

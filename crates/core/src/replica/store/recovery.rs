@@ -13,7 +13,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 use prost::Message;
 
-use super::Store;
+use super::{Gaps, Store};
 use crate::{
     Config, Fatal,
     ledger::Ledger,
@@ -234,7 +234,9 @@ impl Replay {
 
     fn finish(self, disk: &mut Disk) -> Result<Store, Fatal> {
         let mut store = self.store;
-        if !self.has_promises || !self.has_ledger || !store.index.gaps(&store.ledger).is_empty() {
+        store.gaps = Gaps::between(&store.index, &store.ledger);
+        let is_alone = store.promises.roster.members == [store.promises.host];
+        if !self.has_promises || !self.has_ledger || is_alone && store.lacks_records() {
             return Err(Fatal::Damaged(format!("part of host {}'s log is missing", store.group)));
         }
         let tail = Append { after: store.applied, entries: store.unapplied().collect(), commit: 0 };

@@ -1,0 +1,127 @@
+//! Fetching the records that a replica's ledger names and its disk lacks.
+//!
+//! A [pull](super::pull) brings the ledger, which is small, and the replica votes and acknowledges
+//! from then on. The records follow here, at the pace of bulk copying, so no decision waits for them.
+//! A committed record never changes, and any replica that has it will do.
+//!
+//! A replica with gaps may count towards a majority, and yet no record has fewer copies for it:
+//! - Gaps are only ever among entries that were committed before, by replicas that stored them whole.
+//! - Those replicas keep them. One that takes a later ledger first saves the records in the entries
+//!   that it gives up ([`Store::install`](crate::replica::store::Store::install)).
+//! - A bad disk counts as bad until it has no gaps.
+//! - Members change only when the newcomer and a majority have no gaps ([`mover`](super::mover)).
+//!
+//! The ward needs the records themselves, so it does not open until it has them.
+
+use std::time::Duration;
+
+use amalgam_wire::replica::{CaughtUp, Fetch, Fetched};
+use rand::Rng;
+
+use super::{Group, backoff};
+use crate::{
+    Time,
+    replica::{Seat, Turn, disk::Disk},
+};
+
+/// How long to wait for records, which the holder must read. The wait doubles, twice at most.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+pub struct Backfill {
+    id: u64,
+    /// Whom it asks. An apprentice may ask only who invites it, and otherwise has nobody.
+    holder: Option<Seat>,
+    is_waiting: bool,
+    /// Requests in vain since the last records came.
+    failures: u32,
+    /// When it gives up on the answer, or else when it asks.
+    due_at: Time,
+}
+
+impl Backfill {
+    pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
+        self.holder?;
+        if self.is_waiting { Some(self.due_at) } else { Some(disk.bulk_at()?.max(self.due_at)) }
+    }
+}
+
+impl Group {
+    /// Starts to fetch from `holder` if there are gaps, unless it is fetching from another.
+    pub(super) fn start_backfill(&mut self, holder: Seat, turn: &mut Turn) {
+        if self.store.lacks_records() {
+            let backfill = self.backfill.get_or_insert_with(|| Backfill {
+                id: turn.rng.random(),
+                holder: None,
+                is_waiting: false,
+                failures: 0,
+                due_at: turn.now,
+            });
+            backfill.holder.get_or_insert(holder);
+        }
+    }
+
+    pub(super) fn tick_backfill(&mut self, turn: &mut Turn) {
+        let Some((server, lsns)) = self.store.first_gap() else { return self.end_backfill(turn) };
+        let (server, from, until) = (server.clone(), lsns.start, lsns.end);
+        if let Some(holder) = self.holder_after(self.seat) {
+            self.start_backfill(holder, turn);
+        }
+        let Some(backfill) = &mut self.backfill else { return };
+        if backfill.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
+            return;
+        }
+        if backfill.is_waiting {
+            return self.try_next_holder(turn.now);
+        }
+        let patience = PATIENCE.max(turn.answer_time) * (1 << backfill.failures.min(2));
+        (backfill.is_waiting, backfill.due_at) = (true, turn.now + patience);
+        if let Backfill { id, holder: Some(holder), .. } = *backfill {
+            self.send(holder, Fetch { id, server, from, until }, turn);
+        }
+    }
+
+    /// Records are welcome from anybody, however late.
+    pub(super) fn handle_fetched(&mut self, from: Seat, fetched: Fetched, turn: &mut Turn) {
+        let Some(backfill) = self.backfill.as_mut().filter(|it| it.id == fetched.id) else {
+            return;
+        };
+        let count = fetched.records.len() as u64;
+        if self.store.fill_first_gap(turn.now, fetched.records, turn.disk) {
+            (backfill.holder, backfill.is_waiting) = (Some(from), false);
+            (backfill.failures, backfill.due_at) = (0, turn.now);
+            turn.out.add("records_fetched", count);
+        } else if count == 0 && backfill.is_waiting && backfill.holder == Some(from) {
+            // Perhaps it has the same gap. Or it does not know that the record is committed, or we
+            // that it is needed no more: it takes a leader to settle those.
+            turn.out.count("fetches_in_vain");
+            self.try_next_holder(turn.now);
+            self.doubt(turn);
+        }
+    }
+
+    fn try_next_holder(&mut self, now: Time) {
+        let holder = self.backfill.as_ref().and_then(|it| self.holder_after(it.holder?));
+        let Some(backfill) = &mut self.backfill else { return };
+        (backfill.holder, backfill.is_waiting) = (holder, false);
+        backfill.failures = backfill.failures.saturating_add(1);
+        backfill.due_at = now + backoff(backfill.failures);
+    }
+
+    fn holder_after(&self, seat: Seat) -> Option<Seat> {
+        let next = self.others().find(|&other| other > seat).or(self.others().next());
+        next.filter(|_| !self.is_apprentice())
+    }
+
+    fn end_backfill(&mut self, turn: &mut Turn) {
+        let Some(Backfill { holder, .. }) = self.backfill.take() else { return };
+        // A tail may have closed the last gap, and this frame says that its entry is applied.
+        self.store.write_promises(turn.disk);
+        self.filled_with = self.store.written;
+        turn.out.count("backfills");
+        if self.is_apprentice() {
+            holder.into_iter().for_each(|leader| self.tell_ready(leader, turn));
+        } else if self.gate.is_none() {
+            self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
+        }
+    }
+}

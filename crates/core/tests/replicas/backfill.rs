@@ -1,0 +1,126 @@
+//! Replicas that have the ledger, but not yet the records that it names.
+
+use amalgam_core::{log::MemoryStorage, replica::Standing};
+use amalgam_wire::{HostId, Outcome, replica::Body};
+
+use crate::{
+    stories::open,
+    world::{World, ms},
+};
+
+/// As many as the ward's hoarding server keeps, and far more than a window of entries holds.
+const RECORDS: usize = 60;
+
+impl World {
+    fn withhold_records(&mut self) {
+        self.weather.withholds = Some(|_, _, body| matches!(body, Body::Fetched(_)));
+    }
+
+    fn wipe(&mut self, host: HostId) {
+        self.kill(self.runs[host as usize]);
+        self.start_from(host, MemoryStorage::new());
+    }
+
+    /// The ward commits more than it keeps in memory for a guardian that lags.
+    fn outrun_laggards(&mut self) {
+        (0..300).for_each(|_| _ = self.force(0));
+    }
+
+    /// The ward opens and reads all of its records, which it checks against what was forced.
+    fn expect_records(&mut self, count: usize) {
+        self.reopen().expect("the ward stays closed");
+        self.finish_force().expect("a read does not end");
+        let ledger = self.process(0).replicas.ledger(0).unwrap();
+        assert_eq!(ledger.stream("hoarding").unwrap().next, count as u64);
+    }
+}
+
+#[test]
+fn a_guardian_that_lags_or_is_empty_helps_to_decide_before_it_has_any_record() {
+    for is_wiped in [false, true] {
+        let mut world = open(0, 4);
+        world.kill(world.runs[3]);
+        (1..RECORDS).for_each(|_| _ = world.force(1));
+        let txn = world.start_force(1);
+        world.finish_force().unwrap();
+        world.kill(world.runs[0]);
+        world.withhold_records();
+        if is_wiped {
+            world.wipe(3)
+        } else {
+            world.start(3)
+        }
+
+        let (outcome, took) = world.resolve(&[1, 2, 3], txn);
+        assert!(outcome == Outcome::Committed && took < ms(200), "{outcome:?} after {took:?}");
+        assert!(!world.process(3).replicas.is_caught_up());
+        world.weather.withholds = None;
+        world.pass(ms(2000));
+        assert!(world.process(3).replicas.is_caught_up());
+    }
+}
+
+#[test]
+fn an_empty_ward_helps_to_decide_at_once_but_opens_only_when_it_has_its_records() {
+    let mut world = open(0, 4);
+    (0..RECORDS).for_each(|_| _ = world.force(1));
+    world.cut_off(0);
+    let txn = world.start_force(0);
+    world.withhold_records();
+    world.wipe(0);
+    world.kill(world.runs[3]);
+    world.weather.cuts.clear();
+
+    let (outcome, took) = world.resolve(&[1, 2], txn);
+    assert!(outcome == Outcome::Aborted && took < ms(200), "{outcome:?} after {took:?}");
+    assert_eq!(world.reopen(), None);
+    // Its disk now holds a ledger with gaps, which is no damage.
+    world.kill(world.runs[0]);
+    world.start(0);
+    assert_eq!(world.reopen(), None);
+    assert_eq!(world.process(0).replicas.standing(), Standing::Backfilling);
+
+    world.weather.withholds = None;
+    world.expect_records(RECORDS);
+}
+
+#[test]
+fn a_replica_that_takes_a_later_ledger_keeps_the_records_that_it_was_counted_for() {
+    let mut world = open(0, 4);
+    world.withhold_records();
+    world.cut_off(3);
+    world.outrun_laggards();
+    // Hosts 0, 1 and 2 store these, and host 1 never hears that they are committed.
+    world.force(10);
+    world.weather.cuts.clear();
+    world.cut_off(1);
+    world.outrun_laggards();
+    world.weather.cuts.clear();
+    world.pass(ms(1000));
+    assert_eq!(world.count("snapshots_installed"), 2);
+
+    world.wipe(0);
+    world.wipe(2);
+    world.weather.withholds = None;
+    world.expect_records(10);
+}
+
+#[test]
+fn a_record_that_was_never_committed_does_not_pass_for_the_one_that_took_its_name() {
+    let mut world = open(0, 4);
+    world.weather.cuts.extend([(0, 1), (0, 2)]);
+    world.start_force(10);
+    world.pass(ms(10));
+    world.weather.cuts.clear();
+    world.cut_off(3);
+    world.wipe(0);
+    world.reopen().unwrap();
+    world.force(10);
+    world.outrun_laggards();
+    world.weather.cuts.clear();
+    world.pass(ms(1000));
+
+    world.weather.withholds = Some(|from, _, body| from != 3 && matches!(body, Body::Fetched(_)));
+    world.wipe(0);
+    world.expect_records(10);
+}
