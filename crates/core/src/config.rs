@@ -101,6 +101,11 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// A guardian that has been silent for this long, or up to twice as long, is replaced.
     pub grace: Duration,
+    /// Whether servers may use the coordinator log. If not, every commit is plain two-phase commit,
+    /// which takes three round trips instead of one, and no restart waits for another group.
+    pub coordinator_log: bool,
+    /// A birth host that has had no implicit vote from this host for so long is no longer trusted.
+    pub trust_idle: Duration,
 }
 
 impl Config {
@@ -116,6 +121,8 @@ impl Config {
             transactions_max: 4096,
             outcome_retention: Duration::from_secs(24 * 3600),
             grace: Duration::from_secs(600),
+            coordinator_log: true,
+            trust_idle: Duration::from_secs(900),
         }
     }
 }

@@ -10,6 +10,8 @@ use amalgam_wire::{
 
 use crate::{
     Config, Outbox, Recipient, SessionId, Time,
+    fencing::{Fences, Trust},
+    marks::Marks,
     peers::Peers,
     replica::{Replicas, Ticket},
     servers::{ServerId, Servers},
@@ -24,6 +26,9 @@ pub(crate) struct Context {
     pub replicas: Replicas,
     pub servers: Servers,
     pub peers: Peers,
+    pub trust: Trust,
+    pub fences: Fences,
+    pub marks: Marks,
     pub strain: Strain,
     /// Messages from this host to itself, which are handled within the turn.
     pub loopback: VecDeque<Message>,
@@ -36,6 +41,20 @@ impl Context {
             self.loopback.push_back(message.into());
         } else {
             self.out.send(to, message);
+        }
+    }
+
+    /// Whom to ask about a group: its ward, and if `widely`, its guardians too. Anybody who knows that a
+    /// group is dissolved can answer for it.
+    pub fn who_answers_for(&self, group: HostId, widely: bool) -> Vec<HostId> {
+        let ward = if self.replicas.is_dissolved(group) { self.config.host } else { group };
+        [if widely { self.replicas.guardians(group) } else { &[] }, &[ward]].concat()
+    }
+
+    /// Whoever asks about a group may know only members that have left, or few that remain.
+    pub fn share_roster(&mut self, asker: HostId, group: HostId) {
+        if asker != self.config.host && group != self.config.host {
+            self.replicas.compare_epochs(asker, group, 0, &mut self.out);
         }
     }
 

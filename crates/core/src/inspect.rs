@@ -11,7 +11,7 @@ use amalgam_wire::{
 use prost::Message as _;
 
 use crate::{
-    SessionId, State, Time, context::Context, deadlock::Detector, replica::Standing, txn::Manager,
+    SessionId, State, Time, context::Context, deadlock::Detector, replica::Standing, txn::Table,
 };
 
 /// These keep the making of a report short.
@@ -67,7 +67,7 @@ impl Inspector {
         self.waiting.retain(|&(_, asker), _| asker != session);
     }
 
-    pub fn answer(&self, cx: &Context, txns: &Manager, waits: &Detector, asked: Asked) -> Answered {
+    pub fn answer(&self, cx: &Context, txns: &Table, waits: &Detector, asked: Asked) -> Answered {
         let Asked { id, mut question } = asked;
         question.oldest = question.oldest.min(OLDEST_MAX);
         question.about.truncate(ABOUT_MAX);

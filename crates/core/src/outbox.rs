@@ -106,8 +106,8 @@ impl Outbox {
             | Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_) => "messages_calls",
-            Message::Witness(_) | Message::Witnessed(_) | Message::Replaced(_) => {
-                "messages_witnesses"
+            Message::Fence(_) | Message::Fenced(_) | Message::AskLogged(_) | Message::Logged(_) => {
+                "messages_fencing"
             }
             Message::Vouch(_) | Message::Vouched(_) => "messages_vouchers",
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",

@@ -29,8 +29,6 @@ const BEAT_DOWN: Duration = Duration::from_millis(200);
 const INTEREST: Duration = Duration::from_secs(30);
 /// The first ping to a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
-/// A handshake costs about as much as doing without the link this often.
-const MISSES_PER_HANDSHAKE: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
@@ -52,7 +50,6 @@ struct Peer {
     link_lost: bool,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
-    misses: u8,
 }
 
 pub(crate) struct Peers {
@@ -90,11 +87,7 @@ impl Peers {
         let peer = &mut self.peers[host as usize];
         if matches!(
             message,
-            Message::Pong(_)
-                | Message::Return(_)
-                | Message::Voted(_)
-                | Message::Witnessed(_)
-                | Message::Vouched(_)
+            Message::Pong(_) | Message::Return(_) | Message::Voted(_) | Message::Vouched(_)
         ) {
             if matches!(message, Message::Pong(_)) && peer.unanswered > 0 {
                 self.round_trip.note(now.since(peer.pinged_at));
@@ -107,20 +100,6 @@ impl Peers {
         }
         peer.has_spoken = true;
         was_down && self.health(host) != Health::Down
-    }
-
-    /// Whether a message to this host would first have to wait for a handshake.
-    pub fn is_stranger(&self, host: HostId) -> bool {
-        host != self.this_host && !self.peers[host as usize].has_spoken
-    }
-
-    /// A link to this stranger would have been of use. If that happens often, a ping makes one.
-    pub fn miss(&mut self, now: Time, host: HostId) {
-        let peer = &mut self.peers[host as usize];
-        peer.misses = peer.misses.saturating_add(1);
-        if peer.misses >= MISSES_PER_HANDSHAKE {
-            self.watch(now, host, now);
-        }
     }
 
     pub fn link_lost(&mut self, now: Time, host: HostId) {
@@ -136,9 +115,9 @@ impl Peers {
         self.health(host) == Health::Down
     }
 
-    /// Whether somebody has waited for this host, and it has not answered since.
-    pub fn is_suspect(&self, host: HostId) -> bool {
-        self.suspects.contains(&host)
+    /// Those that are known to be down.
+    pub fn down(&self) -> impl Iterator<Item = HostId> {
+        self.suspects.iter().copied().filter(|&host| self.health(host) == Health::Down)
     }
 
     /// The health of a host that somebody has been waiting for since then.

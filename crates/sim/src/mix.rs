@@ -65,6 +65,8 @@ pub struct Workload {
     pub quirks: Permille,
     /// Replies of a store that come without its vote.
     pub reticent: Permille,
+    /// Lives of a store in which it insists on plain two-phase commit.
+    pub plain: Permille,
     /// Owners that cancel or die.
     pub fickle: Permille,
     pub short_deadlines: Permille,
@@ -158,6 +160,10 @@ fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
     if dice.chance(100) {
         config.transactions_max = dice.between(1, 3) as usize;
     }
+    config.coordinator_log = dice.chance(950);
+    if dice.chance(500) {
+        config.trust_idle = dice.span(ms(20), ms(3000));
+    }
     // Forgetting asks every host, which only a small cluster can afford several times a second.
     if hosts < 16 && dice.chance(300) {
         config.outcome_retention = dice.span(ms(200), ms(4000));
@@ -202,7 +208,8 @@ impl Workload {
             nested: dice.sometimes(600),
             slow: dice.sometimes(600),
             quirks: dice.sometimes(150),
-            reticent: 200,
+            reticent: dice.pick(&[0, 200]),
+            plain: dice.pick(&[0, 0, 0, 200, 500, 1000]),
             fickle: dice.sometimes(200),
             short_deadlines: dice.sometimes(400),
             questions: dice.sometimes(1000),

@@ -13,6 +13,7 @@ use crate::{
     Config, Fatal, Outbox, SessionId, State, Time,
     context::Context,
     deadlock::Detector,
+    fencing::{Custodian, Restart},
     gossip::Gossip,
     inspect::Inspector,
     log::Storage,
@@ -27,6 +28,8 @@ use crate::{
 pub struct Host {
     cx: Context,
     txns: Manager,
+    restart: Restart,
+    custodian: Custodian,
     streams: Streams,
     detector: Detector,
     gossip: Gossip,
@@ -60,6 +63,8 @@ impl Host {
         Ok(Self {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
+            restart: Restart::default(),
+            custodian: Custodian::default(),
             streams: Streams::default(),
             detector: Detector::new(&config, seed),
             inspector: Inspector::new(now, seed),
@@ -71,6 +76,9 @@ impl Host {
                 replicas: Replicas::recover(&config, storage, now, seed)?,
                 servers: Servers::default(),
                 peers: Peers::new(&config),
+                trust: Default::default(),
+                fences: Default::default(),
+                marks: Default::default(),
                 strain: Default::default(),
                 loopback: Default::default(),
                 config,
@@ -80,7 +88,8 @@ impl Host {
 
     /// Refuses the session's oldest request to begin, if it has one that has waited long.
     pub fn bump(&mut self, session: SessionId, abort: Abort) -> bool {
-        self.txns.bump(&mut self.cx, Some(session), abort)
+        let _ = (session, abort);
+        false
     }
 
     /// Aborts a call's transaction instead of making the call.
@@ -113,15 +122,18 @@ impl Host {
     pub fn flush(&mut self, now: Time) {
         self.cx.now = now;
         self.cx.replicas.expect_answers_in(self.cx.peers.answer_time());
-        if self.txns.intake == Intake::Nothing && self.cx.replicas.backlog_bytes() > 0 {
-            // It is about to stop, so no later force will take them along.
-            self.cx.replicas.force();
-        }
         // What one part flushes can give another more to flush.
         loop {
-            let Self { cx, txns, detector, .. } = self;
-            detector.flush(now, &View { txns, servers: &cx.servers }, &mut cx.out);
+            let Self { cx, txns, restart, custodian, streams, detector, .. } = self;
+            detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             txns.flush(cx);
+            restart.flush(cx);
+            custodian.flush(cx);
+            streams.flush(cx, txns.table());
+            if txns.intake() == Intake::Nothing && cx.replicas.has_gathered() {
+                // It is about to stop, so no later force will take them along.
+                cx.replicas.force();
+            }
             cx.replicas.flush(now, &mut cx.out);
             if !self.settle() {
                 break;
@@ -129,7 +141,9 @@ impl Host {
         }
         if self.gossip.is_due(now) {
             let replicas = &self.cx.replicas;
-            let is_stalled = replicas.standing() != Standing::Open || !replicas.is_caught_up();
+            let is_stalled = replicas.standing() != Standing::Open
+                || !replicas.is_caught_up()
+                || !self.cx.trust.has_begun();
             self.gossip.flush(&mut self.cx, self.txns.is_unanswered(now) || is_stalled);
         }
         self.cx.peers.flush(now, &mut self.cx.out);
@@ -142,7 +156,7 @@ impl Host {
 
     /// Says which new work the host takes from now on.
     pub fn set_intake(&mut self, intake: Intake) {
-        self.txns.intake = intake;
+        self.txns.set_intake(intake);
     }
 
     /// Whether it could stop now, and leave nobody waiting and nothing to recover.
@@ -162,6 +176,11 @@ impl Host {
         times
             .into_iter()
             .flatten()
+            .chain(
+                [cx.trust.wake_at(), self.restart.wake_at(), self.custodian.wake_at()]
+                    .into_iter()
+                    .flatten(),
+            )
             .chain(cx.servers.wake_at())
             .chain(cx.replicas.look_at())
             .chain(self.gossip.wake_at())

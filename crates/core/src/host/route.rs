@@ -2,9 +2,8 @@
 
 use amalgam_wire::{
     Abort, HostId, Reason, VERSION,
-    deadlock::to_detector,
     local::{Refused, Request, Status, Welcome},
-    peer::{Message, Pong},
+    peer::{Fenced, Logged, Message, Pong, Return, Voted},
 };
 
 use super::{Host, View};
@@ -73,6 +72,7 @@ impl Host {
             cx.out.push(Output::Stop(Fatal::Removed));
         } else if map.hosts() >= cx.config.placement.hosts() {
             cx.peers.grow_to(map.hosts());
+            cx.trust.handle_map(cx.now);
             self.detector.grow_to(map.hosts());
             cx.replicas.handle_map(cx.now, map.clone(), &mut cx.out);
             cx.config.placement = map;
@@ -105,40 +105,33 @@ impl Host {
             }
             _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
 
-            Request::Begin(begin) => txns.begin(cx, session, begin),
-            Request::Call(call) => txns.call(cx, session, call),
-            Request::Commit(commit) => txns.commit(cx, session, commit),
-            Request::Confirm(confirm) => txns.confirm(cx, session, confirm),
-            Request::Cancel(cancel) => txns.cancel(cx, session, cancel.txn),
-            Request::AskOutcome(ask) => txns.ask_outcome(cx, session, ask),
-            Request::Checkpoint(checkpoint) => txns.checkpoint(cx, session, checkpoint),
-            Request::HandOver(hand_over) => txns.hand_over(cx, session, hand_over)?,
-            Request::TakeOver(take_over) => txns.take_over(cx, session, take_over),
+            Request::Begin(begin) => drop(txns.begin(cx, session, begin, cx.now)),
+            Request::Call(_)
+            | Request::Commit(_)
+            | Request::Confirm(_)
+            | Request::Cancel(_)
+            | Request::AskOutcome(_)
+            | Request::Checkpoint(_)
+            | Request::HandOver(_)
+            | Request::TakeOver(_)
+            | Request::Issue(_)
+            | Request::Recall(_)
+            | Request::Redeem(_)
+            | Request::Reply(_)
+            | Request::Ballot(_)
+            | Request::Quit(_) => txns.handle_request(cx, session, request)?,
 
-            Request::Issue(issue) => txns.issue(cx, session, issue)?,
-            Request::Recall(recall) => txns.recall(cx, session, recall),
-            Request::Redeem(redeem) => txns.redeem(cx, session, redeem),
-
-            Request::Attach(attach) => streams.attach(cx, txns, session, attach),
-            Request::Seize(seize) => streams.seize(cx, txns, session, seize),
+            Request::Attach(attach) => streams.attach(cx, session, attach),
+            Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
             Request::Ready(_) => streams.ready(cx, session)?,
-            Request::Reply(reply) => txns.reply(cx, session, reply),
-            Request::Ballot(ballot) => txns.handle_ballot(cx, session, ballot),
-            Request::Quit(quit) => txns.quit(cx, session, quit),
-
             Request::Write(write) => streams.write(cx, txns, session, write)?,
             Request::Force(force) => streams.force(cx, session, force.tag)?,
             Request::Scan(scan) => streams.scan(cx, session, scan)?,
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
 
             Request::Deadlock(request) => {
-                if let Some(to_detector::Kind::Report(report)) = &request.kind
-                    && let Some(server) = cx.servers.of(session)
-                {
-                    txns.note_claims(server, report);
-                }
-                let view = View { txns, servers: &cx.servers };
+                let view = View { txns: txns.table(), servers: &cx.servers };
                 detector.handle_request(cx.now, session, request, &view, &mut cx.out);
             }
             Request::Inspect(inspect) => self.inspector.ask(cx, session, inspect),
@@ -151,34 +144,49 @@ impl Host {
     }
 
     fn handle_message(&mut self, from: HostId, message: Message) {
-        let Self { cx, txns, detector, .. } = self;
+        let Self { cx, txns, custodian, detector, .. } = self;
         match message {
-            Message::Call(call) => txns.handle_call(cx, from, call),
-            Message::Return(returned) => txns.handle_return(cx, from, returned),
-            Message::Probe(probe) => txns.handle_probe(cx, from, probe),
-            Message::Redeem(redeem) => txns.handle_redeem(cx, from, redeem),
-            Message::Dishonoured(refusal) => txns.handle_dishonoured(cx, refusal.id),
-            Message::Vouch(vouch) => txns.handle_vouch(cx, from, vouch),
-            Message::Vouched(vouched) => txns.handle_vouched(cx, vouched),
-            Message::Prepare(prepare) => txns.handle_prepare(cx, from, prepare),
-            Message::Voted(voted) => txns.handle_voted(cx, from, voted),
-            Message::Witness(witness) => txns.handle_witness(cx, from, witness),
-            Message::Witnessed(witnessed) => txns.handle_witnessed(cx, from, witnessed),
-            Message::Hurry(hurry) => txns.hurry(hurry.txn, hurry.is_busy()),
-            Message::Replaced(replaced) => txns.handle_replaced(cx, replaced),
-            Message::Commit(commit) => txns.handle_commit(cx, from, commit),
-            Message::Stored(stored) => txns.handle_stored(cx, from, stored),
-            Message::Abort(abort) => txns.handle_abort(cx, from, abort),
-            Message::Heard(heard) => txns.handle_heard(cx, from, heard.txn),
-            Message::Finish(finish) => txns.handle_finish(cx, from, finish.txn),
+            Message::Return(Return { ref ballots, .. })
+            | Message::Voted(Voted { ref ballots, .. }) => {
+                for (host, logged) in ballots.iter().filter_map(|it| Some((it.host, it.logged?))) {
+                    custodian.handle_logged(cx, host, logged);
+                }
+                txns.handle_message(cx, from, message);
+            }
+            Message::Call(_)
+            | Message::Probe(_)
+            | Message::Redeem(_)
+            | Message::Dishonoured(_)
+            | Message::Vouch(_)
+            | Message::Vouched(_)
+            | Message::Prepare(_)
+            | Message::Commit(_)
+            | Message::Dismiss(_)
+            | Message::Abort(_)
+            | Message::Objection(_)
+            | Message::Heard(_)
+            | Message::Finish(_)
+            | Message::Inquire(_)
+            | Message::Verdicts(_)
+            | Message::MayForget(_)
+            | Message::NoDoubts(_) => txns.handle_message(cx, from, message),
 
-            Message::Inquire(inquire) => txns.handle_inquire(cx, from, inquire),
-            Message::Verdicts(verdicts) => txns.handle_verdicts(cx, from, verdicts),
-            Message::MayForget(ask) => txns.handle_may_forget(cx, from, ask),
-            Message::NoDoubts(answer) => txns.handle_no_doubts(cx, from, answer),
+            Message::Fence(fence) => {
+                let is_deciding = txns.table().is_deciding_for(fence.host);
+                custodian.handle_fence(cx, from, fence, is_deciding);
+            }
+            Message::Fenced(fenced) => self.handle_fenced(fenced),
+            Message::AskLogged(_) => {
+                if let Some(position) = cx.trust.logged(&cx.replicas) {
+                    cx.send(from, Logged { position });
+                }
+            }
+            Message::Logged(logged) => custodian.handle_logged(cx, from, logged.position),
 
             Message::Asked(asked) => {
-                cx.send(from, self.inspector.answer(cx, txns, detector, asked));
+                let mut answer = self.inspector.answer(cx, txns.table(), detector, asked);
+                answer.report.summary.awaited_groups = self.restart.awaited();
+                cx.send(from, answer);
             }
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
@@ -190,9 +198,24 @@ impl Host {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }
             Message::Deadlock(message) => {
-                let view = View { txns, servers: &cx.servers };
+                let view = View { txns: txns.table(), servers: &cx.servers };
                 detector.handle_message(cx.now, from, message, &view, &mut cx.out);
             }
+        }
+    }
+
+    fn handle_fenced(&mut self, fenced: Fenced) {
+        let Self { cx, txns, restart, .. } = self;
+        let host = fenced.fence.host;
+        if host != cx.config.host {
+            // This host passed the fence on, as a guardian.
+            if host < cx.config.placement.hosts() {
+                cx.send(host, fenced);
+            }
+        } else if let Some(collected) = restart.handle_fenced(cx, fenced) {
+            txns.expect_collected(cx, &collected);
+            restart.log(cx, &collected);
+            txns.commit_collected(cx, &collected);
         }
     }
 
@@ -202,27 +225,30 @@ impl Host {
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
-        if let Some(server) = cx.servers.release(session) {
-            txns.handle_server_lost(cx, server, session);
-        }
-        txns.handle_owner_lost(cx, session);
+        let server = cx.servers.release(session);
+        txns.handle_disconnected(cx, session, server);
     }
 
     fn handle_event(&mut self, event: Event) {
-        let Self { cx, txns, streams, .. } = self;
+        let Self { cx, txns, restart, custodian, streams, .. } = self;
         match event {
             Event::Opened(term) => {
+                if !txns.table().has_opened() {
+                    restart.begin(cx, term);
+                }
+                custodian.handle_opened(term);
                 txns.handle_opened(cx, term);
-                streams.handle_opened(cx, txns);
             }
             Event::Deposed => txns.handle_deposed(cx),
             Event::Forced(ticket) => {
+                cx.trust.handle_forced(ticket);
+                restart.handle_forced(cx, ticket);
                 txns.handle_forced(cx, ticket);
+                custodian.handle_forced(cx, ticket);
                 streams.handle_forced(cx, ticket);
             }
             Event::Confirmed(ticket) => txns.handle_confirmed(cx, ticket),
-            Event::Advanced(group) => txns.answer_questions(cx, group),
-            Event::Stored(hosts, stored) => txns.send_stored(cx, hosts, stored),
+            Event::Advanced(group) => txns.handle_advanced(cx, group),
             Event::Read(token, records) => streams.handle_read(cx, token, records),
         }
     }
@@ -237,6 +263,7 @@ impl Host {
                 let mut abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
                 abort.bound();
                 self.txns.fail(&mut self.cx, victim, abort);
+            } else if self.txns.poll_event().is_some() {
             } else if let Some(event) = self.cx.replicas.poll_event() {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {

@@ -23,8 +23,9 @@ impl Host {
             replicas: cx.replicas.guardians(cx.config.host).len() as u32 + 1,
             servers: servers.map(|server| server.name.clone()).collect(),
             transactions: self.txns.len() as u64,
-            in_doubt: self.txns.in_doubt(cx).take(IN_DOUBT_SHOWN_MAX).collect(),
+            in_doubt: self.txns.table().in_doubt(cx.now).take(IN_DOUBT_SHOWN_MAX).collect(),
             counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
+            awaited_groups: self.restart.awaited(),
             caught_up: Some(cx.replicas.is_caught_up()),
         }
     }

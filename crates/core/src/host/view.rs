@@ -2,10 +2,10 @@
 
 use amalgam_wire::{HostId, TxnId};
 
-use crate::{SessionId, deadlock::Transactions, servers::Servers, txn::Manager};
+use crate::{SessionId, deadlock::Transactions, servers::Servers, txn::Table};
 
 pub(super) struct View<'a> {
-    pub txns: &'a Manager,
+    pub txns: &'a Table,
     pub servers: &'a Servers,
 }
 

@@ -1,11 +1,11 @@
 //! A ledger as bytes, to be saved or copied to another replica.
 
-use amalgam_wire::record::{CommittedImage, LedgerImage, OpenImage, StreamImage};
+use amalgam_wire::record::{CommittedImage, LedgerImage, OpenImage, StreamImage, Trust};
 use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringTreemap;
 
-use super::{Decisions, Ledger, Open, Stream};
+use super::{Decisions, Held, Ledger, Open, Stream};
 
 /// A bitmap takes 28 bytes before its first member, and a host that flaps has many short terms.
 const LISTED_MAX: u64 = 16;
@@ -22,13 +22,16 @@ impl Ledger {
             aborted: stream.aborted.iter().copied().collect(),
             term_ends: stream.terms.keys().copied().collect(),
             terms: stream.terms.values().copied().collect(),
+            coordinator_log: stream.coordinator_log.then_some(true),
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
             prepared: open.prepared,
             records: open.records.clone(),
+            closed: open.closed.iter().cloned().collect(),
         });
         let committed = self.decisions.committed.iter().map(|(&term, it)| encode_term(term, it));
+        let trusted = self.trusted.iter().map(|(&birth, &term)| Trust { birth, term: Some(term) });
         let image = LedgerImage {
             term: self.term,
             streams: streams.collect(),
@@ -37,6 +40,8 @@ impl Ledger {
             milestones: self.decisions.milestones.clone(),
             forgotten_below: self.decisions.forgotten_below,
             ceiling: Some(self.ceiling),
+            trusted: trusted.collect(),
+            held: self.held.iter().cloned().collect(),
         };
         image.encode_to_vec().into()
     }
@@ -45,21 +50,25 @@ impl Ledger {
     pub fn decode(bytes: Bytes) -> Option<Self> {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
+            let coordinator_log = stream.coordinator_log();
             let StreamImage { server, tail, next, bytes, kept_bytes, .. } = stream;
             let aborted = stream.aborted.into_iter().collect();
             let terms = stream.term_ends.into_iter().zip(stream.terms).collect();
-            (server, Stream { tail, next, bytes, kept_bytes, aborted, terms })
+            (server, Stream { tail, next, bytes, kept_bytes, aborted, terms, coordinator_log })
         });
-        let open = image
-            .open
-            .into_iter()
-            .map(|OpenImage { txn, prepared, records }| (txn, Open { prepared, records }));
+        let open = image.open.into_iter().map(|OpenImage { txn, prepared, records, closed }| {
+            (txn, Open { prepared, records, closed: closed.into_iter().collect() })
+        });
+        let mut held = Held::default();
+        image.held.into_iter().for_each(|redo| held.insert(redo));
         let committed = image.committed.into_iter().map(decode_term);
         Some(Self {
             term: image.term,
             ceiling: image.ceiling.unwrap_or(0),
             streams: streams.collect(),
             open: open.collect(),
+            trusted: image.trusted.iter().map(|trust| (trust.birth, trust.term())).collect(),
+            held,
             decisions: Decisions {
                 committed: committed.collect::<Option<_>>()?,
                 milestones: image.milestones,

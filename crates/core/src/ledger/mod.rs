@@ -2,19 +2,21 @@
 //!
 //! The ledger is small, and every replica keeps it in memory. It says which of each server's
 //! records are still needed and what became of them, which transactions this host is in doubt
-//! about, and which of those born here committed. The records themselves stay on disk.
+//! about, and which of those born here committed. The records themselves stay on disk. For the
+//! coordinator log it also names the birth hosts that this host trusts, and holds the redo of others.
 
 mod decisions;
+mod held;
 mod image;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
-    Lsn, Outcome, TxnId,
-    record::{Data, Record, RecordName, Tail},
+    HostId, Lsn, Outcome, TxnId,
+    record::{Data, Decided, Record, RecordName, Tail, Trust},
 };
 
-pub use self::decisions::Decisions;
+pub use self::{decisions::Decisions, held::Held};
 
 /// One server's records.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -31,15 +33,19 @@ pub struct Stream {
     pub aborted: BTreeSet<Lsn>,
     /// Each term in which some of them were logged, by the last of those.
     pub terms: BTreeMap<Lsn, u64>,
+    /// The server used the coordinator log when it last attached, so other hosts may hold more.
+    pub coordinator_log: bool,
 }
 
 /// A transaction that has records here and no fate yet.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Open {
-    /// This host may have promised to commit it.
+    /// This host may have voted to commit it.
     pub prepared: bool,
     /// What it wrote.
     pub records: Vec<RecordName>,
+    /// The servers that must not start again until it has ended.
+    pub closed: BTreeSet<String>,
 }
 
 /// The sum of a prefix of one host's log.
@@ -50,6 +56,8 @@ pub struct Ledger {
     open: BTreeMap<TxnId, Open>,
     decisions: Decisions,
     ceiling: u64,
+    trusted: BTreeMap<HostId, u64>,
+    held: Held,
 }
 
 impl Ledger {
@@ -61,13 +69,24 @@ impl Ledger {
                 Record::Data(data) => self.append(data),
                 Record::Tail(tail) => self.move_tail(tail),
                 Record::Prepared(prepared) => {
-                    self.open.entry(prepared.txn).or_default().prepared = true;
+                    let open = self.open.entry(prepared.txn).or_default();
+                    open.prepared = true;
+                    open.closed.extend(prepared.closed.iter().cloned());
                 }
                 Record::Ended(ended) => self.end(ended.txn, ended.committed),
-                Record::Decided(decided) => self.decide(decided.txn),
+                Record::Decided(decided) => self.decide(decided),
                 Record::Milestone(milestone) => self.decisions.mark(*milestone),
                 Record::Forget(forget) => self.decisions.forget(forget.below),
                 Record::Ceiling(ceiling) => self.ceiling = self.ceiling.max(ceiling.era),
+                Record::Enrolled(enrolled) => {
+                    let stream = self.streams.entry(enrolled.server.clone()).or_default();
+                    stream.coordinator_log = enrolled.coordinator_log;
+                }
+                &Record::Trust(Trust { birth, term: Some(term) }) => {
+                    self.trusted.insert(birth, term);
+                }
+                Record::Trust(withdrawal) => drop(self.trusted.remove(&withdrawal.birth)),
+                Record::Released(released) => self.held.release(released.host, released.position),
             }
         }
     }
@@ -127,6 +146,16 @@ impl Ledger {
         &self.decisions
     }
 
+    /// The birth hosts that may hold implicit votes of this host, and up to which of their terms.
+    pub fn trusted(&self) -> &BTreeMap<HostId, u64> {
+        &self.trusted
+    }
+
+    /// The committed redo of other hosts.
+    pub fn held(&self) -> &Held {
+        &self.held
+    }
+
     fn append(&mut self, data: &Data) {
         let stream = match self.streams.get_mut(&data.server) {
             Some(stream) => stream,
@@ -156,10 +185,11 @@ impl Ledger {
     }
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.
-    fn decide(&mut self, txn: TxnId) {
+    fn decide(&mut self, &Decided { txn, ref redo }: &Decided) {
         let committed = txn.term == self.term;
         if committed {
             self.decisions.insert(txn.stamp());
+            redo.iter().for_each(|redo| self.held.insert(redo.clone()));
         }
         self.end(txn, committed);
     }

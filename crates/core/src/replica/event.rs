@@ -1,6 +1,6 @@
 //! What the replicas tell the rest of the host.
 
-use amalgam_wire::{HostId, peer::Stored, record::Data};
+use amalgam_wire::{HostId, record::Data};
 
 /// Names a force or a confirmation. Later ones compare greater, and several may share a ticket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,8 +20,6 @@ pub enum Event {
     Confirmed(Ticket),
     /// The ledger of this guarded group has moved on, or this group, guarded or not, is dissolved.
     Advanced(HostId),
-    /// This replica has a decision on its disk, and was asked to tell these hosts.
-    Stored(Vec<HostId>, Stored),
     /// The records that were asked for under this token, in order and without gaps.
     Read(u64, Vec<Data>),
 }

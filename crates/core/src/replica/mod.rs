@@ -147,15 +147,6 @@ impl Replicas {
         self.shared.answer_time = time.min(ANSWER_TIME_MAX);
     }
 
-    /// The latest incarnation of `ward` that this host knows, if it guards it in this epoch, has
-    /// passed the gate, and holds no handover.
-    pub fn incarnation_of(&self, ward: HostId, epoch: u64) -> Option<u64> {
-        let group = self.groups[OWN + 1..].iter().find(|group| group.store.group == ward)?;
-        let is_guardian = group.roster().epoch == epoch && !group.is_apprentice();
-        (is_guardian && group.has_passed_gate(&self.shared.disk))
-            .then(|| group.store.promises.incarnations[WARD])
-    }
-
     /// Every replica here votes and acknowledges.
     pub fn has_passed_gates(&self) -> bool {
         self.is_every_member(Group::has_passed_gate)

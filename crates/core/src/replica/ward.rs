@@ -1,10 +1,10 @@
 //! What a host asks of its own group: to write and read its log, and to show that this copy of the
 //! host is the current one. The [`writer`](super::writer) does the work.
 
-use amalgam_wire::{Lsn, record::Record, replica::Audience};
+use amalgam_wire::{Lsn, record::Record};
 
 use super::{Event, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
-use crate::Time;
+use crate::{Time, ledger::Ledger};
 
 pub(super) struct Read {
     token: u64,
@@ -26,10 +26,29 @@ impl Replicas {
         self.writer.force()
     }
 
-    /// Spends fsyncs to finish the force that was just asked for sooner. If that is for a decision,
-    /// the replicas may also tell some hosts when they have it.
-    pub fn rush(&mut self, audience: Option<Audience>) {
-        self.writer.rush(audience);
+    /// Spends fsyncs to finish the force that was just asked for sooner.
+    pub fn rush(&mut self) {
+        self.writer.rush();
+    }
+
+    /// Whether any record has yet to join a batch.
+    pub fn has_gathered(&self) -> bool {
+        self.writer.has_gathered()
+    }
+
+    /// The number of the batch that holds this run's last record.
+    pub fn last_batch(&self) -> u64 {
+        self.writer.last_batch()
+    }
+
+    /// How many of this run's batches are in the ledger.
+    pub fn settled_batches(&self) -> u64 {
+        self.writer.settled()
+    }
+
+    /// What this host's own log adds up to.
+    pub fn own_ledger(&self) -> &Ledger {
+        &self.groups[OWN].store.ledger
     }
 
     /// Asks a majority, afresh, whether this copy of the host is the current one. Writes nothing.
@@ -77,12 +96,6 @@ impl Replicas {
     /// Tells this run of the host from all others, once it has opened. Later ones are greater.
     pub fn incarnation(&self) -> u64 {
         self.groups[OWN].store.promises.incarnations[WARD]
-    }
-
-    /// The epoch of this host's group, unless it may have ended.
-    pub fn steady_epoch(&self) -> Option<u64> {
-        let own = &self.groups[OWN];
-        own.has_passed_gate(&self.shared.disk).then_some(own.roster().epoch)
     }
 
     /// Whether this host can commit.

@@ -8,8 +8,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    record::{Ended, Record, RecordFrame},
-    replica::{Audience, Batch, BatchId},
+    record::{Data, Ended, Record, RecordFrame},
+    replica::{Batch, BatchId},
 };
 use bytes::Bytes;
 use prost::Message;
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{Fatal, Output, Time};
 
-/// How long any record but the end of a commit waits for a force. A scan may look for it, or it may
+/// How long a record that is no part of a commit waits for a force. A scan may look for it, or it may
 /// free space.
 const LINGER_BRIEFLY: Duration = Duration::from_millis(50);
 
@@ -54,10 +54,10 @@ pub struct Writer {
     unpolled: Option<Ticket>,
     /// How many records, since the last flush.
     has_written: u64,
-    /// Among those records was something other than the end of a commit.
+    /// Among those records was something that is no part of a commit.
     has_written_news: bool,
     has_forced: bool,
-    rush: Option<Vec<Audience>>,
+    is_rushed: bool,
 }
 
 impl Writer {
@@ -74,7 +74,7 @@ impl Writer {
     }
 
     pub fn write(&mut self, record: Record) {
-        self.has_written_news |= !matches!(record, Record::Ended(Ended { committed: true, .. }));
+        self.has_written_news |= !is_part_of_a_commit(&record);
         let frame = RecordFrame { record: Some(record) };
         let bytes = frame.encoded_len();
         if self.gathered_bytes + bytes > self.batch_bytes_max {
@@ -86,7 +86,7 @@ impl Writer {
     }
 
     pub fn force(&mut self) -> Ticket {
-        let batch = self.last_sealed() + u64::from(!self.gathered.is_empty());
+        let batch = self.last_batch();
         let ticket = self.next_ticket();
         self.forces.pop_back_if(|&mut (_, awaited)| awaited == batch);
         self.forces.push_back((ticket, batch));
@@ -94,8 +94,20 @@ impl Writer {
         ticket
     }
 
-    pub fn rush(&mut self, audience: Option<Audience>) {
-        self.rush.get_or_insert_default().extend(audience);
+    pub fn rush(&mut self) {
+        self.is_rushed = true;
+    }
+
+    pub fn has_gathered(&self) -> bool {
+        !self.gathered.is_empty()
+    }
+
+    pub fn last_batch(&self) -> u64 {
+        self.last_sealed() + u64::from(!self.gathered.is_empty())
+    }
+
+    pub fn settled(&self) -> u64 {
+        self.settled
     }
 
     pub fn confirm(&mut self) -> Ticket {
@@ -135,11 +147,9 @@ impl Writer {
                 self.confirmations.push_back((ticket, group.poll_all(turn)));
             }
         }
-        if let Some(audiences) = self.rush.take()
-            && self.has_proposed_all()
-        {
+        if std::mem::take(&mut self.is_rushed) && self.has_proposed_all() {
             turn.out.count("forces_rushed");
-            group.rush(audiences, turn);
+            group.rush(turn);
         }
         self.observe(group, turn);
     }
@@ -244,6 +254,16 @@ impl Writer {
             turn.events.push_back(Event::Deposed);
         }
     }
+}
+
+/// Whoever needs one of these forced asks for that.
+fn is_part_of_a_commit(record: &Record) -> bool {
+    matches!(
+        record,
+        Record::Data(Data { txn: Some(_), void: false, .. })
+            | Record::Ended(Ended { committed: true, .. })
+            | Record::Released(_)
+    )
 }
 
 /// Removes the tickets that wait for no more than `reached`, and returns the last of them.

@@ -31,7 +31,10 @@ pub(crate) struct Server {
     pub name: String,
     pub style: Style,
     pub can_bequeath: bool,
+    pub coordinator_log: bool,
     presence: Presence,
+    /// For how many reasons it may not start again yet.
+    closures: usize,
     ends_can_wait: bool,
     /// The calls that it has yet to answer, with the cost of each, and the sum of those.
     unanswered: FxHashMap<u64, usize>,
@@ -46,7 +49,7 @@ pub(crate) struct Server {
 enum Presence {
     #[default]
     Absent,
-    /// Holds the name, and waits for the host to open.
+    /// Holds the name, and waits until it may start.
     Claimed(SessionId),
     /// Knows what it is in doubt about. It hears those ends once it has taken their locks again.
     Recovering(SessionId),
@@ -83,6 +86,10 @@ impl Server {
 
     pub fn has_room_for(&self, payload_bytes: usize) -> bool {
         room::fits(payload_bytes + CALL_OVERHEAD_BYTES, self.unanswered_bytes, UNANSWERED_BYTES_MAX)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closures > 0
     }
 
     fn hear_ends(&mut self, out: &mut Outbox) {
@@ -134,6 +141,7 @@ impl Servers {
         };
         (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
         server.can_bequeath = attach.can_bequeath();
+        server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);
         Ok(())
@@ -148,6 +156,15 @@ impl Servers {
         self.servers[id.0].presence = Presence::Ready(session);
         self.by_session.insert(session, id);
         id
+    }
+
+    /// A server that is away may not start again until as many calls of [`Self::let_open`] have followed.
+    pub fn keep_closed(&mut self, id: ServerId) {
+        self.servers[id.0].closures += 1;
+    }
+
+    pub fn let_open(&mut self, id: ServerId) {
+        self.servers[id.0].closures -= 1;
     }
 
     pub fn start_recovery(&mut self, id: ServerId) {
@@ -169,7 +186,8 @@ impl Servers {
     pub fn release(&mut self, session: SessionId) -> Option<ServerId> {
         let id = self.by_session.remove(&session)?;
         let server = &mut self.servers[id.0];
-        *server = Server { name: std::mem::take(&mut server.name), ..Server::default() };
+        let (name, closures) = (std::mem::take(&mut server.name), server.closures);
+        *server = Server { name, closures, ..Server::default() };
         self.vacant.extend(server.name.is_empty().then_some(id));
         Some(id)
     }

@@ -3,7 +3,7 @@
 use amalgam_wire::{
     Lsn, TxnId,
     local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Seize, Write},
-    record::{Data, Tail},
+    record::{Data, Enrolled, Tail},
 };
 use rustc_hash::FxHashMap;
 
@@ -12,7 +12,7 @@ use crate::{
     context::{Awaiting, Context, Violation},
     ledger::Stream,
     replica::Ticket,
-    txn::Manager,
+    txn::{Manager, Table},
 };
 
 /// Only a server that ignores the rule to wait for its forces can make this much pile up.
@@ -44,31 +44,30 @@ enum AfterForce {
 #[derive(Default)]
 pub(crate) struct Streams {
     cursors: FxHashMap<SessionId, Cursor>,
-    /// Attach requests that came before the host first opened.
-    early: Vec<(SessionId, u64)>,
+    /// Attach requests that wait for the host to open, or for their server to.
+    waiting: Vec<(SessionId, u64)>,
     forces: Awaiting<(SessionId, AfterForce)>,
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
 }
 
 impl Streams {
-    pub fn attach(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, attach: Attach) {
+    pub fn attach(&mut self, cx: &mut Context, session: SessionId, attach: Attach) {
         match cx.servers.claim(session, &attach) {
             Err(why) => cx.refuse(session, attach.tag, why),
-            Ok(()) if txns.has_opened() => self.settle(cx, txns, session, attach.tag),
-            Ok(()) => self.early.push((session, attach.tag)),
+            Ok(()) => self.waiting.push((session, attach.tag)),
         }
     }
 
     /// An attachment like any other, but a mistyped name must not become a server.
-    pub fn seize(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, seize: Seize) {
+    pub fn seize(&mut self, cx: &mut Context, txns: &Table, session: SessionId, seize: Seize) {
         let Seize { tag, name } = seize;
         if !txns.has_opened() {
             cx.refuse(session, tag, "this host is not open");
         } else if stream(cx, &name).is_none() {
             cx.refuse(session, tag, "this host has never had a server of that name");
         } else {
-            self.attach(cx, txns, session, Attach { tag, name, ..Attach::default() });
+            self.attach(cx, session, Attach { tag, name, ..Attach::default() });
         }
     }
 
@@ -77,21 +76,26 @@ impl Streams {
         bytes.saturating_add(next.saturating_sub(*tail).saturating_mul(RECORD_OVERHEAD_BYTES))
     }
 
-    pub fn handle_opened(&mut self, cx: &mut Context, txns: &Manager) {
-        for (session, tag) in std::mem::take(&mut self.early) {
+    /// Goes on with the servers that may start now.
+    pub fn flush(&mut self, cx: &mut Context, txns: &Table) {
+        let may_start = |&mut (session, _): &mut _| {
+            txns.has_opened()
+                && cx.servers.of(session).is_some_and(|id| !cx.servers[id].is_closed())
+        };
+        for (session, tag) in Vec::from_iter(self.waiting.extract_if(.., may_start)) {
             self.settle(cx, txns, session, tag);
         }
     }
 
     /// After this force, each of the server's records has its fate in the ledger, or belongs to one
     /// of the transactions that are in doubt now, whose ends are held until the server is ready.
-    fn settle(&mut self, cx: &mut Context, txns: &Manager, session: SessionId, tag: u64) {
+    fn settle(&mut self, cx: &mut Context, txns: &Table, session: SessionId, tag: u64) {
         let Some(id) = cx.servers.of(session) else { return };
-        let server = &cx.servers[id].name;
-        if stream(cx, server).is_none() {
-            // Lets a later run tell a service that is down from one that does not exist.
-            cx.replicas.write(Tail { server: server.clone(), lsn: 0, kept_bytes: 0 }.into());
-        }
+        // A later run can then tell a service that is down from one that does not exist, and knows
+        // whether other hosts may hold its redo.
+        let (server, coordinator_log) =
+            (cx.servers[id].name.clone(), cx.servers[id].coordinator_log);
+        cx.replicas.write(Enrolled { server, coordinator_log }.into());
         cx.servers.start_recovery(id);
         let then = AfterForce::Attached { tag, in_doubt: txns.joined_by(id) };
         self.forces.push(cx.replicas.force(), (session, then));
@@ -119,10 +123,13 @@ impl Streams {
         if cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
-        let void = txn.is_some_and(|txn| !txns.note_record(cx, session, txn));
         cursor.next = lsn.saturating_add(1);
         cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
-        cx.replicas.write(Data { server: cursor.server.clone(), lsn, txn, data, void }.into());
+        let mut record = Data { server: cursor.server.clone(), lsn, txn, data, void: false };
+        if let Some((txn, server)) = txn.zip(cx.servers.of(session)) {
+            record.void = !txns.note_record(cx, server, txn, &record);
+        }
+        cx.replicas.write(record.into());
         cursor.ask_for_checkpoint_if_due(cx, session);
         Ok(())
     }
@@ -237,11 +244,11 @@ impl Streams {
     pub fn handle_disconnected(&mut self, session: SessionId) {
         self.cursors.remove(&session);
         self.forces.retain(|&(waiting, _)| waiting != session);
-        self.early.retain(|&(waiting, _)| waiting != session);
+        self.waiting.retain(|&(waiting, _)| waiting != session);
     }
 
     pub fn is_idle(&self) -> bool {
-        self.early.is_empty() && self.forces.is_empty() && self.scans.is_empty()
+        self.waiting.is_empty() && self.forces.is_empty() && self.scans.is_empty()
     }
 
     fn cursor(&mut self, session: SessionId) -> Result<&mut Cursor, Violation> {
@@ -283,5 +290,5 @@ impl Cursor {
 }
 
 fn stream<'a>(cx: &'a Context, server: &str) -> Option<&'a Stream> {
-    cx.replicas.ledger(cx.config.host)?.stream(server)
+    cx.replicas.own_ledger().stream(server)
 }

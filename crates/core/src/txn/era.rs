@@ -4,26 +4,38 @@
 //! branch's locks through an era, and moves past that one before it lets go on its own.
 //!
 //! No transaction commits before all its hosts have vouched for the latest era that it was shown (see
-//! [`super::view`]). So whatever follows from it, by any chain of locks, is shown in that era or a later
+//! [`super::validation`]). So whatever follows from it, by any chain of locks, is shown in that era or a later
 //! one, and nothing that came of the loss of a lock is shown in an era that was vouched for it.
 //!
 //! A crash forgets the era, and an old copy never hears of it. So a host vouches only up to a
 //! *ceiling* that is in its ledger, and starts above that. An old copy cannot raise it.
 
-use amalgam_wire::record::Ceiling;
+use amalgam_wire::{
+    HostId,
+    peer::{Vouch, Vouched},
+    record::Ceiling,
+};
 
-use super::{Manager, Proved};
-use crate::context::Context;
+use crate::{
+    context::{Awaiting, Context},
+    replica::Ticket,
+};
 
 /// A ceiling leaves room for so many eras. Only a restart is likely to need a new one.
 const HEADROOM: u64 = (1 << 12) - 1;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Eras {
     present: u64,
-    /// The highest ceiling that has been written, and the highest that is forced.
-    written: u64,
+    /// The highest ceiling that has been written, once the host has opened.
+    written: Option<u64>,
+    /// The highest that is forced.
     ceiling: u64,
+    raising: Awaiting<u64>,
+    /// Requests for a voucher that wait for a higher ceiling.
+    postponed: Awaiting<Vouch>,
+    /// Vouchers for an owner's request to confirm, which wait for the group.
+    unconfirmed: Awaiting<(HostId, Vouched)>,
 }
 
 impl Eras {
@@ -36,30 +48,55 @@ impl Eras {
         self.present.min(self.ceiling)
     }
 
-    pub fn handle_forced(&mut self, ceiling: u64) {
-        self.ceiling = ceiling;
-    }
-}
-
-impl Manager {
-    pub(super) fn open_era(&mut self, cx: &mut Context) {
-        let ledger = cx.replicas.ledger(cx.config.host).expect("an open host has its ledger");
-        self.pass_era(cx, ledger.ceiling());
+    /// The host opens for the first time.
+    pub fn open(&mut self, cx: &mut Context) {
+        self.written = Some(0);
+        self.pass(cx, cx.replicas.own_ledger().ceiling());
     }
 
-    pub(super) fn pass_era(&mut self, cx: &mut Context, era: u64) {
-        if self.eras.present <= era {
+    pub fn pass(&mut self, cx: &mut Context, era: u64) {
+        if self.present <= era {
             cx.out.count("eras_begun");
         }
-        self.hear_era(cx, era.saturating_add(1));
+        self.hear(cx, era.saturating_add(1));
     }
 
-    pub(super) fn hear_era(&mut self, cx: &mut Context, era: u64) {
-        self.eras.present = self.eras.present.max(era);
-        if self.eras.present > self.eras.written && self.has_opened() {
-            self.eras.written = self.eras.present | HEADROOM;
-            cx.replicas.write(Ceiling { era: self.eras.written }.into());
-            self.forces.push(cx.replicas.force(), Proved::Ceiling(self.eras.written));
+    pub fn hear(&mut self, cx: &mut Context, era: u64) {
+        self.present = self.present.max(era);
+        if self.written.is_some_and(|written| written < self.present) {
+            let era = *self.written.insert(self.present | HEADROOM);
+            cx.replicas.write(Ceiling { era }.into());
+            self.raising.push(cx.replicas.force(), era);
         }
+    }
+
+    pub fn postpone(&mut self, cx: &mut Context, vouch: Vouch) {
+        self.postponed.push(cx.replicas.force(), vouch);
+    }
+
+    pub fn send(&mut self, cx: &mut Context, to: HostId, vouched: Vouched) {
+        match vouched.proof {
+            Some(_) => self.unconfirmed.push(cx.replicas.confirm(), (to, vouched)),
+            None => cx.send(to, vouched),
+        }
+    }
+
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some(ceiling) = self.raising.pop_done(done) {
+            self.ceiling = ceiling;
+        }
+        while let Some(vouch) = self.postponed.pop_done(done) {
+            cx.send(cx.config.host, vouch);
+        }
+    }
+
+    pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some((to, vouched)) = self.unconfirmed.pop_done(done) {
+            cx.send(to, vouched);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.raising.is_empty() && self.postponed.is_empty() && self.unconfirmed.is_empty()
     }
 }

@@ -15,13 +15,17 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Stamp,
+    HostId, Stamp, TxnId,
     peer::{MayForget, NoDoubts},
     record::{Forget, Milestone},
 };
 
-use super::{Intake, Manager, Proved, branch::Branch};
-use crate::{Placement, State, Time, context::Context};
+use super::table::Table;
+use crate::{
+    Placement, State, Time,
+    context::{Awaiting, Context},
+    replica::Ticket,
+};
 
 /// Milestones in one period of retention.
 const MILESTONES: u32 = 8;
@@ -36,6 +40,9 @@ pub(super) struct Forgetter {
     canvasses: BTreeMap<Option<HostId>, Canvass>,
     /// When this host was first seen to lead each estate.
     led_since: BTreeMap<HostId, Time>,
+    /// This host's own answers wait for a force, and then for a confirmation.
+    forces: Awaiting<(HostId, NoDoubts)>,
+    confirmations: Awaiting<(HostId, NoDoubts)>,
 }
 
 struct Canvass {
@@ -72,16 +79,18 @@ impl Forgetter {
             .filter(|it| it.awaited.last().is_some_and(|&last| last >= it.next_host));
         asking.map(|canvass| canvass.ask_at).chain(self.milestone_at).min()
     }
-}
 
-impl Manager {
-    pub(super) fn tend_milestones(&mut self, cx: &mut Context) {
-        if self.forgetter.milestone_at.is_some_and(|at| at <= cx.now) {
-            self.forgetter.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
-            self.write_milestone(cx);
+    pub fn is_idle(&self) -> bool {
+        self.forces.is_empty() && self.confirmations.is_empty()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, table: &Table) {
+        if self.milestone_at.is_some_and(|at| at <= cx.now) {
+            self.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
+            write_milestone(cx, table);
             self.start_canvasses(cx);
         }
-        for (&estate, canvass) in &mut self.forgetter.canvasses {
+        for (&estate, canvass) in &mut self.canvasses {
             if cx.now < canvass.ask_at {
                 continue;
             }
@@ -93,19 +102,9 @@ impl Manager {
         }
     }
 
-    fn write_milestone(&mut self, cx: &mut Context) {
-        let running = self.branches.values().filter(|branch| branch.is_root());
-        let next = Stamp { term: self.term, sequence: self.last_txn + 1 };
-        let below = running.map(|branch| branch.stamp).min().unwrap_or(next);
-        let ledger = cx.replicas.ledger(cx.config.host);
-        if ledger.is_some_and(|ledger| ledger.decisions().last_mark() < below) {
-            cx.replicas.write(Milestone { below, at_us: cx.now.0 }.into());
-        }
-    }
-
     /// Asks again those that have not answered, or else everybody about what is old enough.
     fn start_canvasses(&mut self, cx: &mut Context) {
-        let Forgetter { canvasses, led_since, .. } = &mut self.forgetter;
+        let Self { canvasses, led_since, .. } = self;
         let is_old = |at: Time| cx.now.since(at) >= cx.config.outcome_retention;
         // One from the future was written by a wrong clock, and is older than any that follows it.
         let past = milestones(cx).iter().filter(|it| Time(it.at_us) <= cx.now);
@@ -121,24 +120,43 @@ impl Manager {
             }
         }
         for estate in Vec::from_iter(canvasses.keys().copied()) {
-            self.forgetter.canvasses.entry(estate).and_modify(|canvass| canvass.next_host = 0);
+            self.canvasses.entry(estate).and_modify(|canvass| canvass.next_host = 0);
             self.conclude_canvass(cx, estate);
         }
     }
 
-    /// Agrees, unless in doubt, once the ends that this host has written can no longer be lost.
-    pub fn handle_may_forget(&mut self, cx: &mut Context, from: HostId, ask: MayForget) {
+    /// Agrees, unless in doubt, once the ends that this host has written can no longer be lost. Until its
+    /// restart has collected its redo, it does not know all that it might be in doubt about.
+    pub fn handle_may_forget(
+        &mut self,
+        cx: &mut Context,
+        table: &Table,
+        from: HostId,
+        ask: MayForget,
+    ) {
         let MayForget { below, estate } = ask;
         let birth = estate.unwrap_or(from);
-        let is_old = |branch: &Branch| branch.txn.birth == birth && branch.txn.stamp() < below;
-        if self.admit(cx, Intake::Nothing, false).is_ok() && !self.branches.values().any(is_old) {
+        let is_old = |txn: TxnId| txn.birth == birth && txn.stamp() < below;
+        if cx.trust.has_begun() && !table.iter().any(|branch| is_old(branch.txn())) {
             let answer = NoDoubts { below, estate, hosts: cx.config.placement.hosts() };
-            self.forces.push(cx.replicas.force(), Proved::EndsAreForced(from, answer));
+            self.forces.push(cx.replicas.force(), (from, answer));
+        }
+    }
+
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some(answer) = self.forces.pop_done(done) {
+            self.confirmations.push(cx.replicas.confirm(), answer);
+        }
+    }
+
+    pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some((asker, answer)) = self.confirmations.pop_done(done) {
+            cx.send(asker, answer);
         }
     }
 
     pub fn handle_no_doubts(&mut self, cx: &mut Context, from: HostId, answer: NoDoubts) {
-        if let Some(canvass) = self.forgetter.canvasses.get_mut(&answer.estate)
+        if let Some(canvass) = self.canvasses.get_mut(&answer.estate)
             && canvass.below == answer.below
             && answer.hosts <= cx.config.placement.hosts()
             && canvass.awaited.remove(&from)
@@ -150,7 +168,7 @@ impl Manager {
 
     /// Forgets, if every host of the present map has agreed.
     fn conclude_canvass(&mut self, cx: &mut Context, estate: Option<HostId>) {
-        let Some(canvass) = self.forgetter.canvasses.get_mut(&estate) else { return };
+        let Some(canvass) = self.canvasses.get_mut(&estate) else { return };
         canvass.follow(&cx.config.placement);
         if !canvass.awaited.is_empty() {
             return;
@@ -162,10 +180,17 @@ impl Manager {
             cx.replicas.write(Forget { below: canvass.below }.into());
             cx.out.count("forgettings");
         }
-        self.forgetter.canvasses.remove(&estate);
+        self.canvasses.remove(&estate);
+    }
+}
+
+fn write_milestone(cx: &mut Context, table: &Table) {
+    let below = table.oldest_unfinished();
+    if cx.replicas.own_ledger().decisions().last_mark() < below {
+        cx.replicas.write(Milestone { below, at_us: cx.now.0 }.into());
     }
 }
 
 fn milestones(cx: &Context) -> &[Milestone] {
-    cx.replicas.ledger(cx.config.host).map_or(&[], |ledger| ledger.decisions().milestones())
+    cx.replicas.own_ledger().decisions().milestones()
 }

@@ -133,7 +133,6 @@ impl Ward {
             }
             Event::Advanced(group) => truth.check_outcomes(replicas, group),
             Event::Read(token, records) => self.check_read(token, records, replicas, truth),
-            Event::Stored(..) => {}
         }
     }
 

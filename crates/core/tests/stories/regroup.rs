@@ -6,7 +6,7 @@ use amalgam_core::{Host, Output, Placement, Site, State, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
     local::{AskOutcome, Force, Write},
-    peer::{Message, Witness},
+    peer::Message,
     replica::{Body, GroupMessage, Invite},
 };
 
@@ -217,28 +217,6 @@ fn a_newcomer_that_lost_its_copy_vouches_for_nobody_in_any_later_epoch() {
     stage.restart(0);
     stage.pass_ms(3000);
     assert_eq!(stage.outcome(4, txn), Outcome::Committed);
-}
-
-#[test]
-fn a_guardian_that_holds_a_handover_vouches_for_nobody() {
-    let mut stage = Stage::new(8);
-    let incarnation = stage.host(0).replicas().incarnation();
-    let vouches = |stage: &mut Stage| {
-        let witness = Witness { txn: TxnId::default(), ward: 0, incarnation, epoch: None };
-        stage.lost.clear();
-        stage.input(2, amalgam_core::Input::Message(7, witness.into()));
-        stage.lost.iter().any(|(_, _, message)| matches!(message, Message::Witnessed(_)))
-    };
-    // It never hears that the handover was committed.
-    stage.lose(|from, to, message| match message {
-        Message::Replica(GroupMessage { group: 0, epoch: Some(1), .. }) => to == 2,
-        Message::Replica(GroupMessage { body: Some(Body::Roster(_)), .. }) => to == 2,
-        _ => (from, to) == (2, 7),
-    });
-    assert!(vouches(&mut stage));
-    move_guardian(&mut stage, 1, 6);
-    assert!(stage.status(0).open && stage.host(2).replicas().epoch(0) == 0);
-    assert!(!vouches(&mut stage));
 }
 
 #[test]

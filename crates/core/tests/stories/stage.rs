@@ -28,6 +28,9 @@ pub(crate) use hears;
 /// The name of a server whose ends can wait.
 pub const PATIENT: &str = "patient";
 
+/// Servers whose names begin so use the coordinator log.
+const STORE: &str = "store";
+
 /// A process on some host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
@@ -50,6 +53,8 @@ pub struct Stage {
     pub readers: Vec<Process>,
     /// The servers at which every transaction has had to wait.
     pub contended: Vec<Process>,
+    /// The size of the records that servers write.
+    pub redo_bytes: usize,
     old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
@@ -80,6 +85,7 @@ impl Stage {
             offers: BTreeMap::new(),
             readers: Vec::new(),
             contended: Vec::new(),
+            redo_bytes: 4,
             old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
@@ -319,15 +325,30 @@ impl Stage {
         name: &'static str,
         style: Style,
     ) -> (Process, Vec<TxnId>) {
+        let server = self.start(host, name, style);
+        (server, self.attached(server).expect("it is not closed"))
+    }
+
+    /// A server that has asked to attach.
+    pub fn start(&mut self, host: HostId, name: &'static str, style: Style) -> Process {
         let server = Process { name, ..self.owner(host) };
-        let (style, ends_can_wait) = (style.into(), Some(name == PATIENT));
-        self.ask(
-            server,
-            local::Attach { tag: 1, name: name.into(), style, ends_can_wait, can_bequeath: None },
-        );
-        let attached = hears!(self, server, Attached);
+        let attach = local::Attach {
+            tag: 1,
+            name: name.into(),
+            style: style.into(),
+            ends_can_wait: Some(name == PATIENT),
+            can_bequeath: Some(name.starts_with(STORE)),
+            coordinator_log: Some(name.starts_with(STORE)),
+        };
+        self.ask(server, attach);
+        server
+    }
+
+    /// What a server that has asked to attach is in doubt about, unless it is still closed.
+    pub fn attached(&mut self, server: Process) -> Option<Vec<TxnId>> {
+        let Notice::Attached(attached) = self.next(server)? else { panic!("it was refused") };
         self.next_lsns.insert(server.session, attached.next);
-        (server, attached.in_doubt)
+        Some(attached.in_doubt)
     }
 
     pub fn kill(&mut self, process: Process) {
@@ -365,9 +386,10 @@ impl Stage {
     }
 
     fn write(&mut self, server: Process, txn: TxnId) {
+        let data = vec![0; self.redo_bytes].into();
         let next = self.next_lsns.entry(server.session).or_default();
         let lsn = std::mem::replace(next, *next + 1);
-        self.ask(server, local::Write { lsn, txn: Some(txn), data: "redo".into() });
+        self.ask(server, local::Write { lsn, txn: Some(txn), data });
     }
 
     /// The first process calls the second, which calls the third, and so on; then all reply.
@@ -382,6 +404,25 @@ impl Stage {
         self.call_within(txn, Some(call), &chain[1..]);
         self.reply(to, call);
         assert_eq!(self.returned(from), Ok(()));
+    }
+
+    /// The owner begins a transaction, and calls each server, which offers this vote.
+    pub fn work(&mut self, owner: Process, servers: &[Process], vote: Vote) -> TxnId {
+        let txn = self.begin(owner);
+        for &server in servers {
+            self.offer(server, txn, vote);
+            self.call(txn, &[owner, server]);
+        }
+        txn
+    }
+
+    /// A whole transaction that writes at each server.
+    pub fn transact(&mut self, owner: Process, servers: &[Process]) -> TxnId {
+        let txn = self.work(owner, servers, Vote::Recoverable);
+        self.commit(owner, txn);
+        assert_eq!(self.finished(owner), Ok(Outcome::Committed));
+        servers.iter().for_each(|&server| assert!(self.ended(server)));
+        txn
     }
 
     pub fn returned(&mut self, caller: Process) -> Result<(), Reason> {

@@ -284,7 +284,7 @@ fn a_guardian_that_has_voted_for_a_loser_hears_its_next_trial_at_once() {
     });
     for then_ms in [5000, 50] {
         stage.input(3, Input::LinkLost(0));
-        stage.input(3, Input::Message(5, Inquire { txns: vec![txn] }.into()));
+        stage.input(3, Input::Message(5, Inquire { txns: vec![txn], objected: vec![] }.into()));
         stage.pass_ms(then_ms);
         stage.heal();
     }
@@ -298,7 +298,7 @@ fn one_guardian_that_is_asked_is_enough_for_a_takeover_and_nobody_campaigns_for_
         let owner = stage.owner(0);
         let txn = stage.begin(owner);
         dead.for_each(|host| stage.crash(host));
-        stage.input(3, Input::Message(5, Inquire { txns: vec![txn] }.into()));
+        stage.input(3, Input::Message(5, Inquire { txns: vec![txn], objected: vec![] }.into()));
         stage.pass_ms(600);
         assert_eq!(stage.counter(3, "takeovers"), takeovers);
         stage.pass_ms(3000);

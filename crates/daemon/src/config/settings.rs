@@ -31,6 +31,11 @@ pub struct Settings {
     /// See [`Config::grace`].
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
     pub grace_s: Option<u64>,
+    /// See [`Config::coordinator_log`].
+    pub coordinator_log: Option<bool>,
+    /// See [`Config::trust_idle`].
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
+    pub trust_idle_s: Option<u64>,
 }
 
 impl Settings {
@@ -46,6 +51,8 @@ impl Settings {
                 .outcome_retention_s
                 .map_or(default.outcome_retention, Duration::from_secs),
             grace: self.grace_s.map_or(default.grace, Duration::from_secs),
+            coordinator_log: self.coordinator_log.unwrap_or(default.coordinator_log),
+            trust_idle: self.trust_idle_s.map_or(default.trust_idle, Duration::from_secs),
             ..default
         }
     }

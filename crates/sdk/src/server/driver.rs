@@ -30,7 +30,15 @@ impl<S: Server> Door<Visit<S>> {
         let recover = &recover;
         let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
             let (name, style, can_bequeath) = (name.into(), style.into(), Some(S::CAN_BEQUEATH));
-            let attach = |tag| Attach { tag, name, style, ends_can_wait: None, can_bequeath };
+            let coordinator_log = Some(S::COORDINATOR_LOG);
+            let attach = |tag| Attach {
+                tag,
+                name,
+                style,
+                ends_can_wait: None,
+                can_bequeath,
+                coordinator_log,
+            };
             let attached = match socket.run_until(link.ask(attach)).await? {
                 Notice::Attached(attached) => attached,
                 other => return Err(unexpected(other)),

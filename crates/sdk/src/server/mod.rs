@@ -34,6 +34,12 @@ pub trait Server: Send + Sync {
     /// it aborts at its [checkpoint](crate::Transaction::checkpoint).
     const CAN_BEQUEATH: bool = false;
 
+    /// Whether a two-phase server uses the coordinator log. Its [offers](Self::offer) then count as votes
+    /// at once, and its small redo is forced together with the decision, so that a commit takes one round
+    /// trip. An offer binds it: it must keep the transaction's locks even if it would rather abort. And
+    /// after an unclean stop of its host it starts only once the hosts that may hold its redo have answered.
+    const COORDINATOR_LOG: bool = false;
+
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
 
@@ -97,7 +103,7 @@ pub struct Offer {
     /// How it would vote if it were asked now.
     pub vote: Vote,
     /// After a crash it would take every one of the transaction's locks again from its records, as
-    /// none is for a key that was only read. That saves its host some messages.
+    /// none is for a key that was only read. It may then restart while the transaction runs.
     pub locks_are_logged: bool,
     /// The transaction had to wait for a lock here, so others will likely wait for it. The hosts then
     /// spend a little more to end it sooner.

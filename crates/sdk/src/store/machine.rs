@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Durability, Values, Writes,
+    Durability, Options, Values, Writes,
     recovery::{InDoubt, Recovery},
     writer::{Redo, TAG, Turn, Writer},
 };
@@ -96,10 +96,16 @@ struct Part {
 
 impl Machine {
     /// An empty store, whose first request attaches as `name`.
-    pub fn new(name: &str, durability: Durability) -> Self {
-        let (name, style) = (name.to_owned(), Style::TwoPhase.into());
-        let attach =
-            Attach { tag: TAG, name, style, ends_can_wait: Some(true), can_bequeath: Some(true) };
+    pub fn new(name: &str, options: impl Into<Options>) -> Self {
+        let Options { durability, coordinator_log } = options.into();
+        let attach = Attach {
+            tag: TAG,
+            name: name.into(),
+            style: Style::TwoPhase.into(),
+            ends_can_wait: Some(true),
+            can_bequeath: Some(true),
+            coordinator_log: Some(coordinator_log),
+        };
         Self {
             durability,
             phase: Phase::Attaching,

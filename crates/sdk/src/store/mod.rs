@@ -54,6 +54,28 @@ pub enum Durability {
     Volatile,
 }
 
+impl Durability {
+    /// The same, with plain two-phase commit in place of the coordinator log. A commit that uses this
+    /// store then takes three round trips instead of one. In return the store always restarts with its own
+    /// host's group, and never waits for the hosts where its transactions were born.
+    pub fn with_two_phase_commit(self) -> Options {
+        Options { durability: self, coordinator_log: false }
+    }
+}
+
+/// What a store keeps, and how it votes. A [`Durability`] alone means the coordinator log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Options {
+    durability: Durability,
+    coordinator_log: bool,
+}
+
+impl From<Durability> for Options {
+    fn from(durability: Durability) -> Self {
+        Self { durability, coordinator_log: true }
+    }
+}
+
 /// Serves calls to `name` with `handler`, through any number of restarts of the daemon. Returns
 /// only if the name is taken or its records are not a store's.
 ///
@@ -62,13 +84,13 @@ pub enum Durability {
 pub async fn serve<F>(
     socket: impl AsRef<Path>,
     name: &str,
-    durability: Durability,
+    options: impl Into<Options>,
     handler: impl Fn(Access, Bytes) -> F,
 ) -> Result<Infallible>
 where
     F: Future<Output = Result<Bytes>> + Send,
 {
-    Door::<Access>::new().serve(socket, name, durability, handler).await
+    Door::<Access>::new().serve(socket, name, options, handler).await
 }
 
 impl Door<Access> {
@@ -77,14 +99,15 @@ impl Door<Access> {
         &self,
         socket: impl AsRef<Path>,
         name: &str,
-        durability: Durability,
+        options: impl Into<Options>,
         handler: impl Fn(Access, Bytes) -> F,
     ) -> Result<Infallible>
     where
         F: Future<Output = Result<Bytes>> + Send,
     {
+        let options = options.into();
         let session =
-            |link, socket, _| run(self, link, socket, Machine::new(name, durability), &handler);
+            |link, socket, _| run(self, link, socket, Machine::new(name, options), &handler);
         keep_connected(socket.as_ref(), name, session).await
     }
 }

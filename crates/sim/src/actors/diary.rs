@@ -42,8 +42,7 @@ impl Diary {
             tag: 1,
             name: service.name().into(),
             style: service.style().into(),
-            ends_can_wait: None,
-            can_bequeath: None,
+            ..Attach::default()
         });
     }
 

@@ -260,8 +260,7 @@ impl Actor for Server {
                 tag: 1,
                 name: self.service.name().into(),
                 style: style.into(),
-                ends_can_wait: None,
-                can_bequeath: None,
+                ..Attach::default()
             }),
         }
         self.drive_store(cx);

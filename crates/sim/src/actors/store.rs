@@ -17,12 +17,15 @@ use super::{
     Context, Job, Service,
     script::{decode, encode},
 };
-use crate::truth::{AccessId, Cell, StoreId, require};
+use crate::truth::{AccessId, Cell, Currency, StoreId, require};
 
 /// A store for the life of one connection.
 pub struct Store {
     id: StoreId,
     machine: Machine,
+    is_plain: bool,
+    /// The term of its host when it attached.
+    term: u64,
     /// When its driver will next look for waits to report.
     alarm: Duration,
     had_waits: bool,
@@ -41,10 +44,17 @@ impl Store {
             _ => (Durability::Recoverable, 0),
         };
         let (id, alarm) = (StoreId { host: cx.host, service, life }, Duration::ZERO);
-        Self { id, machine: Machine::new(service.name(), durability), alarm, had_waits: false }
+        let is_plain = cx.dice.chance(cx.workload.plain);
+        let options = if is_plain { durability.with_two_phase_commit() } else { durability.into() };
+        let machine = Machine::new(service.name(), options);
+        Self { id, machine, is_plain, term: 0, alarm, had_waits: false }
     }
 
     pub fn handle(&mut self, notice: &Notice, cx: &mut Context) {
+        if let Notice::Attached(_) = notice {
+            self.term = cx.copy.term;
+            cx.truth.attach(self.id, self.term);
+        }
         if let Err(error) = self.machine.handle_notice(notice) {
             require!(cx.truth, false, Durability, "{:?} gave up: {error}", self.id);
         }
@@ -57,7 +67,15 @@ impl Store {
         let value = self.execute(txn, Operation::Read(key.clone(), mode), cx)?;
         let saw = value.and_then(|value| decode(&value).next());
         let cell = Cell { store: self.id, key: job.key };
-        let id = cx.truth.access(txn, cell, saw, job.write_bytes.is_some(), cx.displaced);
+        // With the coordinator log a store outlives its host's copy, until that is fenced.
+        let copy = match cx.displaced {
+            false => Currency::Current,
+            true if self.is_plain || cx.truth.has_successor(self.id, self.term) => {
+                Currency::Superseded
+            }
+            true => Currency::Displaced,
+        };
+        let id = cx.truth.access(txn, cell, saw, job.write_bytes.is_some(), copy);
         if let Some(bytes) = job.write_bytes {
             let value = encode(&vec![id; bytes.div_ceil(4) as usize]);
             self.execute(txn, Operation::Write(key, Some(value)), cx)?;

@@ -24,6 +24,8 @@ enum Moment {
     OwnerTold,
     ServerTold,
     ServerRecovers,
+    /// A host that has started asks for its redo, or is given it.
+    Fencing,
     OutcomeAsked,
     DeadlockSought,
     Replicating,
@@ -44,7 +46,7 @@ pub struct Trap {
 }
 
 impl Moment {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 20] = [
         Self::Called,
         Self::VotesAsked,
         Self::Voted,
@@ -55,6 +57,8 @@ impl Moment {
         Self::OwnerTold,
         Self::ServerTold,
         Self::ServerRecovers,
+        Self::Fencing,
+        Self::Fencing,
         Self::OutcomeAsked,
         Self::DeadlockSought,
         Self::Replicating,
@@ -68,11 +72,13 @@ impl Moment {
     fn of(output: &Output, is_caught_up: bool) -> Option<Self> {
         Some(match output {
             Output::Message(_, message) => match message {
+                Message::Return(it) if it.ballots.iter().any(|it| it.vote.is_some()) => Self::Voted,
                 Message::Call(_) | Message::Return(_) | Message::Redeem(_) => Self::Called,
                 Message::Prepare(_) => Self::VotesAsked,
                 Message::Voted(_) => Self::Voted,
-                Message::Commit(_) | Message::Stored(_) => Self::CommitSent,
-                Message::Abort(_) => Self::AbortSent,
+                Message::Commit(_) | Message::Dismiss(_) => Self::CommitSent,
+                Message::Abort(_) | Message::Objection(_) => Self::AbortSent,
+                Message::Fence(_) | Message::Fenced(_) => Self::Fencing,
                 Message::Inquire(_) | Message::Verdicts(_) => Self::OutcomeAsked,
                 Message::Deadlock(_) => Self::DeadlockSought,
                 Message::Replica(_) if is_caught_up => Self::Replicating,

@@ -36,8 +36,18 @@ pub struct Access {
     wrote: bool,
     /// How many writes came before the one that it saw, and that one.
     version: u32,
-    /// It ran on a copy of a host that had been replaced.
-    pub displaced: bool,
+    pub copy: Currency,
+}
+
+/// Whether a store is on the current copy of its host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Currency {
+    Current,
+    /// A later copy of the host has opened, but keeps this store closed. What it does may still commit,
+    /// since that copy will collect it.
+    Displaced,
+    /// Nothing that it does may commit.
+    Superseded,
 }
 
 #[derive(Default)]
@@ -45,6 +55,8 @@ pub struct Cells {
     accesses: Vec<Access>,
     /// The newest version of each cell whose writer's owner has heard "committed".
     published: BTreeMap<Cell, (u32, TxnId)>,
+    /// The latest term of its host in which each service has attached.
+    attached: BTreeMap<(HostId, Service), u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,6 +79,16 @@ impl std::ops::Index<AccessId> for Cells {
 }
 
 impl Truth {
+    pub fn attach(&mut self, store: StoreId, term: u64) {
+        let latest = self.cells.attached.entry((store.host, store.service)).or_default();
+        *latest = term.max(*latest);
+    }
+
+    /// Whether the service has attached to a later copy of its host.
+    pub fn has_successor(&self, store: StoreId, term: u64) -> bool {
+        self.cells.attached.get(&(store.host, store.service)) > Some(&term)
+    }
+
     /// A store has shown a transaction a cell. If it `wrote`, it stores the id that this returns.
     pub fn access(
         &mut self,
@@ -74,7 +96,7 @@ impl Truth {
         cell: Cell,
         saw: Option<AccessId>,
         wrote: bool,
-        displaced: bool,
+        copy: Currency,
     ) -> AccessId {
         let writer = saw.map(|saw| self.cells[saw]);
         let version = writer.map_or(0, |writer| writer.version + 1);
@@ -82,11 +104,13 @@ impl Truth {
             self.witness(writer.txn, true, Witness::Reader(txn));
         }
         // An old copy may be slow to carry out a call that it took in time: `serve` judges that.
-        if let Some(&(newest, by)) = self.cells.published.get(&cell).filter(|_| !displaced) {
+        if let Some(&(newest, by)) =
+            self.cells.published.get(&cell).filter(|_| copy != Currency::Superseded)
+        {
             let fresh = version >= newest;
             require!(self, fresh, Durability, "{txn} missed what {by} had committed to {cell:?}");
         }
-        self.cells.accesses.push(Access { txn, cell, saw, wrote, version, displaced });
+        self.cells.accesses.push(Access { txn, cell, saw, wrote, version, copy });
         self.cells.accesses.len() as AccessId - 1
     }
 
@@ -109,8 +133,9 @@ impl Truth {
         let accesses = || real.iter().map(|&id| self.cells[id]);
 
         let mut overwriters = BTreeMap::new();
-        for Access { txn, cell, saw, wrote, displaced, .. } in accesses() {
-            require!(self, !displaced, Serializability, "{txn} used {cell:?} on a replaced copy");
+        for Access { txn, cell, saw, wrote, copy, .. } in accesses() {
+            let may_commit = copy != Currency::Superseded;
+            require!(self, may_commit, Serializability, "{txn} used {cell:?} on a replaced copy");
             let stray = saw.is_some_and(|saw| !real.contains(&saw));
             require!(self, !stray, Atomicity, "{txn} saw in {cell:?} a write nobody committed");
             if wrote && let Some(other) = overwriters.insert((cell, saw), txn) {

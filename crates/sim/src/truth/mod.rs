@@ -32,7 +32,7 @@ use amalgam_core::Time;
 use amalgam_wire::{HostId, TxnId};
 
 pub use self::{
-    cells::{AccessId, Cell, StoreId},
+    cells::{AccessId, Cell, Currency, StoreId},
     fates::{Attempt, Witness},
     old_copies::HostCopy,
 };

@@ -7,7 +7,7 @@ use amalgam_wire::TxnId;
 use petgraph::visit::Dfs;
 
 use super::{
-    AccessId, Truth,
+    AccessId, Currency, Truth,
     cells::{Order, Overwriters, Vertex},
 };
 
@@ -20,7 +20,8 @@ impl Truth {
 
     /// The owner hears that what it was shown is confirmed.
     pub fn confirm(&self, txn: TxnId) {
-        let is_stale = self.attempts[&txn].shown.iter().any(|&id| self.cells[id].displaced);
+        let is_stale =
+            self.attempts[&txn].shown.iter().any(|&id| self.cells[id].copy != Currency::Current);
         require!(self, !is_stale, Views, "{txn} had confirmed what a replaced copy showed it");
     }
 

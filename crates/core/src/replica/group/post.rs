@@ -1,10 +1,7 @@
 //! Sending: each message leaves once the disk holds what it promises.
 
-use std::collections::VecDeque;
-
 use amalgam_wire::{
     HostId,
-    peer::Stored,
     replica::{Appended, Ballot, Body, GroupMessage, Ready},
 };
 
@@ -12,7 +9,7 @@ use super::Group;
 use crate::{
     Fatal, Outbox, Output,
     log::Location,
-    replica::{Event, Seat, Turn},
+    replica::{Seat, Turn},
 };
 
 /// Beyond this a message is dropped, as the network might have.
@@ -30,14 +27,13 @@ pub struct Post {
 /// What may have to wait for the disk.
 pub enum Word {
     ToReplica(HostId, GroupMessage),
-    ToHosts(Vec<HostId>, Stored),
     Stop(Fatal),
 }
 
 impl Post {
     pub fn hold(&mut self, frame: Option<Location>, word: Word, turn: &mut Turn) {
         if turn.disk.is_durable(frame) {
-            word.give(turn.out, turn.events);
+            word.give(turn.out);
         } else if self.held.len() < HELD_MAX {
             self.held.push((frame, word));
         }
@@ -45,17 +41,16 @@ impl Post {
 
     pub fn release(&mut self, turn: &mut Turn) {
         for (_, word) in self.held.extract_if(.., |&mut (frame, _)| turn.disk.is_durable(frame)) {
-            word.give(turn.out, turn.events);
+            word.give(turn.out);
         }
     }
 }
 
 impl Word {
-    fn give(self, out: &mut Outbox, events: &mut VecDeque<Event>) {
+    fn give(self, out: &mut Outbox) {
         match self {
             Self::ToReplica(to, message) => out.send(to, message),
             Self::Stop(fatal) => out.push(Output::Stop(fatal)),
-            Self::ToHosts(hosts, stored) => events.push_back(Event::Stored(hosts, stored)),
         }
     }
 }

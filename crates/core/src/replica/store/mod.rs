@@ -111,7 +111,8 @@ impl Store {
     /// What this replica would take on a disk without garbage. It must count all that a pass of the
     /// cleaner writes again, or each pass would leave enough to call for the next.
     pub fn live_bytes(&self) -> u64 {
-        let saved_bytes = self.snapshot_bytes + self.promises_bytes + OVERHEAD_BYTES;
+        let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
+        let saved_bytes = ledger_bytes + self.promises_bytes + OVERHEAD_BYTES;
         self.index.live_bytes() + (saved_bytes + self.unapplied_bytes) as u64
     }
 
@@ -264,7 +265,7 @@ impl Store {
                         self.gaps.drop_below(&tail.server, tail.lsn);
                     }
                     // Until the next snapshot the cleaner would take what was forgotten for live.
-                    Record::Forget(_) => self.snapshot_bytes = self.snapshot().encoded_len(),
+                    Record::Forget(_) => self.note_snapshot(self.snapshot().encoded_len()),
                     _ => {}
                 }
             }
@@ -283,10 +284,15 @@ impl Store {
     fn write_snapshot(&mut self, snapshot: &Snapshot, disk: &mut Disk) {
         let whole = Whole::of(snapshot);
         self.saved_in = *disk.log.segments().end();
-        self.snapshot_bytes = whole.len();
+        self.note_snapshot(whole.len());
         for part in whole.parts(disk.limits.chunk_bytes) {
             self.write(part, disk);
         }
+    }
+
+    /// The redo that the ledger holds for others comes and goes quickly, so it is counted apart.
+    fn note_snapshot(&mut self, bytes: usize) {
+        self.snapshot_bytes = bytes.saturating_sub(self.ledger.held().bytes());
     }
 
     /// Puts an entry after the applied ones, in place of those from its index on if it is new.

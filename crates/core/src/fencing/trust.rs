@@ -1,0 +1,125 @@
+//! The birth hosts to which this host may vote implicitly.
+//!
+//! Trust is a forced record that names a birth host and its term. It is granted when the first call
+//! comes, and withdrawn when it is no longer of use, since a restart has to hear from every group that
+//! is trusted.
+
+use amalgam_wire::{HostId, Stamp, TxnId, record};
+use rustc_hash::FxHashMap;
+
+use super::UNLOGGED_BYTES_MAX;
+use crate::{
+    Config, State, Time,
+    peers::{Health, Peers},
+    replica::{Replicas, Ticket},
+};
+
+/// Whether this host may vote implicitly for some transaction.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Trusted {
+    Yes,
+    /// Once its next force is done.
+    Soon,
+    No,
+}
+
+#[derive(Default)]
+pub(crate) struct Trust {
+    /// The first term of this run, once its [restart](super::Restart) is done. Until then the trust
+    /// in the log must stay as it is, in case this run crashes too.
+    run: Option<u64>,
+    grants: FxHashMap<HostId, Grant>,
+    forced: Ticket,
+    /// No grant has been idle for long enough before this.
+    expiry_at: Option<Time>,
+    is_stopping: bool,
+}
+
+struct Grant {
+    term: u64,
+    force: Ticket,
+    used_at: Time,
+}
+
+impl Trust {
+    /// The restart is done, and what the log trusts holds for this run too.
+    pub fn begin(&mut self, now: Time, run: u64, replicas: &Replicas) {
+        let grant = |(&birth, &term)| (birth, Grant { term, force: self.forced, used_at: now });
+        self.grants = replicas.own_ledger().trusted().iter().map(grant).collect();
+        (self.run, self.expiry_at) = (Some(run), Some(now));
+    }
+
+    /// Whether this run's log has all that its earlier runs committed.
+    pub fn has_begun(&self) -> bool {
+        self.run.is_some()
+    }
+
+    /// A server that uses the coordinator log is called for this transaction. True if that costs a force.
+    pub fn grant(&mut self, now: Time, txn: TxnId, peers: &Peers, replicas: &mut Replicas) -> bool {
+        let TxnId { birth, term, .. } = txn;
+        if let Some(grant) = self.grants.get_mut(&birth).filter(|grant| term <= grant.term) {
+            grant.used_at = now;
+            return false;
+        }
+        if self.run.is_none() || self.is_stopping || peers.health(birth) == Health::Down {
+            return false;
+        }
+        replicas.write(record::Trust { birth, term: Some(term) }.into());
+        self.grants.insert(birth, Grant { term, force: replicas.force(), used_at: now });
+        self.expiry_at.get_or_insert(now);
+        true
+    }
+
+    pub fn covers(&self, txn: TxnId, replicas: &Replicas) -> Trusted {
+        match self.grants.get(&txn.birth).filter(|grant| txn.term <= grant.term) {
+            _ if replicas.backlog_bytes() > UNLOGGED_BYTES_MAX => Trusted::No,
+            Some(grant) if grant.force <= self.forced => Trusted::Yes,
+            Some(_) => Trusted::Soon,
+            None => Trusted::No,
+        }
+    }
+
+    pub fn handle_forced(&mut self, done: Ticket) {
+        self.forced = done;
+    }
+
+    /// Where this host's log ends. Redo that rides a vote is named by that.
+    pub fn position(&self, replicas: &Replicas) -> Option<Stamp> {
+        Some(Stamp { term: self.run?, sequence: replicas.last_batch() })
+    }
+
+    /// The position up to which no other host need hold redo for this one.
+    pub fn logged(&self, replicas: &Replicas) -> Option<Stamp> {
+        Some(Stamp { term: self.run?, sequence: replicas.settled_batches() })
+    }
+
+    /// A host that is about to stop trusts nobody, so that its next run has nobody to wait for.
+    pub fn set_stopping(&mut self, is_stopping: bool) {
+        self.is_stopping = is_stopping;
+    }
+
+    /// Stops voting to the birth hosts that are idle, silent or gone, and returns them. The caller
+    /// logs the votes that still stand, and only then the withdrawal.
+    pub fn take_lapsed(&mut self, now: Time, config: &Config, peers: &Peers) -> Vec<HostId> {
+        let mut lapsed = Vec::from_iter(peers.down().filter(|it| self.grants.remove(it).is_some()));
+        if self.is_stopping || self.expiry_at.is_some_and(|at| at <= now) {
+            let has_lapsed = |&birth: &HostId, grant: &mut Grant| {
+                self.is_stopping
+                    || now.since(grant.used_at) >= config.trust_idle
+                    || config.placement.state(birth) == Some(State::Removed)
+            };
+            lapsed.extend(self.grants.extract_if(has_lapsed).map(|(birth, _)| birth));
+            self.expiry_at = self.grants.values().map(|it| it.used_at + config.trust_idle).min();
+        }
+        lapsed
+    }
+
+    /// The map has changed, and may have removed a host that is trusted.
+    pub fn handle_map(&mut self, now: Time) {
+        self.expiry_at = self.expiry_at.min(Some(now));
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.expiry_at
+    }
+}

@@ -1,0 +1,424 @@
+//! Calls, which carry a transaction to servers and so grow its tree, and their returns, which bring
+//! back the votes.
+//!
+//! A server may call only while it is itself being called or asked to vote, and may not answer before
+//! its own calls have returned. So when the owner has no call outstanding, nobody has. And a call that
+//! is lost aborts the transaction, so the root of one that commits has the latest ballot of every host.
+
+use amalgam_wire::{
+    Abort, Answer, CallResult, HostId, Reason, Secret, Stamp, Style, Vote,
+    local::{Invoke, Recall, Reply},
+    peer::{self, Return, Vouch, Vouched, Voucher},
+    record::Data,
+};
+use bytes::Bytes;
+
+use super::{Branch, Currency, State, Subordinate};
+use crate::{
+    Recipient, SessionId,
+    context::Context,
+    servers::ServerId,
+    txn::{
+        Shared,
+        call::{Call, Callee, Caller, Presented},
+        held::Invocation,
+        lost_its_part, not_open,
+        owner::refuse,
+        unreachable,
+    },
+};
+
+const CALLS_MAX: usize = 1 << 17;
+
+impl Branch {
+    /// Besides the owner, only a server that is being called or asked to vote may call.
+    pub fn lets_call(&self, server: ServerId, within: Option<u64>) -> bool {
+        match within {
+            Some(call) => self.calls.is_for(call, server),
+            None => self.failure().is_none() && self.participants.is_voting(server),
+        }
+    }
+
+    /// Another host calls. The root cannot commit until that call returns, so an earlier vote no longer binds.
+    pub fn accept_call(&mut self, cx: &Context, is_late: bool) -> Result<(), Abort> {
+        self.is_late |= is_late;
+        match &self.state {
+            State::Active | State::Preparing { .. } => {}
+            State::Prepared => self.enter(cx.now, State::Active),
+            _ => return Err(self.failure().cloned().unwrap_or_else(crate::txn::already_ended)),
+        }
+        Ok(())
+    }
+
+    /// Calls a service by its name, on this host or another.
+    pub fn call(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        (host, service): (HostId, String),
+        payload: Bytes,
+    ) {
+        if host != cx.config.host {
+            return self.call_peer(cx, shared, caller, (host, service), payload, None);
+        }
+        match cx.servers.named(&service) {
+            Some(server) if cx.servers[server].ready().is_some() => {
+                self.invoke(cx, shared, caller, server, payload, None);
+            }
+            None if cx.replicas.own_ledger().stream(&service).is_none() => {
+                let why = format!("host {host} has no service named {service:?}");
+                self.answer(cx, shared, caller, Answer::Rejected(why).into());
+            }
+            _ => {
+                let detail = format!("the service {service:?} on host {host} is not running");
+                self.fail_call(cx, shared, caller, Abort::lost(host, detail));
+            }
+        }
+    }
+
+    /// With `redeems`, the callee is the bearer of a token instead of a service.
+    pub fn call_peer(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        (host, service): (HostId, String),
+        payload: Bytes,
+        redeems: Option<Stamp>,
+    ) {
+        if redeems.is_none() && cx.peers.is_down(cx.now, host) {
+            cx.out.count("calls_to_down_hosts");
+            return self.fail_call(cx, shared, caller, unreachable(host));
+        }
+        if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
+            return self.fail_call(cx, shared, caller, abort);
+        }
+        let Some(call) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
+        let Self { txn, age, is_late: late, .. } = *self;
+        let (timeout_ms, era, marks) =
+            (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
+        cx.send(
+            host,
+            peer::Call { call, txn, age, timeout_ms, service, payload, late, era, marks, redeems },
+        );
+    }
+
+    /// Calls a server of this host, once the host knows that it has not been replaced.
+    pub fn invoke(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        server: ServerId,
+        payload: Bytes,
+        bearer: Option<(SessionId, u64)>,
+    ) {
+        let Some(stamp) = self.track(cx, shared, caller, Callee::Server(server)) else {
+            return bearer
+                .into_iter()
+                .for_each(|(to, tag)| refuse(cx, to, tag, too_many_calls(cx)));
+        };
+        let invocation =
+            Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
+        if let Some(invocation) = shared.held.pass(cx, invocation) {
+            self.deliver(cx, shared, invocation);
+        }
+    }
+
+    /// The transaction may have failed while the call was held.
+    pub fn deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+        if self.failure().is_some() || !self.calls.is_for(invocation.call, invocation.server) {
+            return invocation.give_up(cx);
+        }
+        if let Err(abort) = cx.reserve_call(invocation.server, invocation.payload.len()) {
+            self.fail(cx, shared, abort);
+            return invocation.give_up(cx);
+        }
+        let Invocation { txn, call, server, payload, bearer } = invocation;
+        self.participants.enlist(server, &cx.servers[server]);
+        if cx.servers[server].style == Style::TwoPhase {
+            self.currency = Currency::Unproved;
+        }
+        // The force for a new birth host runs while the server works.
+        if !self.is_root() && cx.config.coordinator_log && cx.servers[server].coordinator_log {
+            let is_new = cx.trust.grant(cx.now, txn, &cx.peers, &mut cx.replicas);
+            cx.out.add("trust_grants", is_new.into());
+        }
+        let (age, late, timeout_ms) = (self.age, self.is_late, Some(self.timeout_ms(cx.now)));
+        let (tag, marks) = (bearer.map(|(_, tag)| tag), cx.marks.of(txn));
+        let invoke =
+            Invoke { call, txn, age, payload, late, timeout_ms, tag, marks, caution: None };
+        cx.servers.invoke(server, invoke, &mut cx.out);
+    }
+
+    /// A server writes a record for the transaction. False if the record cannot count.
+    pub fn note_record(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        server: ServerId,
+        record: &Data,
+    ) -> bool {
+        let is_timely = self.participants.note_record(server);
+        if is_timely && self.is_prepared() {
+            self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"));
+            return false;
+        }
+        if is_timely {
+            self.records.push(&cx.config, record, !self.is_root());
+        }
+        is_timely
+    }
+
+    /// A local server answers a call, and may offer its vote.
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        server: ServerId,
+        reply: Reply,
+    ) {
+        let (offer, locks_are_logged) = (reply.offer(), reply.locks_are_logged());
+        let is_it = |call: &Call| call.callee == Callee::Server(server);
+        let Some(caller) = self.untrack(cx, shared, reply.call, is_it) else { return };
+        let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
+        let abort = match reply.result.answer {
+            // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
+            Some(Answer::Aborted(abort)) if abort.reason() == Reason::Deadlock => {
+                veto(&abort.detail)
+            }
+            Some(Answer::Aborted(abort)) => abort,
+            _ if self.calls.has_any_within(reply.call) => {
+                veto("a server replied before its own calls had returned")
+            }
+            Some(answer) => {
+                // No offer reads as "abort", and one covers only the calls that have been answered.
+                if offer != Vote::Abort && !self.calls.is_calling(server) {
+                    self.participants.take_offer(server, offer, locks_are_logged);
+                }
+                if cx.servers[server].style == Style::TwoPhase {
+                    self.view.note_shown(shared.eras.present(), self.voucher(cx, shared));
+                }
+                return self.answer(cx, shared, caller, answer.into());
+            }
+            None => veto("a reply was empty"),
+        };
+        self.fail_call(cx, shared, caller, abort);
+    }
+
+    /// Another host answers a call.
+    pub fn handle_return(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        from: HostId,
+        returned: Return,
+    ) {
+        // A branch that has failed keeps its callees in mind, to pass the root's word on to them.
+        if self.failure().is_some() {
+            return;
+        }
+        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
+        let Some(caller) = self.untrack(cx, shared, returned.call.sequence, is_it) else { return };
+        if let Some(Answer::Aborted(abort)) = returned.result.answer {
+            return self.fail_call(cx, shared, caller, abort);
+        }
+        let joined =
+            returned.ballots.iter().find(|it| it.host == from && it.superior == cx.config.host);
+        let taken = joined
+            .map_or(Ok(()), |ballot| self.take_subordinate(from, ballot.branch))
+            .and_then(|()| self.view.merge(returned.era, &returned.vouchers))
+            .and_then(|()| self.ballots.merge(&cx.config, returned.ballots));
+        match taken {
+            Ok(()) => self.answer(cx, shared, caller, returned.result),
+            Err(host) => {
+                cx.out.count("branches_lost_between_calls");
+                self.fail_call(cx, shared, caller, lost_its_part(host));
+            }
+        }
+    }
+
+    /// The error is the host, if it has lost an earlier branch.
+    fn take_subordinate(&mut self, host: HostId, stamp: Stamp) -> Result<(), HostId> {
+        match self.subordinates.iter().find(|below| below.host == host) {
+            Some(known) if known.stamp != stamp => return Err(host),
+            Some(_) => {}
+            None => self.subordinates.push(Subordinate { host, stamp, is_awaited: false }),
+        }
+        Ok(())
+    }
+
+    /// Answers a call that leaves the transaction running.
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        result: CallResult,
+    ) {
+        if let Some(abort) = self.failure() {
+            return caller.abort(cx, abort.clone());
+        }
+        if let Err(abort) = caller.reserve(cx, &result) {
+            return self.fail_call(cx, shared, caller, abort);
+        }
+        match caller {
+            Caller::Peer { host, call } => {
+                let ballots = self.vote_unasked(cx, shared);
+                let vouchers = if self.is_late { Vec::new() } else { self.view.vouchers().into() };
+                let (era, marks) = (shared.eras.present(), cx.marks.of(self.txn));
+                cx.send(host, Return { call, result, ballots, era, vouchers, marks });
+            }
+            Caller::Session { within: None, .. } if !self.is_late => {
+                self.view.show(cx, self.txn, caller, result);
+            }
+            Caller::Session { .. } => caller.answer(cx, result),
+            Caller::Token(stamp) => self.close_token_if_done(cx, shared, stamp),
+        }
+    }
+
+    /// Notes a call as outstanding, and gives it a stamp. None if the transaction has failed instead.
+    pub fn track(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        callee: Callee,
+    ) -> Option<Stamp> {
+        if shared.calls.len() >= CALLS_MAX {
+            self.fail_call(cx, shared, caller, too_many_calls(cx));
+            return None;
+        }
+        let stamp = shared.next_stamp();
+        shared.calls.insert(stamp.sequence, self.txn);
+        self.calls.push(Call { stamp, caller, callee, since: cx.now });
+        self.moved_at = cx.now;
+        Some(stamp)
+    }
+
+    /// Ends a call, if it is outstanding and is the one that was meant.
+    fn untrack(
+        &mut self,
+        cx: &Context,
+        shared: &mut Shared,
+        sequence: u64,
+        is_it: impl Fn(&Call) -> bool,
+    ) -> Option<Caller> {
+        let call = self.calls.take(|call| call.stamp.sequence == sequence && is_it(call))?;
+        shared.calls.remove(&sequence);
+        self.moved_at = cx.now;
+        Some(call.caller)
+    }
+
+    /// Aborts for the sake of a call that is not, or no longer, outstanding.
+    pub fn fail_call(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        abort: Abort,
+    ) {
+        self.fail(cx, shared, abort.clone());
+        caller.abort(cx, abort);
+    }
+
+    /// Somebody shows a [token](crate::txn::tokens). The first to do so is called in its name.
+    pub fn present_token(&mut self, secret: &Secret) -> Option<Caller> {
+        let (call, presented) = self.calls.token(secret)?;
+        let is_first = *presented == Presented::Never;
+        is_first.then(|| *presented = Presented::Once).map(|()| Caller::Token(call.stamp))
+    }
+
+    /// The issuer of a token has its response, or has given up on it.
+    pub fn recall_token(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        by: SessionId,
+        recall: Recall,
+    ) {
+        let token = recall.secret[..].try_into().ok().and_then(|secret| self.calls.token(secret));
+        let Some((call, presented)) = token.filter(|(it, _)| it.caller.session() == Some(by))
+        else {
+            return;
+        };
+        match *presented {
+            Presented::Never => {
+                cx.out.count("tokens_unused");
+                let answer = Answer::Rejected("nobody redeemed the token".into());
+                self.close_token(cx, shared, call.stamp, answer);
+            }
+            _ if recall.has_receipt => {
+                *presented = Presented::WithReceipt;
+                self.close_token_if_done(cx, shared, call.stamp);
+            }
+            _ => {
+                cx.out.count("tokens_without_receipt");
+                let detail = "a request was carried out, and its response was lost";
+                self.fail(cx, shared, Abort::new(Reason::Failure, detail));
+            }
+        }
+    }
+
+    /// The bearer's reply and the issuer's recall come by different ways, in either order.
+    fn close_token_if_done(&mut self, cx: &mut Context, shared: &mut Shared, stamp: Stamp) {
+        if self.calls.is_token_done(stamp) {
+            self.close_token(cx, shared, stamp, Answer::Reply(Bytes::new()));
+        }
+    }
+
+    fn close_token(&mut self, cx: &mut Context, shared: &mut Shared, stamp: Stamp, answer: Answer) {
+        if let Some(caller) = self.untrack(cx, shared, stamp.sequence, |_| true) {
+            self.answer(cx, shared, caller, answer.into());
+        }
+    }
+
+    /// The owner wants to be sure of what it has read, without ending the transaction.
+    pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
+        self.moved_at = cx.now;
+        self.view.confirm(cx, self.txn, caller, shared.next_stamp().sequence);
+    }
+
+    /// The root asks whether this branch's locks still stand. False if it means another branch.
+    pub fn handle_vouch(&mut self, cx: &mut Context, shared: &mut Shared, vouch: Vouch) -> bool {
+        let is_behind = shared.eras.safe() < vouch.era;
+        let asker = self.superior().filter(|_| vouch.host.is_some()).unwrap_or(self.txn.birth);
+        if vouch.branch != self.stamp {
+            return false;
+        } else if let Some(abort) = self.failure() {
+            cx.send(asker, peer::Objection { txn: self.txn, abort: abort.clone() });
+        } else if let Some(abort) = not_open(cx).filter(|_| is_behind || vouch.proof.is_some()) {
+            self.fail(cx, shared, abort);
+        } else if is_behind {
+            shared.eras.postpone(cx, vouch);
+        } else {
+            let voucher = self.voucher(cx, shared);
+            self.view.note_shown(0, voucher);
+            shared.eras.send(cx, asker, Vouched { txn: self.txn, voucher, proof: vouch.proof });
+        }
+        true
+    }
+
+    /// Passes on a request for the voucher of a host that is somewhere below.
+    pub fn pass_down(&self, cx: &mut Context, vouch: Vouch) {
+        self.hosts_below().into_iter().for_each(|host| cx.send(host, vouch));
+    }
+
+    pub fn handle_vouched(&mut self, cx: &mut Context, vouched: Vouched) {
+        if let Some(superior) = self.superior() {
+            cx.send(superior, vouched);
+        } else if self.view.handle_vouched(cx, vouched) {
+            self.moved_at = cx.now;
+        }
+    }
+
+    /// Says that its locks on this host still stand.
+    fn voucher(&self, cx: &Context, shared: &Shared) -> Voucher {
+        Voucher { host: cx.config.host, branch: self.stamp, era: shared.eras.safe() }
+    }
+}
+
+fn too_many_calls(cx: &Context) -> Abort {
+    Abort::new(Reason::Overload, format!("host {} has too many calls outstanding", cx.config.host))
+}

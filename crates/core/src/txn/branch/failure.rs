@@ -1,0 +1,368 @@
+//! Aborts, and what a branch does when it stands still: deadlines, hosts that are down, and outcomes
+//! that do not come.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, HostId, Outcome, Reason, TxnId, Wait,
+    peer::{self, Objection},
+};
+
+use super::{Branch, Role, State};
+use crate::{
+    SessionId, Time,
+    context::Context,
+    peers::Health,
+    replica::Standing,
+    servers::ServerId,
+    txn::{Shared, already_ended, participants::Ending, unreachable},
+};
+
+/// A branch that moved this recently is left alone.
+const STALLED: Duration = Duration::from_millis(50);
+/// A branch that has stood still for this long is most likely waiting for a lock, or for its owner.
+const SETTLED: Duration = Duration::from_millis(400);
+/// How often a branch asks for its outcome: when its birth host is in doubt, when the outcome is due,
+/// and when it only wants to be sure that it is no orphan.
+const ASK_URGENTLY: Duration = Duration::from_millis(100);
+const ASK_WHEN_DUE: Duration = Duration::from_millis(250);
+const ASK_WHILE_WORKING: Duration = Duration::from_secs(1);
+/// A birth host that answers pings but not these has lost its majority, or has restarted.
+const UNANSWERED_MAX: u32 = 12;
+/// How long an owner waits for a decision before it hears that there is none yet: when the host
+/// knows that it has no majority, and at most.
+const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
+const UNDECIDED_AFTER_MAX: Duration = Duration::from_secs(5);
+
+impl Branch {
+    /// Something on this host keeps the transaction from committing, unless it is too late for that.
+    pub fn fail(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
+        match (&self.state, self.superior()) {
+            (State::Prepared, _) => {
+                cx.out.count("objections");
+                self.object(cx, abort);
+                if self.is_birth_host_silent(cx) {
+                    self.inquire(cx, shared, ASK_URGENTLY, true);
+                }
+            }
+            (State::Active | State::Preparing { .. }, Some(superior)) => {
+                cx.send(superior, Objection { txn: self.txn, abort: abort.clone() });
+                // To let go alone takes a new era, for which every transaction under way would pay.
+                let is_cut_off =
+                    abort.lost_host.is_some_and(|it| it == superior || it == self.txn.birth);
+                if self.is_relied_on() && !is_cut_off {
+                    cx.out.count("failures_referred");
+                    self.enter(cx.now, State::Aborting(abort.into()));
+                } else {
+                    self.abort(cx, shared, abort, false);
+                }
+            }
+            (State::Active | State::Preparing { .. } | State::Confirming(_), _) => {
+                self.abort(cx, shared, abort, true);
+            }
+            _ => {}
+        }
+    }
+
+    /// The root may have its vote already, so only the root can say. Either way there may be cut.
+    pub(super) fn object(&mut self, cx: &mut Context, abort: Abort) {
+        let superior = self.superior().filter(|&it| it != self.txn.birth);
+        for host in superior.into_iter().chain([self.txn.birth]) {
+            cx.send(host, Objection { txn: self.txn, abort: abort.clone() });
+        }
+        self.enter(cx.now, State::Objecting(abort.into()));
+    }
+
+    /// A branch that is aborting waits no longer for the root's word.
+    fn let_go(&mut self, cx: &mut Context, shared: &mut Shared) {
+        if let State::Aborting(abort) = &self.state {
+            self.abort(cx, shared, Abort::clone(abort), false);
+        }
+    }
+
+    pub fn handle_abort(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        from: HostId,
+        it: peer::Abort,
+    ) {
+        let is_final = it.is_final();
+        let is_obeyed = match self.state {
+            State::Prepared | State::Objecting(_) => self.superior() == Some(from),
+            State::Active | State::Preparing { .. } | State::Aborting(_) => {
+                self.superior() == Some(from) || is_final
+            }
+            _ => false,
+        };
+        match is_obeyed {
+            true => self.abort(cx, shared, it.abort, is_final),
+            false => self.fail(cx, shared, it.abort),
+        }
+    }
+
+    /// Undoes a branch that may abort alone, or whose transaction is known to be aborted. `is_final`
+    /// says that its owner is handed no more replies, so that its locks may go without a new era.
+    pub(super) fn abort(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        abort: Abort,
+        is_final: bool,
+    ) {
+        let (txn, is_final) = (self.txn, is_final || self.is_late || self.is_root());
+        if let Some(era) = self.view.vouched_by(cx.config.host).filter(|_| !is_final) {
+            shared.eras.pass(cx, era);
+        }
+        self.log_end(cx, false);
+        let reason = Some(abort.reason());
+        let ending = Ending { txn, outcome: Outcome::Aborted, reason, heir: None };
+        self.participants.tell(cx, ending, false);
+        // A callee hears of the abort after the call itself, on the same link.
+        for host in self.hosts_below() {
+            cx.send(
+                host,
+                peer::Abort { txn, abort: abort.clone(), is_final: is_final.then_some(true) },
+            );
+        }
+        self.view.abort(cx, &abort);
+        for call in std::mem::take(&mut self.calls) {
+            shared.calls.remove(&call.stamp.sequence);
+            call.caller.abort(cx, abort.clone());
+        }
+        if let Role::Root(owner) = &mut self.role {
+            note_abort(cx, txn, &abort);
+            owner.tell_outcome(cx, Outcome::Aborted, Some(&abort));
+        }
+        self.chain.orphaned = self.chain.next.map(|_| abort.clone().into());
+        self.enter(cx.now, State::Ended(Some(abort.into())));
+    }
+
+    /// Whether its owner may yet be handed a reply, on the word of this branch or of one below.
+    fn is_relied_on(&self) -> bool {
+        let has_any = !(self.view.vouchers().is_empty() && self.subordinates.is_empty());
+        !self.is_late && (has_any || self.calls.hosts().next().is_some())
+    }
+
+    /// A local server aborts for a reason of its own. A vote that it was asked for cannot be taken back.
+    pub fn handle_quit(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        server: ServerId,
+        abort: Abort,
+    ) {
+        if !self.participants.may_quit(server) {
+            return;
+        }
+        // The detector too takes a server's word about its own locks, but about nothing else.
+        let is_own =
+            |wait: &Wait| wait.host == cx.config.host && wait.server == cx.servers[server].name;
+        let could_know = (self.calls.is_calling(server) || self.participants.is_voting(server))
+            && abort.cycle.first().is_some_and(|wait| wait.waiter == self.txn)
+            && abort.cycle.iter().all(is_own);
+        let abort = match abort.reason() {
+            Reason::Deadlock if !could_know => Abort::new(Reason::Conflict, abort.detail),
+            _ => abort,
+        };
+        self.fail(cx, shared, abort);
+        // Its locks may be gone already, as PostgreSQL's are.
+        self.let_go(cx, shared);
+    }
+
+    /// A server's process has gone, and its locks with it.
+    pub fn handle_server_lost(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (session, server): (SessionId, ServerId),
+    ) {
+        // A vote that answers Prepare comes after the last lock was taken anywhere, and after any heir has
+        // its own hold on them. So it needs no locks but those that are logged.
+        let is_covered = self.is_prepared() && (self.round > 0 || self.is_recovered());
+        if self.calls.involve(session, server)
+            || self.participants.is_two_phase(server) && !is_covered
+        {
+            if self.is_prepared() {
+                self.participants.close_if_unlogged(cx, server);
+            }
+            let (name, host) = (&cx.servers[server].name, cx.config.host);
+            self.fail(cx, shared, Abort::lost(host, format!("{name:?} on host {host} has gone")));
+            self.let_go(cx, shared);
+        }
+        self.participants.forget(server);
+    }
+
+    /// This host is about to withdraw its trust in the birth host, so its successor would not ask there.
+    /// The log must say instead that this vote may stand.
+    pub fn log_vote(&mut self, cx: &mut Context) {
+        if self.is_prepared() {
+            let closed = self.participants.unlogged(&cx.servers, self.is_late);
+            self.records.log_prepared(cx, self.txn, closed);
+        }
+    }
+
+    /// Records of these servers are about to be restored, and may follow this transaction's on the same
+    /// keys. A server could not tell that its outcome comes first, so it starts only once that is known.
+    pub fn close_servers(&mut self, cx: &mut Context, is_restored: impl Fn(&str) -> bool) {
+        let closed = self.participants.close_writers(cx, is_restored);
+        if !closed.is_empty() {
+            self.records.log_prepared(cx, self.txn, closed);
+        }
+    }
+
+    /// The birth group has answered.
+    pub fn obey(&mut self, cx: &mut Context, shared: &mut Shared, outcome: Outcome) {
+        match outcome {
+            _ if self.is_root() || matches!(self.state, State::Committed) => {}
+            Outcome::Undecided => self.inquiry.unanswered = 0,
+            Outcome::Committed if self.is_prepared() => {
+                cx.out.count("commits_learned_by_asking");
+                self.commit(cx, false);
+            }
+            // A commit is forgotten only when nobody can be in doubt about it, and a branch that has
+            // not voted has no part in one.
+            _ => {
+                cx.out.count("aborted_on_asking");
+                self.abort(cx, shared, already_ended(), false);
+            }
+        }
+    }
+
+    /// The hosts without whose word it cannot end. It needs no link to any but those next to it in the tree.
+    pub fn awaited(&self) -> impl Iterator<Item = HostId> {
+        let asked = self.subordinates.iter().filter(|it| it.is_awaited).map(|it| it.host);
+        self.calls.hosts().chain(asked).chain(self.view.awaited()).chain(self.superior())
+    }
+
+    /// Messages to and from `peer` may be lost, and most likely it has died.
+    pub fn handle_link_lost(&mut self, cx: &mut Context, shared: &mut Shared, peer: HostId) {
+        let is_above = self.txn.birth == peer || self.superior() == Some(peer);
+        if self.awaited().any(|host| host == peer) {
+            self.fail(cx, shared, unreachable(peer));
+        }
+        if is_above && self.is_prepared() {
+            self.inquire(cx, shared, ASK_URGENTLY, self.txn.birth == peer);
+        }
+    }
+
+    /// Whether [`Self::watch`] has anything to look at. Those that are settled are looked at less often.
+    pub fn needs_watching(&self, now: Time, settled_too: bool) -> bool {
+        let still = now.since(self.moved_at);
+        self.deadline <= now || STALLED <= still && (settled_too || still < SETTLED)
+    }
+
+    pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let (is_overdue, still) = (self.deadline <= cx.now, cx.now.since(self.moved_at));
+        match self.state {
+            State::Committed if is_overdue => self.finish(cx),
+            State::Committed | State::Ended(_) => {}
+            State::Deciding { .. } => {
+                let is_open = cx.replicas.standing() == Standing::Open;
+                if still >= if is_open { UNDECIDED_AFTER_MAX } else { UNDECIDED_AFTER } {
+                    self.give_up_on_decision(cx);
+                }
+            }
+            State::Aborting(_) if still >= STALLED.max(cx.peers.lull()) => self.let_go(cx, shared),
+            State::Aborting(_) => {}
+            _ => {
+                for vouch in self.view.repeat(cx, self.txn) {
+                    if self.subordinates.iter().all(|below| Some(below.host) != vouch.host) {
+                        self.pass_down(cx, vouch);
+                    }
+                }
+                if let Some(abort) = self.find_fault(cx, is_overdue) {
+                    self.fail(cx, shared, abort);
+                }
+                if !self.is_root() && self.end().is_none() {
+                    self.inquire_if_due(cx, shared);
+                }
+            }
+        }
+    }
+
+    fn find_fault(&self, cx: &mut Context, is_overdue: bool) -> Option<Abort> {
+        let failure = |detail: String| Some(Abort::new(Reason::Failure, detail));
+        if self.failure().is_some() {
+            None
+        } else if self.is_proving() && cx.replicas.standing() == Standing::NoMajority {
+            failure(format!("host {} cannot reach a majority of its replicas", cx.config.host))
+        } else if self.inquiry.unanswered >= UNANSWERED_MAX {
+            failure(format!("host {} no longer answers for it", self.txn.birth))
+        } else if is_overdue {
+            let what =
+                if self.is_late { "the votes did not come in time" } else { "its deadline passed" };
+            Some(Abort::new(Reason::Timeout, what))
+        } else {
+            let is_down =
+                |&host: &HostId| cx.peers.watch(cx.now, host, self.moved_at) == Health::Down;
+            self.awaited().find(is_down).map(unreachable)
+        }
+    }
+
+    fn give_up_on_decision(&mut self, cx: &mut Context) {
+        let Role::Root(owner) = &mut self.role else { return };
+        if owner.session().is_some() {
+            tracing::warn!(txn = %self.txn, "its decision has not reached a majority");
+            owner.tell_outcome(cx, Outcome::Undecided, None);
+            let abort = Abort::new(Reason::Requested, "its owner never heard of it");
+            self.chain.orphaned = self.chain.next.map(|_| abort.into());
+        }
+    }
+
+    fn is_birth_host_silent(&self, cx: &mut Context) -> bool {
+        cx.peers.watch(cx.now, self.txn.birth, self.moved_at) != Health::Fine
+    }
+
+    /// The guardians are asked too once the birth host is silent, and then they may take over.
+    fn inquire_if_due(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let widely = self.is_birth_host_silent(cx) || self.inquiry.unanswered > 0;
+        if self.inquiry.unanswered > 0 && cx.now.since(self.inquiry.at) < cx.peers.lull() / 2 {
+            return;
+        }
+        let is_objecting = matches!(self.state, State::Objecting(_));
+        let interval = match self.is_late {
+            _ if widely || is_objecting => ASK_URGENTLY * cx.peers.slowness() as u32,
+            true => ASK_WHEN_DUE,
+            false => ASK_WHILE_WORKING,
+        };
+        if widely || is_objecting || cx.now.since(self.moved_at) >= interval {
+            self.inquire(cx, shared, interval, widely);
+        }
+    }
+
+    /// Once in each interval of the host's clock, so that branches ask together, in one message.
+    fn inquire(&mut self, cx: &Context, shared: &mut Shared, interval: Duration, widely: bool) {
+        let period = |at: Time| u128::from(at.0) / interval.as_micros();
+        if period(self.inquiry.at) < period(cx.now) {
+            self.inquiry.at = cx.now;
+            self.inquiry.unanswered = self.inquiry.unanswered.saturating_add(1);
+            if self.is_prepared() && self.inquiry.unanswered == UNANSWERED_MAX {
+                tracing::warn!(txn = %self.txn, "in doubt, and its birth group does not answer");
+            }
+            shared.inquiries.ask(cx, self.txn, widely, matches!(self.state, State::Objecting(_)));
+        }
+    }
+}
+
+/// The log limits the rate of each statement apart, so a storm of overload hides no deadlock.
+fn note_abort(cx: &mut Context, txn: TxnId, abort: &Abort) {
+    cx.out.count(match abort.reason() {
+        Reason::Failure => "aborts_failure",
+        Reason::Deadlock => "aborts_deadlock",
+        Reason::Timeout => "aborts_timeout",
+        Reason::Requested => "aborts_requested",
+        Reason::Vetoed => "aborts_vetoed",
+        Reason::Overload => "aborts_overload",
+        Reason::Conflict => "aborts_conflict",
+    });
+    let (reason, detail) = (abort.reason().word(), abort.detail.as_str());
+    match abort.reason() {
+        Reason::Requested | Reason::Vetoed => tracing::debug!(%txn, reason, detail, "aborted"),
+        Reason::Deadlock => {
+            let cycle = || abort.cycle.iter().map(|wait| wait.waiter).take(16).collect::<Vec<_>>();
+            tracing::info!(%txn, reason, detail, cycle = ?cycle(), "aborted");
+        }
+        _ => tracing::info!(%txn, reason, detail, "aborted"),
+    }
+}

@@ -1,0 +1,173 @@
+//! Asking what became of a transaction, and answering for the groups that this host is in.
+//!
+//! Any replica answers what its ledger knows. The birth host also knows what is still running, and
+//! so what has aborted without a record. A guardian that does not know keeps the question, passes
+//! it on to its ward, and doubts the ward: either the ward answers, or the guardians take over, and
+//! then their ledgers know. An objection takes the same way, so one that is cut off from the root alone
+//! can still have the transaction aborted.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId, Outcome, TxnId,
+    local::{AskOutcome, Known},
+    peer::{Inquire, Verdict, Verdicts},
+};
+
+use super::table::Table;
+use crate::{SessionId, Time, context::Context};
+
+/// After this long, whoever still cares has asked again.
+const QUESTION_LIFE: Duration = Duration::from_millis(500);
+const QUESTIONS_MAX: usize = 1 << 16;
+const TXNS_PER_MESSAGE: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    Peer(HostId),
+    Session(SessionId, u64),
+}
+
+#[derive(Default)]
+pub(super) struct Inquiries {
+    /// Those that wait for an answer here, and when they give up.
+    waiting: BTreeMap<(TxnId, Asker), Time>,
+    /// What this turn has gathered for each host. A question says whether it is an objection too.
+    questions: BTreeMap<HostId, BTreeMap<TxnId, bool>>,
+    verdicts: BTreeMap<HostId, Vec<Verdict>>,
+    /// Guardians have been asked, and may not be the present ones.
+    unanswered_until: Time,
+}
+
+impl Inquiries {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Whether a later roster might help some question.
+    pub fn is_unanswered(&self, now: Time) -> bool {
+        now < self.unanswered_until
+    }
+
+    /// Asks the birth host, and if `widely`, its guardians too.
+    pub fn ask(&mut self, cx: &Context, txn: TxnId, widely: bool, objects: bool) {
+        if widely {
+            self.unanswered_until = cx.now + QUESTION_LIFE;
+        }
+        for host in cx.who_answers_for(txn.birth, widely) {
+            *self.questions.entry(host).or_default().entry(txn).or_default() |= objects;
+        }
+    }
+
+    /// A local process asks about any transaction.
+    pub fn ask_outcome(
+        &mut self,
+        cx: &mut Context,
+        table: &Table,
+        session: SessionId,
+        ask: AskOutcome,
+    ) {
+        let AskOutcome { tag, txn } = ask;
+        let asker = Asker::Session(session, tag);
+        if txn.birth >= cx.config.placement.hosts() {
+            cx.refuse(session, tag, format!("there is no host {}", txn.birth));
+        } else if let Some(outcome) = table.outcome(cx, txn) {
+            self.tell(cx, txn, asker, outcome);
+        } else {
+            self.keep(cx, txn, asker);
+            self.ask(cx, txn, true, false);
+        }
+    }
+
+    pub fn handle_inquire(
+        &mut self,
+        cx: &mut Context,
+        table: &Table,
+        from: HostId,
+        inquire: Inquire,
+    ) {
+        for born_together in inquire.txns.chunk_by(|one, next| one.birth == next.birth) {
+            cx.share_roster(from, born_together[0].birth);
+        }
+        let objected = BTreeSet::from_iter(inquire.objected);
+        for txn in inquire.txns {
+            if let Some(outcome) = table.outcome(cx, txn) {
+                self.tell(cx, txn, Asker::Peer(from), outcome);
+            } else if txn.birth == cx.config.host {
+                self.keep(cx, txn, Asker::Peer(from));
+            } else if cx.replicas.guardians(txn.birth).contains(&cx.config.host) {
+                self.keep(cx, txn, Asker::Peer(from));
+                if from != txn.birth {
+                    self.ask(cx, txn, false, objected.contains(&txn));
+                }
+                cx.replicas.doubt(cx.now, txn.birth, &mut cx.out);
+            }
+        }
+    }
+
+    /// Answers the waiting questions about a group whose ledger has moved on.
+    pub fn answer_for(&mut self, cx: &mut Context, table: &Table, group: HostId) {
+        let first = (TxnId { birth: group, term: 0, sequence: 0 }, Asker::Peer(0));
+        let asked = self.waiting.range(first..).map(|(&(txn, _), _)| txn);
+        let known: Vec<_> = asked
+            .take_while(|txn| txn.birth == group)
+            .filter_map(|txn| Some((txn, table.outcome(cx, txn)?)))
+            .collect();
+        known.into_iter().for_each(|(txn, outcome)| self.tell_all(cx, txn, outcome));
+    }
+
+    pub fn tell_all(&mut self, cx: &mut Context, txn: TxnId, outcome: Outcome) {
+        let all = (txn, Asker::Peer(0))..=(txn, Asker::Session(SessionId(u64::MAX), u64::MAX));
+        let askers: Vec<_> = self.waiting.extract_if(all, |_, _| true).collect();
+        askers.into_iter().for_each(|((_, asker), _)| self.tell(cx, txn, asker, outcome));
+    }
+
+    pub fn expire(&mut self, cx: &mut Context) {
+        let expired: Vec<_> = self.waiting.extract_if(.., |_, at| *at <= cx.now).collect();
+        expired.into_iter().for_each(|((txn, asker), _)| self.give_up(cx, txn, asker));
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        while let Some((host, questions)) = self.questions.pop_first() {
+            for questions in Vec::from_iter(questions).chunks(TXNS_PER_MESSAGE) {
+                let txns = questions.iter().map(|&(txn, _)| txn).collect();
+                let objected =
+                    questions.iter().filter_map(|&(txn, objects)| objects.then_some(txn));
+                cx.send(host, Inquire { txns, objected: objected.collect() });
+            }
+        }
+        while let Some((host, verdicts)) = self.verdicts.pop_first() {
+            for verdicts in verdicts.chunks(TXNS_PER_MESSAGE) {
+                cx.send(host, Verdicts { verdicts: verdicts.into() });
+            }
+        }
+    }
+
+    fn keep(&mut self, cx: &mut Context, txn: TxnId, asker: Asker) {
+        if self.waiting.len() < QUESTIONS_MAX {
+            self.waiting.insert((txn, asker), cx.now + QUESTION_LIFE);
+        } else {
+            self.give_up(cx, txn, asker);
+        }
+    }
+
+    /// Silence tells a peer more than "undecided" would: that it should ask others.
+    fn give_up(&mut self, cx: &mut Context, txn: TxnId, asker: Asker) {
+        if let Asker::Session(..) = asker {
+            self.tell(cx, txn, asker, Outcome::Undecided);
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, txn: TxnId, asker: Asker, outcome: Outcome) {
+        let outcome = outcome.into();
+        match asker {
+            Asker::Peer(host) => {
+                self.verdicts.entry(host).or_default().push(Verdict { txn, outcome })
+            }
+            Asker::Session(session, tag) => cx.notify(session, Known { tag, outcome }),
+        }
+    }
+}

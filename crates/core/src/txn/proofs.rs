@@ -1,0 +1,64 @@
+//! The forces and confirmations that branches wait for.
+
+use amalgam_wire::TxnId;
+
+use crate::{
+    context::{Awaiting, Context},
+    replica::Ticket,
+};
+
+/// Something that was asked of this host's group. A force that writes shows, as a confirmation does,
+/// that this copy of the host was the current one when it asked.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Proof {
+    Force(Ticket),
+    Confirmation(Ticket),
+}
+
+#[derive(Default)]
+pub(super) struct Proofs {
+    forced: Ticket,
+    confirmed: Ticket,
+    forces: Awaiting<TxnId>,
+    confirmations: Awaiting<TxnId>,
+}
+
+impl Proofs {
+    /// [`Self::poll`] will give the transaction once all records so far are forced.
+    pub fn force(&mut self, cx: &mut Context, txn: TxnId) -> Proof {
+        let ticket = cx.replicas.force();
+        self.forces.push(ticket, txn);
+        Proof::Force(ticket)
+    }
+
+    /// [`Self::poll`] will give the transaction once the group has confirmed this copy of the host.
+    pub fn confirm(&mut self, cx: &mut Context, txn: TxnId) -> Proof {
+        let ticket = cx.replicas.confirm();
+        self.confirmations.push(ticket, txn);
+        Proof::Confirmation(ticket)
+    }
+
+    pub fn is_done(&self, proof: Proof) -> bool {
+        match proof {
+            Proof::Force(ticket) => ticket <= self.forced,
+            Proof::Confirmation(ticket) => ticket <= self.confirmed,
+        }
+    }
+
+    pub fn handle_forced(&mut self, done: Ticket) {
+        self.forced = done;
+    }
+
+    pub fn handle_confirmed(&mut self, done: Ticket) {
+        self.confirmed = done;
+    }
+
+    /// The next transaction that may be able to go on.
+    pub fn poll(&mut self) -> Option<TxnId> {
+        self.forces.pop_done(self.forced).or_else(|| self.confirmations.pop_done(self.confirmed))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.forces.is_empty() && self.confirmations.is_empty()
+    }
+}

@@ -1,0 +1,319 @@
+//! What local owners and servers ask of the transaction manager.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, NEVER_BEGUN, Reason, Token, TxnId,
+    local::{
+        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Issue, Issued, Redeem, Request,
+        TakeOver,
+    },
+    peer::Heir,
+    record::Data,
+};
+
+use super::{
+    Intake, Manager,
+    branch::Branch,
+    call::{Callee, Caller, Presented},
+    owner::{Owner, refuse},
+    tokens::{is_same, new_token},
+};
+use crate::{
+    SessionId, Time,
+    context::{Context, Violation},
+    servers::ServerId,
+};
+
+impl Manager {
+    /// Starts a transaction at once, or refuses it. Its owner asked at `since`.
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        begin: Begin,
+        since: Time,
+    ) -> Option<TxnId> {
+        if let Err(abort) = self.admit(cx, Intake::All, false) {
+            refuse(cx, session, begin.tag, abort);
+            return None;
+        }
+        let txn = self.table.next_id(cx.config.host);
+        let age = begin.age.filter(|&age| age != NEVER_BEGUN).unwrap_or(since.0);
+        let deadline = since + Duration::from_millis(begin.timeout_ms.into());
+        self.table.insert(Branch::root(cx.now, txn, age, session, deadline));
+        cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });
+        Some(txn)
+    }
+
+    /// Takes any other request that is about a transaction.
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        request: Request,
+    ) -> Result<(), Violation> {
+        match (request, cx.servers.of(session)) {
+            (Request::Call(call), _) => self.call(cx, session, call),
+            (Request::Commit(Commit { tag, txn }), _) => {
+                if self.check_at_rest(cx, session, tag, txn) {
+                    self.step(cx, txn, |root, cx, shared| {
+                        root.request_commit(cx, shared, session, tag)
+                    });
+                }
+            }
+            (Request::Cancel(cancel), _) => {
+                if self.is_owner(session, cancel.txn) {
+                    self.fail(
+                        cx,
+                        cancel.txn,
+                        Abort::new(Reason::Requested, "its owner aborted it"),
+                    );
+                }
+                self.take_abort(session, cancel.txn);
+            }
+            (Request::Confirm(confirm), _) => self.confirm(cx, session, confirm),
+            (Request::Checkpoint(checkpoint), _) => self.checkpoint(cx, session, checkpoint),
+            (Request::HandOver(hand_over), _) => self.hand_over(cx, session, hand_over)?,
+            (Request::TakeOver(take_over), _) => self.take_over(cx, session, take_over),
+            (Request::AskOutcome(ask), _) => {
+                self.shared.inquiries.ask_outcome(cx, &self.table, session, ask)
+            }
+
+            (Request::Issue(issue), _) => self.issue(cx, session, issue)?,
+            (Request::Redeem(redeem), _) => self.redeem(cx, session, redeem),
+            (Request::Recall(recall), _) => {
+                self.step(cx, recall.txn, |it, cx, shared| {
+                    it.recall_token(cx, shared, session, recall)
+                });
+            }
+
+            (Request::Reply(reply), Some(server)) => {
+                cx.servers.note_reply(server, reply.call);
+                if let Some(&txn) = self.shared.calls.get(&reply.call) {
+                    self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
+                }
+            }
+            (Request::Ballot(ballot), Some(server)) => {
+                self.step(cx, ballot.txn, |it, cx, shared| {
+                    it.handle_ballot(cx, shared, (session, server), ballot)
+                });
+            }
+            (Request::Quit(quit), Some(server)) => {
+                self.step(cx, quit.txn, |it, cx, shared| {
+                    it.handle_quit(cx, shared, server, quit.abort)
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The driver has no room for a local call, which aborts its transaction.
+    pub fn push_back(&mut self, cx: &mut Context, session: SessionId, call: &Call, abort: Abort) {
+        if let Some(caller) = self.admit_caller(cx, call.txn, session, call.tag, call.within) {
+            cx.out.count("pushed_back");
+            self.step(cx, call.txn, |it, cx, shared| it.fail_call(cx, shared, caller, abort));
+        }
+    }
+
+    /// A server writes a record for a transaction. False if the record cannot count.
+    pub fn note_record(
+        &mut self,
+        cx: &mut Context,
+        server: ServerId,
+        txn: TxnId,
+        record: &Data,
+    ) -> bool {
+        self.step(cx, txn, |it, cx, shared| it.note_record(cx, shared, server, record))
+            == Some(true)
+    }
+
+    /// A process has gone. If it was a server, so have its locks.
+    pub fn handle_disconnected(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        server: Option<ServerId>,
+    ) {
+        if let Some(server) = server {
+            let is_involved =
+                |it: &Branch| it.has_participant(server) || it.calls().involve(session, server);
+            self.step_all(cx, is_involved, |it, cx, shared| {
+                it.handle_server_lost(cx, shared, (session, server))
+            });
+        }
+        let is_owned =
+            |it: &Branch| it.owner().is_some_and(|owner| owner.session() == Some(session));
+        self.step_all(cx, is_owned, |root, cx, shared| {
+            root.set_owner(Owner::Gone);
+            root.fail(cx, shared, Abort::new(Reason::Requested, "its owner has gone"));
+        });
+        self.aborted.retain(|_, (owner, _)| *owner != session);
+    }
+
+    fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
+        let Call { tag, txn, host, service, payload, within } = call;
+        if host >= cx.config.placement.hosts() {
+            cx.refuse(session, tag, format!("there is no host {host}"));
+        } else if let Some(caller) = self.admit_caller(cx, txn, session, tag, within) {
+            self.step(cx, txn, |it, cx, shared| {
+                it.call(cx, shared, caller, (host, service), payload)
+            });
+        }
+    }
+
+    fn confirm(&mut self, cx: &mut Context, session: SessionId, Confirm { tag, txn }: Confirm) {
+        let caller = Caller::Session { session, tag, within: None };
+        if self.is_owner(session, txn) {
+            self.step(cx, txn, |root, cx, shared| root.confirm(cx, shared, caller));
+        } else {
+            caller.abort(cx, self.why_no_part(session, txn));
+        }
+    }
+
+    /// Commits, and leaves the locks to a new transaction of the same age.
+    fn checkpoint(&mut self, cx: &mut Context, session: SessionId, checkpoint: Checkpoint) {
+        let Checkpoint { tag, txn, timeout_ms } = checkpoint;
+        if self.check_at_rest(cx, session, tag, txn) {
+            let heir = Heir { txn: self.table.next_id(cx.config.host), timeout_ms };
+            self.extend_chain(cx, txn, heir, None);
+            if let Some(abort) = self.take_abort(session, txn) {
+                return refuse(cx, session, tag, abort);
+            }
+            self.step(cx, txn, |root, cx, shared| root.request_commit(cx, shared, session, tag));
+        }
+    }
+
+    fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        hand_over: HandOver,
+    ) -> Result<(), Violation> {
+        let HandOver { tag, txn, secret } = hand_over;
+        let token = new_token(cx, txn, &secret)?;
+        if self.check_at_rest(cx, session, tag, txn) {
+            self.step(cx, txn, |root, _, _| root.set_owner(Owner::HandedOver(token.secret)));
+            cx.notify(session, Issued { tag, token: token.to_string() });
+        }
+        Ok(())
+    }
+
+    fn take_over(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        TakeOver { tag, token }: TakeOver,
+    ) {
+        let offered = Token::parse(&token).and_then(|token| {
+            let root = self.table.get_mut(token.txn)?;
+            matches!(root.owner(), Some(Owner::HandedOver(secret)) if is_same(secret, &token.secret)).then_some(root)
+        });
+        let Some(root) = offered else {
+            let why = "the token is used, forged or another host's, or its transaction is over";
+            return cx.refuse(session, tag, why);
+        };
+        cx.out.count("hand_overs");
+        root.set_owner(Owner::Working(session));
+        let timeout_ms = Some(root.timeout_ms(cx.now));
+        cx.notify(session, Begun { tag, txn: root.txn(), age: root.age(), timeout_ms });
+    }
+
+    fn issue(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        issue: Issue,
+    ) -> Result<(), Violation> {
+        let Issue { tag, returned_tag, txn, within, .. } = issue;
+        let token = new_token(cx, txn, &issue.secret)?;
+        cx.notify(session, Issued { tag, token: token.to_string() });
+        if let Some(caller) = self.admit_caller(cx, txn, session, returned_tag, within) {
+            let callee = Callee::Token(token.secret, Presented::Never);
+            self.step(cx, txn, |it, cx, shared| it.track(cx, shared, caller, callee));
+        }
+        Ok(())
+    }
+
+    fn redeem(&mut self, cx: &mut Context, session: SessionId, Redeem { tag, token }: Redeem) {
+        let token = Token::parse(&token).filter(|token| token.issuer < cx.config.placement.hosts());
+        let Some(token) = token else { return cx.refuse(session, tag, "that is not a token") };
+        let server = cx.servers.of(session).unwrap_or_else(|| cx.servers.admit_guest(session));
+        if cx.servers[server].ready().is_none() {
+            return cx.refuse(session, tag, "this server is not ready");
+        }
+        match self.admit(cx, Intake::Calls, self.bearers.is_full()) {
+            Ok(()) => self.bearers.redeem(cx, self.shared.next_stamp(), session, tag, token),
+            Err(abort) => refuse(cx, session, tag, abort),
+        }
+    }
+
+    /// The caller, if the session may call. Otherwise answers it.
+    fn admit_caller(
+        &self,
+        cx: &mut Context,
+        txn: TxnId,
+        session: SessionId,
+        tag: u64,
+        within: Option<u64>,
+    ) -> Option<Caller> {
+        let caller = Caller::Session { session, tag, within };
+        let is_working =
+            |server| self.table.get(txn).is_some_and(|it| it.lets_call(server, within));
+        if within.is_none() && self.is_owner(session, txn)
+            || cx.servers.of(session).is_some_and(is_working)
+        {
+            return Some(caller);
+        }
+        caller.abort(cx, self.why_no_part(session, txn));
+        None
+    }
+
+    /// Whether the session owns the transaction, and no call is outstanding. Otherwise answers the request.
+    fn check_at_rest(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        tag: u64,
+        txn: TxnId,
+    ) -> bool {
+        if let Some(abort) = self.take_abort(session, txn) {
+            refuse(cx, session, tag, abort);
+        } else if !self.is_owner(session, txn) {
+            cx.refuse(
+                session,
+                tag,
+                format!("this connection is not the owner of a running transaction {txn}"),
+            );
+        } else if !self.table.get(txn).is_some_and(Branch::is_at_rest) {
+            cx.refuse(
+                session,
+                tag,
+                "an owner cannot let go of a transaction while calls are outstanding",
+            );
+        } else {
+            return true;
+        }
+        false
+    }
+
+    /// Nobody may use a chained transaction until the one before it has committed.
+    fn is_owner(&self, session: SessionId, txn: TxnId) -> bool {
+        let Some(root) = self.table.get(txn) else { return false };
+        let previous = root.previous().and_then(|txn| self.table.get(txn));
+        root.owner() == Some(&Owner::Working(session)) && previous.is_none_or(Branch::is_committed)
+    }
+
+    fn why_no_part(&self, session: SessionId, txn: TxnId) -> Abort {
+        match self.aborted.get(&txn) {
+            Some((owner, abort)) if *owner == session => abort.clone(),
+            _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
+        }
+    }
+
+    fn take_abort(&mut self, session: SessionId, txn: TxnId) -> Option<Abort> {
+        self.aborted.get(&txn).filter(|(owner, _)| *owner == session)?;
+        self.aborted.remove(&txn).map(|(_, abort)| abort)
+    }
+}

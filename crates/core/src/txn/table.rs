@@ -1,0 +1,169 @@
+//! The transaction table: every branch on this host, and the ids that it has given out.
+
+use amalgam_wire::{
+    HostId, Outcome, Stamp, TxnId,
+    inspect::{Question, Report},
+    local::InDoubt,
+};
+use rustc_hash::FxHashMap;
+
+use super::branch::Branch;
+use crate::{Time, context::Context, replica::Standing, servers::ServerId};
+
+#[derive(Default)]
+pub(crate) struct Table {
+    branches: FxHashMap<TxnId, Box<Branch>>,
+    roots: usize,
+    /// The last id that was given out. Its term is the last in which this host opened, or 0.
+    last: Stamp,
+}
+
+impl Table {
+    pub(super) fn open(&mut self, term: u64) {
+        self.last = Stamp { term, sequence: 0 };
+    }
+
+    pub(super) fn next_id(&mut self, birth: HostId) -> TxnId {
+        self.last.sequence += 1;
+        TxnId { birth, term: self.last.term, sequence: self.last.sequence }
+    }
+
+    pub(super) fn insert(&mut self, branch: Branch) {
+        self.roots += usize::from(branch.is_root());
+        let earlier = self.branches.insert(branch.txn(), branch.into());
+        assert!(earlier.is_none(), "a transaction has one branch on a host");
+    }
+
+    pub(super) fn remove(&mut self, txn: TxnId) -> Option<Box<Branch>> {
+        self.branches.remove(&txn).inspect(|branch| self.roots -= usize::from(branch.is_root()))
+    }
+
+    pub(super) fn get(&self, txn: TxnId) -> Option<&Branch> {
+        self.branches.get(&txn).map(Box::as_ref)
+    }
+
+    pub(super) fn get_mut(&mut self, txn: TxnId) -> Option<&mut Branch> {
+        self.branches.get_mut(&txn).map(Box::as_mut)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Branch> {
+        self.branches.values().map(Box::as_ref)
+    }
+
+    pub(super) fn select(&self, is_wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {
+        self.iter().filter(|branch| is_wanted(branch)).map(Branch::txn).collect()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.branches.len()
+    }
+
+    pub(super) fn roots(&self) -> usize {
+        self.roots
+    }
+
+    /// Every transaction that was born here below this one has ended.
+    pub(super) fn oldest_unfinished(&self) -> Stamp {
+        let running = self.iter().filter(|branch| branch.is_root()).map(|it| it.txn().stamp());
+        running.min().unwrap_or(Stamp { sequence: self.last.sequence + 1, ..self.last })
+    }
+
+    /// What this host can say of a transaction by itself.
+    pub(super) fn outcome(&self, cx: &Context, txn: TxnId) -> Option<Outcome> {
+        if cx.replicas.is_dissolved(txn.birth) {
+            return Some(Outcome::Forgotten);
+        }
+        let logged = cx.replicas.ledger(txn.birth)?.outcome(txn);
+        if logged != Outcome::Undecided {
+            return Some(logged);
+        }
+        if txn.birth != cx.config.host || !self.has_opened() {
+            return None;
+        }
+        let is_issued = txn.term == self.last.term && txn.sequence <= self.last.sequence;
+        match self.get(txn) {
+            None if is_issued => Some(Outcome::Aborted),
+            Some(root) if root.is_deciding() => None,
+            _ => (cx.replicas.standing() == Standing::Open).then_some(Outcome::Undecided),
+        }
+    }
+
+    pub fn has_opened(&self) -> bool {
+        self.last.term > 0
+    }
+
+    /// The transactions that a server has a part in.
+    pub fn joined_by(&self, server: ServerId) -> Vec<TxnId> {
+        self.select(|branch| branch.has_participant(server))
+    }
+
+    /// Whether a server is being called for the transaction, or still takes part in it.
+    pub fn has_joined(&self, txn: TxnId, server: ServerId) -> bool {
+        self.get(txn).is_some_and(|it| it.calls().is_calling(server) || it.has_participant(server))
+    }
+
+    /// The transaction was born here, and its owner is still at work.
+    pub fn is_active(&self, txn: TxnId) -> bool {
+        self.get(txn).is_some_and(|branch| branch.is_root() && !branch.is_late())
+    }
+
+    /// Whether its owner has asked to commit, as far as this host has heard.
+    pub fn is_ending(&self, txn: TxnId) -> bool {
+        self.get(txn).is_some_and(Branch::is_late)
+    }
+
+    /// Whether a decision that holds redo of that host is on its way to the ledger.
+    pub fn is_deciding_for(&self, host: HostId) -> bool {
+        self.iter().any(|branch| branch.is_deciding_for(host))
+    }
+
+    pub fn age(&self, txn: TxnId) -> Option<u64> {
+        self.get(txn).map(Branch::age)
+    }
+
+    /// The host that first called this one for the transaction.
+    pub fn superior(&self, txn: TxnId) -> Option<HostId> {
+        self.get(txn)?.superior()
+    }
+
+    /// When the transaction last made progress here.
+    pub fn still_since(&self, txn: TxnId) -> Option<Time> {
+        self.get(txn).map(Branch::moved_at)
+    }
+
+    /// Every host whose word it waits for here.
+    pub fn awaited(&self, txn: TxnId) -> Vec<HostId> {
+        self.get(txn).into_iter().flat_map(Branch::awaited).collect()
+    }
+
+    /// The other hosts to which the transaction has calls outstanding from here.
+    pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
+        let mut hosts = Vec::from_iter(self.get(txn).into_iter().flat_map(|it| it.calls().hosts()));
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
+    /// The transactions that this host may not decide, and what each waits for.
+    pub fn in_doubt(&self, now: Time) -> impl Iterator<Item = InDoubt> {
+        self.iter().filter_map(move |branch| branch.doubt(now))
+    }
+
+    pub fn inspect(&self, cx: &Context, question: &Question, report: &mut Report) {
+        let summary = &mut report.summary;
+        summary.transactions = self.len() as u64;
+        for branch in self.iter().filter(|branch| branch.is_in_doubt()) {
+            summary.in_doubt += 1;
+            let doubt_ms = cx.now.millis_since(branch.moved_at());
+            summary.longest_doubt_ms = summary.longest_doubt_ms.max(doubt_ms);
+        }
+        let mut shown = Vec::new();
+        if question.oldest > 0 {
+            shown.extend(self.iter().filter(|it| !question.in_doubt || it.is_in_doubt()));
+            shown.sort_unstable_by_key(|branch| (branch.began_at(), branch.txn()));
+            shown.truncate(question.oldest as usize);
+        }
+        shown.extend(question.about.iter().filter_map(|&txn| self.get(txn)));
+        report.branches = shown.into_iter().map(|branch| branch.describe(cx)).collect();
+    }
+}

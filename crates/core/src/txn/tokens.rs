@@ -1,0 +1,104 @@
+//! Calls that travel by the application's own transport, as a token.
+//!
+//! To its issuer's host, a token is an outstanding call whose callee is not yet known. Whoever
+//! receives it, its *bearer*, has its own host show it to the issuer's. The first time that
+//! happens, the issuer's host makes an ordinary call to the bearer. So the tree, the ballots, the
+//! aborts and the detector need nothing new, and a second copy of the token, however late, is
+//! refused.
+//!
+//! The transport's response proves nothing by itself: a proxy may have made it up, or have tried
+//! twice. So the call stays outstanding until the issuer recalls the token, and says whether the
+//! response came with the bearer's receipt.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::{Secret, Stamp, Token, TxnId, peer::Redeem};
+use bytes::Bytes;
+
+use super::{owner::refuse, unreachable};
+use crate::{
+    SessionId, Time,
+    context::{Context, Violation},
+    peers::Health,
+    servers::ServerId,
+};
+
+const BEARERS_MAX: usize = 1 << 14;
+/// An issuer that answers pings but not this has lost the question.
+const ISSUER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The local processes that wait to hear whether their tokens are good.
+#[derive(Default)]
+pub(super) struct Bearers(BTreeMap<Stamp, Bearer>);
+
+struct Bearer {
+    session: SessionId,
+    tag: u64,
+    token: Token,
+    since: Time,
+}
+
+impl Bearers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= BEARERS_MAX
+    }
+
+    /// Shows a token to its issuer, whose answer will name `id`.
+    pub fn redeem(
+        &mut self,
+        cx: &mut Context,
+        id: Stamp,
+        session: SessionId,
+        tag: u64,
+        token: Token,
+    ) {
+        if token.issuer != cx.config.host && cx.peers.is_down(cx.now, token.issuer) {
+            return refuse(cx, session, tag, unreachable(token.issuer));
+        }
+        self.0.insert(id, Bearer { session, tag, token, since: cx.now });
+        let secret = Bytes::copy_from_slice(&token.secret);
+        cx.send(token.issuer, Redeem { id, txn: token.txn, secret });
+    }
+
+    /// The issuer has found a token good. None if its bearer has gone.
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        id: Stamp,
+        txn: TxnId,
+    ) -> Option<(ServerId, (SessionId, u64))> {
+        let bearer = self.0.remove(&id).filter(|bearer| bearer.token.txn == txn)?;
+        Some((cx.servers.of(bearer.session)?, (bearer.session, bearer.tag)))
+    }
+
+    pub fn handle_dishonoured(&mut self, cx: &mut Context, id: Stamp) {
+        if let Some(Bearer { session, tag, .. }) = self.0.remove(&id) {
+            cx.refuse(session, tag, "the token is used or forged, or its transaction is over");
+        }
+    }
+
+    pub fn watch(&mut self, cx: &mut Context) {
+        let mut is_hopeless = |bearer: &Bearer| {
+            cx.now.since(bearer.since) >= ISSUER_PATIENCE
+                || cx.peers.watch(cx.now, bearer.token.issuer, bearer.since) == Health::Down
+        };
+        let hopeless: Vec<_> = self.0.extract_if(.., |_, it| is_hopeless(it)).collect();
+        for (_, Bearer { session, tag, token, .. }) in hopeless {
+            refuse(cx, session, tag, unreachable(token.issuer));
+        }
+    }
+}
+
+pub(super) fn new_token(cx: &Context, txn: TxnId, secret: &[u8]) -> Result<Token, Violation> {
+    let secret = secret.try_into().map_err(|_| Violation("a secret has 16 bytes".into()))?;
+    Ok(Token { txn, issuer: cx.config.host, secret })
+}
+
+/// Compares in one piece, so that the time it takes says nothing of how close a guess was.
+pub(super) fn is_same(one: &Secret, other: &Secret) -> bool {
+    u128::from_ne_bytes(*one) ^ u128::from_ne_bytes(*other) == 0
+}

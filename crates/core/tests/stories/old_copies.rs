@@ -1,0 +1,88 @@
+//! A host is replaced while it is only paused, and its old copy wakes with locks that mean nothing.
+//!
+//! The owner is on host 0, and the server on host 4, which hosts 5 to 7 guard. Every story is told of a
+//! server that votes plainly, and of one that uses the coordinator log.
+
+use amalgam_core::Placement;
+use amalgam_wire::{Outcome, Reason, Vote};
+
+use crate::stage::Stage;
+
+const SERVERS: [&str; 2] = ["plain", "store"];
+
+fn with_replicas(replicas: u32) -> Stage {
+    Stage::with(8, |config| config.placement = Placement::ring(8, replicas))
+}
+
+#[test]
+fn the_vote_of_an_old_copy_does_not_count() {
+    for (name, replicas) in SERVERS.into_iter().flat_map(|name| (2..=4).map(move |it| (name, it))) {
+        for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
+            let mut stage = with_replicas(replicas);
+            let (owner, server) = (stage.owner(0), stage.server(4, name));
+            stage.readers.push(server);
+            let txn = stage.work(owner, &[server], vote);
+            stage.supplant(4, |_| {});
+            stage.commit(owner, txn);
+            stage.pass_ms(3100);
+            assert_eq!(
+                stage.finished(owner),
+                Err(Reason::Failure),
+                "{name} {vote:?} of {replicas}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_one_guardian_that_missed_the_successor_is_not_enough() {
+    for (name, ignorant) in SERVERS.into_iter().flat_map(|name| (5..=7).map(move |it| (name, it))) {
+        let mut stage = Stage::new(8);
+        let (owner, server) = (stage.owner(0), stage.server(4, name));
+        let txn = stage.work(owner, &[server], Vote::ReadOnly);
+        stage.lose(move |_, to, _| to == ignorant);
+        stage.supplant(4, |_| {});
+        stage.lose(move |from, to, _| from == 4 && to > 4 && to != ignorant);
+        stage.commit(owner, txn);
+        stage.pass_ms(3100);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure), "{name}, host {ignorant}");
+    }
+}
+
+#[test]
+fn a_read_lock_that_came_by_a_second_path_needs_proof_too() {
+    for name in SERVERS {
+        let mut stage = Stage::new(8);
+        let (owner, relay) = (stage.owner(0), stage.server(1, "store"));
+        let [writer, reader] = ["store of writes", name].map(|name| stage.server(4, name));
+        let txn = stage.work(owner, &[writer], Vote::Recoverable);
+        [relay, reader].into_iter().for_each(|server| stage.offer(server, txn, Vote::ReadOnly));
+        stage.call(txn, &[owner, relay, reader]);
+        stage.supplant(4, |_| {});
+        stage.commit(owner, txn);
+        stage.pass_ms(3100);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure), "{name}");
+    }
+}
+
+#[test]
+fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
+    for name in SERVERS {
+        let mut stage = with_replicas(4);
+        let (owner, server) = (stage.owner(0), stage.server(4, name));
+        for _ in 0..2 {
+            stage.pass_ms(200);
+            let txn = stage.work(owner, &[server], Vote::ReadOnly);
+            stage.commit(owner, txn);
+            assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+            assert!(!stage.ended(server));
+        }
+        let frozen_at = stage.now;
+        stage.supplant(4, |stage| stage.pass_ms(1000));
+        stage.now = frozen_at;
+        let txn = stage.work(owner, &[server], Vote::ReadOnly);
+        stage.commit(owner, txn);
+        stage.pass_ms(3100);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure), "{name}");
+    }
+}

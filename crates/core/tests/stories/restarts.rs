@@ -1,0 +1,291 @@
+//! A host that has voted implicitly starts again. It is host 4, and the owner is on host 0, which hosts 1
+//! to 3 guard.
+
+use std::time::Duration;
+
+use amalgam_core::{Intake, log::MemoryStorage};
+use amalgam_wire::{Outcome, Reason, Style, TxnId, Vote, local, peer::Message};
+
+use crate::stage::{Process, Stage, hears};
+
+fn one_store() -> (Stage, Process, Process) {
+    let mut stage = Stage::new(12);
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    (stage, owner, store)
+}
+
+/// The store asks to attach, and has had time to be answered.
+fn start_store(stage: &mut Stage) -> Process {
+    stage.pass_ms(10);
+    let store = stage.start(4, "store", Style::TwoPhase);
+    stage.pass_ms(1000);
+    store
+}
+
+/// What each of its records belongs to, unless it is aborted.
+fn committed(stage: &mut Stage, store: Process) -> Vec<Option<TxnId>> {
+    stage.ask(store, local::Scan { tag: 1, from: 0, limit: None, txn: None });
+    let records = hears!(stage, store, Scanned).records;
+    records.iter().map(|record| record.txn.filter(|_| !record.aborted)).collect()
+}
+
+fn crash_all(stage: &mut Stage, hosts: impl IntoIterator<Item = u32>) {
+    hosts.into_iter().for_each(|host| stage.crash(host));
+}
+
+#[test]
+fn redo_that_was_never_forced_comes_back_in_the_order_of_its_locks() {
+    let (mut stage, owner, store) = one_store();
+    let other = stage.owner(8);
+    let mut expected = [owner, other].map(|owner| Some(stage.transact(owner, &[store]))).to_vec();
+    expected.push(Some(stage.transact(other, &[store])));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.ask(owner, local::Cancel { txn });
+    assert!(!stage.ended(store));
+    expected.extend([None, Some(stage.transact(owner, &[store]))]);
+
+    stage.swap_disk(4, MemoryStorage::new());
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), expected);
+    assert!(stage.counter(4, "records_collected") >= 3 && stage.counter(4, "gaps_filled") == 1);
+}
+
+#[test]
+fn much_redo_comes_back_in_pages() {
+    let (mut stage, owner, store) = one_store();
+    stage.transact(owner, &[store]);
+    stage.lose(|from, _, it| from == 4 && matches!(it, Message::Replica(_)));
+    stage.redo_bytes = 3000;
+    (0..20).for_each(|_| _ = stage.transact(owner, &[store]));
+    stage.crash(4);
+    stage.heal();
+    stage.restart(4);
+    stage.pass_ms(1000);
+    assert!(stage.counter(4, "records_collected") >= 20 && stage.counter(0, "fence_pages") > 2);
+}
+
+#[test]
+fn no_earlier_vote_counts_after_the_fence_not_even_a_readers() {
+    for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.work(owner, &[store], vote);
+        stage.restart(4);
+        stage.pass_ms(10);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure), "{vote:?}");
+    }
+}
+
+#[test]
+fn a_fence_waits_for_a_decision_that_holds_its_redo() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.lose(|from, to, it| {
+        from == 0 && matches!(it, Message::Replica(_)) || from == 4 && (1..4).contains(&to)
+    });
+    stage.commit(owner, txn);
+    stage.restart(4);
+    let store = stage.start(4, "store", Style::TwoPhase);
+    stage.pass_ms(50);
+    assert_eq!(stage.attached(store), None);
+
+    stage.deliver_lost();
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+}
+
+#[test]
+fn the_birth_host_answers_alone_and_without_a_majority() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.transact(owner, &[store]);
+    crash_all(&mut stage, 1..4);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+}
+
+#[test]
+fn the_guardians_of_a_dead_birth_host_take_over_and_answer() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.transact(owner, &[store]);
+    stage.crash(0);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+}
+
+#[test]
+fn a_reader_whose_root_was_deposed_unawares_does_not_commit() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.work(owner, &[store], Vote::ReadOnly);
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    stage.heal();
+    stage.commit(owner, txn);
+    stage.pass_ms(100);
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+}
+
+#[test]
+fn without_an_answer_only_the_stores_stay_closed_and_the_host_says_why() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.transact(owner, &[store]);
+    crash_all(&mut stage, 0..2);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    stage.pass_ms(10_000);
+    assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (None, vec![0]));
+    let (other, plain) = (stage.owner(8), stage.server(4, "plain"));
+    stage.transact(other, &[plain]);
+
+    stage.restart(1);
+    stage.pass_ms(2000);
+    assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (Some(vec![]), vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+}
+
+#[test]
+fn a_host_that_stopped_in_order_waits_for_nobody() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.transact(owner, &[store]);
+    stage.host(4).set_intake(Intake::Nothing);
+    stage.pass_ms(1);
+    assert!(stage.host(4).is_drained());
+    crash_all(&mut stage, 0..4);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+}
+
+#[test]
+fn nor_does_one_that_has_long_had_no_call_from_there() {
+    let mut stage = Stage::with(12, |config| config.trust_idle = Duration::from_secs(3));
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.transact(owner, &[store]);
+    stage.pass_ms(3100);
+    crash_all(&mut stage, 0..4);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+}
+
+/// Host 4 has voted, has withdrawn its trust when it lost touch with the whole birth group, and has restarted.
+fn after_a_withdrawal(vote: Vote, reads: bool) -> (Stage, Process, TxnId, Process) {
+    let (mut stage, owner, store) = one_store();
+    stage.readers.extend(reads.then_some(store));
+    let txn = stage.work(owner, &[store], vote);
+    stage.lose(|from, to, _| (from == 4) != (to == 4) && from.min(to) < 4);
+    stage.pass_ms(4000);
+    assert_eq!(stage.counter(4, "trust_withdrawals"), 1);
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!(stage.status(4).awaited_groups, []);
+    (stage, owner, txn, store)
+}
+
+#[test]
+fn after_a_withdrawal_a_successor_takes_the_write_locks_again() {
+    let (mut stage, owner, txn, store) = after_a_withdrawal(Vote::Recoverable, false);
+    assert_eq!(stage.attached(store), Some(vec![txn]));
+    stage.ask(store, local::Ready {});
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.heal();
+    stage.pass_ms(500);
+    assert!(stage.ended(store));
+}
+
+#[test]
+fn and_keeps_a_server_closed_whose_locks_it_could_not() {
+    for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
+        let (mut stage, owner, txn, store) = after_a_withdrawal(vote, true);
+        assert_eq!(stage.attached(store), None, "{vote:?}");
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed), "nothing has fenced its vote");
+        stage.heal();
+        stage.pass_ms(500);
+        assert_eq!(stage.attached(store), Some(vec![]));
+    }
+}
+
+#[test]
+fn a_server_that_dies_with_read_locks_stays_closed_until_its_vote_is_spent() {
+    for reads in [true, false] {
+        let (mut stage, owner, store) = one_store();
+        stage.readers.extend(reads.then_some(store));
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.lose(|from, to, _| from == 4 && to < 4);
+        stage.kill(store);
+        let store = stage.start(4, "store", Style::TwoPhase);
+        assert_eq!(stage.attached(store), (!reads).then(|| vec![txn]));
+
+        stage.deliver_lost();
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure));
+        assert_eq!(stage.attached(store), reads.then(Vec::new));
+    }
+}
+
+#[test]
+fn a_server_never_finds_a_commit_above_a_record_whose_end_was_lost() {
+    let (mut stage, owner, store) = one_store();
+    stage.transact(owner, &[store]);
+    // The first is prepared plainly, for a birth host that is never trusted for the store's sake alone.
+    let (other, plain) = (stage.owner(8), stage.server(4, "plain"));
+    let first = stage.transact(other, &[store, plain]);
+    stage.lose(|from, _, it| from == 4 && matches!(it, Message::Replica(_)));
+    let second = stage.transact(owner, &[store]);
+    stage.crash(4);
+
+    stage.lose(|_, _, it| matches!(it, Message::Verdicts(_)));
+    for _ in 0..2 {
+        stage.restart(4);
+        let store = start_store(&mut stage);
+        assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (None, vec![]));
+    }
+    stage.restart(4);
+    stage.heal();
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store)[1..], [Some(first), Some(second)]);
+}
+
+#[test]
+fn nothing_is_forgotten_while_a_host_has_yet_to_collect_it() {
+    let mut stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let txn = stage.transact(owner, &[store]);
+    stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));
+    stage.restart(4);
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(8, txn), Outcome::Committed);
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(8, txn), Outcome::Forgotten);
+}
+
+#[test]
+fn a_vote_stands_although_its_server_has_come_back_as_a_plain_one() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.lose(|from, to, _| (from == 4) != (to == 4) && from.min(to) < 4);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.kill(store);
+    let admin = stage.owner(4);
+    stage.ask(admin, local::Seize { tag: 1, name: "store".into() });
+    hears!(stage, admin, Attached);
+
+    stage.restart(4);
+    stage.heal();
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+}
