@@ -175,6 +175,8 @@ DOCTORINGS = [
     ("cycles_are_broken", lambda story: (slow_detector(story), beside(story, "pause", [1], at_s=3.5))),
     ("rings_lose_only_victims", slow_detector),
     ("rings_lose_only_victims", lambda story: story.aborts(6, "timeout")),
+    ("rings_lose_only_victims", lambda story: story.aborts(6, "conflict")),
+    ("only_blockers_yield", lambda story: story.aborts(8, "conflict")),
     ("deadlines_are_kept", lambda story: story.aborts(8, "timeout")),
     ("deadlines_are_kept", committed_after_deadline),
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=8010 * MS)),

@@ -103,7 +103,7 @@ class Mirror:
     def edges(self) -> set[tuple[int, int]]:
         edges = set()
         for claims in self.queues.values():
-            queue = sorted(claims.values(), key=lambda claim: (claim.standing, claim.id))
+            queue = sorted(claims.values(), key=lambda claim: (claim.standing, claim.turn, claim.id))
             for ahead, claim in itertools.combinations(queue, 2):
                 if ahead.txn != claim.txn and (ahead.exclusive or claim.exclusive):
                     assert claim.standing != deadlock.STANDING_HOLDING, "two hold in conflict"
@@ -117,7 +117,12 @@ async def test_exactly_the_waits_that_stand_are_reported_and_confirmed(seed: int
     link = cast(Link, mirror)
     locks = Locks(link)
     numbers = itertools.count()
-    calls = [Call(link, TxnId(0, 1, next(numbers)), 0, 1, False) for _ in range(5)]
+
+    def new_call() -> Call:
+        age, marks = draw.randrange(3), draw.randrange(2)
+        return Call(link, TxnId(0, 1, next(numbers)), age, 1, False, marks)
+
+    calls = [new_call() for _ in range(5)]
     tasks: list[tuple[Call, asyncio.Task[Any]]] = []
     ended: set[tuple[int, int]] = set()
     before: set[tuple[int, int]] = set()
@@ -133,7 +138,7 @@ async def test_exactly_the_waits_that_stand_are_reported_and_confirmed(seed: int
                 if call is calls[at]:
                     task.cancel()
             locks._release(calls[at].id)
-            calls[at] = Call(link, TxnId(0, 1, next(numbers)), 0, 1, False)
+            calls[at] = new_call()
         for _ in range(4):
             await asyncio.sleep(0.001)
         tasks = [(call, task) for call, task in tasks if not task.done()]
@@ -150,3 +155,30 @@ async def test_exactly_the_waits_that_stand_are_reported_and_confirmed(seed: int
             locks._answer(deadlock.Check(id=0, table=0, edges=[edge]))
             assert mirror.stands == ((wait.id, obstacle.id) in edges)
     assert ended
+
+
+async def test_blockers_are_served_first_and_then_the_oldest() -> None:
+    link = cast(Link, Mirror())
+    locks, served = Locks(link), []
+
+    async def use(age: int, marks: int) -> None:
+        call = Call(link, TxnId(0, 1, age), age, 1, False, marks)
+        await locks.acquire(call, b"key", exclusive=True)
+        served.append(age)
+        await asyncio.sleep(0)
+        locks._release(call.id)
+
+    await asyncio.gather(use(5, 0), use(2, 0), use(4, 0), use(3, 0), use(9, 1))
+    assert served == [5, 9, 2, 3, 4]
+
+
+async def test_whoever_has_tries_to_spare_joins_only_a_short_queue() -> None:
+    link = cast(Link, Mirror())
+    locks = Locks(link)
+    calls = [Call(link, TxnId(0, 1, n), n, 1, False, marks) for n, marks in enumerate([2] * 5 + [0])]
+    tasks = [asyncio.create_task(locks.acquire(call, b"key", exclusive=True)) for call in calls]
+    await asyncio.sleep(0)
+    assert [task.done() for task in tasks] == [True, False, False, False, True, False]
+    assert isinstance(tasks[4].exception(), amalgam.Overload)
+    for task in tasks:
+        task.cancel()

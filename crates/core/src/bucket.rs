@@ -1,4 +1,4 @@
-//! A token bucket: how pings, retries and the detector's questions are kept from becoming a storm.
+//! A token bucket: how pings and the detector's questions are kept from becoming a storm.
 
 use std::time::Duration;
 
@@ -42,14 +42,5 @@ impl Bucket {
         let earned = now.since(self.counted_at).as_secs_f64() * self.per_second;
         self.tokens = (self.capacity.min(self.tokens + earned) + tokens).clamp(0.0, self.capacity);
         self.counted_at = now;
-    }
-
-    pub fn per_second(&self) -> f64 {
-        self.per_second
-    }
-
-    pub fn set_per_second(&mut self, now: Time, per_second: f64) {
-        self.add(now, 0.0);
-        self.per_second = per_second;
     }
 }

@@ -10,8 +10,8 @@ use amalgam_wire::{
 
 use crate::{
     Config, Outbox, Recipient, SessionId, Time,
+    contention::MarkTable,
     fencing::{Fences, Trust},
-    marks::Marks,
     peers::Peers,
     replica::{Replicas, Ticket},
     servers::{ServerId, Servers},
@@ -28,8 +28,8 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub trust: Trust,
     pub fences: Fences,
-    pub marks: Marks,
     pub strain: Strain,
+    pub marks: MarkTable,
     /// Messages from this host to itself, which are handled within the turn.
     pub loopback: VecDeque<Message>,
 }

@@ -2,8 +2,10 @@
 //! Nothing here touches a socket, a file, a thread or a clock, so the daemon and the simulator run
 //! the very same code. Start at [`Host`].
 
+mod admission;
 mod bucket;
 mod config;
+mod contention;
 mod context;
 pub mod copysets;
 pub mod deadlock;
@@ -14,7 +16,6 @@ mod host;
 mod inspect;
 pub mod ledger;
 pub mod log;
-mod marks;
 mod outbox;
 mod peers;
 pub mod replica;

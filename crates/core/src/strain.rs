@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::Time;
+
 /// A host is strained while its timers are later than this, on average.
 const LATENESS_MAX: Duration = Duration::from_millis(3);
 /// One stall, however long, counts for no more than this, which is too little by itself.
@@ -21,11 +23,19 @@ const LULL_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Strain {
     lateness: Duration,
+    /// When the timer that is being sampled is due.
+    due_at: Option<Time>,
 }
 
 impl Strain {
-    pub fn note(&mut self, lateness: Duration) {
-        self.lateness = (self.lateness * (SMOOTHING - 1) + lateness.min(SAMPLE_MAX)) / SMOOTHING;
+    /// A turn ends, and a regular timer is next due then, if the host has any work.
+    pub fn note_turn(&mut self, now: Time, next_due: Option<Time>) {
+        let due_at = std::mem::replace(&mut self.due_at, next_due);
+        if due_at.map_or(next_due.is_some(), |due_at| due_at <= now) {
+            let lateness = due_at.map_or(Duration::ZERO, |due_at| now.since(due_at));
+            self.lateness =
+                (self.lateness * (SMOOTHING - 1) + lateness.min(SAMPLE_MAX)) / SMOOTHING;
+        }
     }
 
     pub fn is_high(&self) -> bool {

@@ -150,12 +150,12 @@ fn ledger_images() {
                 }
                 .into(),
                 if rng.random() {
-                    Decided { txn }.into()
+                    Decided { txn, redo: vec![] }.into()
                 } else {
                     Ended { txn, committed: false }.into()
                 },
                 Tail { server: "disk".into(), lsn: 3, kept_bytes: 0 }.into(),
-                Decided { txn }.into(),
+                Decided { txn, redo: vec![] }.into(),
                 Forget { below: txn.stamp() }.into(),
             ];
             ledger.apply(txn.term, &records);
@@ -246,7 +246,7 @@ fn start_on(records: Vec<Record>) -> Option<Fatal> {
 /// Seeds stop meaning the same when the code changes, so these two are spelled out.
 #[test]
 fn what_took_millions_of_inputs_to_find_stays_fixed() {
-    let stranger = Prepared { txn: TxnId { birth: 9, term: 1, sequence: 1 } };
+    let stranger = Prepared { txn: TxnId { birth: 9, term: 1, sequence: 1 }, closed: vec![] };
     assert!(matches!(start_on(vec![stranger.into()]), Some(Fatal::Unusable(_))));
     let huge = Tail { server: "disk".into(), lsn: 0, kept_bytes: u64::MAX };
     assert!(start_on(vec![huge.into()]).is_none());

@@ -36,7 +36,7 @@ pub use bytes::Bytes;
 pub use self::{
     caller::Caller,
     error::{Error, Result},
-    owner::{BACKLOG_MAX, DAEMON_WAIT_MAX, Host, Transaction},
+    owner::{DAEMON_WAIT_MAX, Host, Transaction},
     server::Door,
     token::{RECEIPT_HEADER, TOKEN_HEADER},
 };

@@ -6,6 +6,7 @@ mod bounds;
 pub mod frame;
 mod histogram;
 mod id;
+mod marks;
 mod notice;
 mod token;
 mod words;
@@ -14,6 +15,7 @@ pub use bounds::{
     CYCLE_WAITS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PAYLOAD_BYTES_MAX, TEXT_BYTES_MAX,
 };
 pub use id::ParseIdError;
+pub use marks::Marks;
 pub use token::{Secret, Token};
 pub use txn::{
     Abort, CallResult, Outcome, Reason, Stamp, Style, TxnId, Vote, Wait, call_result::Answer,

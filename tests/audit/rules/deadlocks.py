@@ -6,6 +6,7 @@ from math import inf
 from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
 
 BROKEN_WITHIN = 3 * SECOND
+STUCK_AFTER = 49 * MS
 
 
 def pending_until(attempt, op):
@@ -110,6 +111,22 @@ def rings_lose_only_victims(record):
             yield f"the ring of {name(ring[0])} stood for over 3 s"
 
 
+def only_blockers_yield(record):
+    """Somebody can have waited for whoever ends as `conflict`, and it had the time to be stuck."""
+    users = defaultdict(list)
+    for attempt in record.attempts:
+        for op in attempt["ops"]:
+            users[cell(op)].append(attempt)
+    for attempt in record.attempts:
+        if attempt.get("reason") == "conflict":
+            others = (other for op in attempt["ops"] + record.inherited(attempt) for other in users[cell(op)])
+            spans = (span for other in others if other is not attempt for span in possible_waits(record, other, attempt))
+            if not any(start <= end for start, end in spans):
+                yield f"{name(attempt)} was in nobody's way: {attempt.get('detail')}"
+            elif attempt["end_us"] - attempt["begin_us"] < STUCK_AFTER:
+                yield f"{name(attempt)} yielded too soon: {attempt.get('detail')}"
+
+
 def deadlines_are_kept(record):
     for attempt in record.attempts:
         plan = record.plans[attempt["id"]]
@@ -126,4 +143,4 @@ def deadlines_are_kept(record):
             yield f"{name(attempt)} ran for {took} of {allowed}"
 
 
-RULES = [victims_were_in_a_cycle, cycles_are_broken, rings_lose_only_victims, deadlines_are_kept]
+RULES = [victims_were_in_a_cycle, cycles_are_broken, rings_lose_only_victims, only_blockers_yield, deadlines_are_kept]

@@ -5,7 +5,7 @@ from math import inf
 
 from record import KILLS, LANDING, STOPS, cell, committed, ends, every_step, name, parts, told
 
-REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload"}
+REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload", "conflict"}
 
 
 def header_is_repeated(record):

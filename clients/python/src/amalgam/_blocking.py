@@ -98,9 +98,11 @@ class Host:
         # By process, since a fork leaves the thread behind.
         self._running: dict[int, tuple[AsyncHost, asyncio.AbstractEventLoop]] = {}
 
-    def transaction(self, *, age: int | None = None) -> AbstractContextManager[Transaction]:
+    def transaction(
+        self, *, age: int | None = None, can_yield: bool = False
+    ) -> AbstractContextManager[Transaction]:
         """See `AsyncHost.transaction`."""
-        return self._block(self._start()[0]._begin(age))
+        return self._block(self._start()[0]._begin(age, can_yield))
 
     def take_over(self, token: str) -> AbstractContextManager[Transaction]:
         """See `AsyncHost.take_over`."""
@@ -111,7 +113,7 @@ class Host:
         retries = Retries(self._start()[0].patience)
         while True:
             try:
-                with self.transaction(age=retries.age) as tx:
+                with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
                     retries.tx = tx._caller
                     try:
                         return work(tx)

@@ -27,13 +27,20 @@ class Retries:
         #: The latest try that began.
         self.tx: AsyncTransaction | None = None
         self._until = time.monotonic() + patience
+        self._yields_until = self._until - patience / 2
         self._pauses = pauses()
         self._has_failed = False
+        self._failed_tx: AsyncTransaction | None = None
 
     @property
     def age(self) -> int | None:
         """0 tells the daemon that this is a retry, although no try has begun."""
         return self.tx.age if self.tx else 0 if self._has_failed else None
+
+    @property
+    def can_yield(self) -> bool:
+        """Whether there are tries to spare."""
+        return time.monotonic() < self._yields_until
 
     def pause_after(self, error: Exception) -> float:
         """Raises `error` unless another try is safe, and worth it."""
@@ -41,7 +48,9 @@ class Retries:
         is_safe = self.tx is None or self.tx._can_rerun
         if not (is_safe and is_transient(error) and time.monotonic() < self._until):
             raise error
-        return next(self._pauses)
+        had_begun, self._failed_tx = self.tx is not self._failed_tx, self.tx
+        # A retry pauses in the daemon's queue, unless that has no place for it.
+        return 0 if had_begun else next(self._pauses)
 
 
 class AsyncHost:
@@ -62,15 +71,17 @@ class AsyncHost:
         self._connecting = asyncio.Lock()
 
     def transaction(
-        self, *, age: int | None = None
+        self, *, age: int | None = None, can_yield: bool = False
     ) -> AbstractAsyncContextManager[AsyncTransaction]:
         """One try. It aborts if the block raises, and otherwise has committed when the block ends.
 
         If the daemon is lost in mid-commit, this waits to learn the outcome. So it raises an
         `Aborted`, or `OutcomeUnknown` when patience runs out. A retry by hand passes the first
-        try's `age`, so that it does not lose every deadlock.
+        try's `age`, so that it does not lose every deadlock. One that `can_yield` has tries to
+        spare, so it may raise `Overload` at a long queue, or `Conflict` if it is stuck while others
+        wait for it.
         """
-        return self._block(self._begin(age))
+        return self._block(self._begin(age, can_yield))
 
     def take_over(self, token: str) -> AbstractAsyncContextManager[AsyncTransaction]:
         """Like `transaction`, for one that a process of this host has handed over."""
@@ -84,7 +95,7 @@ class AsyncHost:
         retries = Retries(self.patience)
         while True:
             try:
-                async with self.transaction(age=retries.age) as tx:
+                async with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
                     retries.tx = tx
                     try:
                         return await work(tx)
@@ -143,8 +154,8 @@ class AsyncHost:
                 self._current = await Link.open(self.socket)
             return self._current
 
-    def _begin(self, age: int | None) -> local.Begin:
-        return local.Begin(timeout_ms=round(self.timeout * 1000), age=age)
+    def _begin(self, age: int | None, can_yield: bool) -> local.Begin:
+        return local.Begin(timeout_ms=round(self.timeout * 1000), age=age, can_yield=can_yield)
 
     @asynccontextmanager
     async def _block(self, request: Opening) -> AsyncIterator[AsyncTransaction]:

@@ -10,7 +10,8 @@ use amalgam_lab::{
 use amalgam_sim::load::{Conditions, Ending, Story, play};
 use amalgam_wire::Reason;
 
-const REASONS: [Reason; 4] = [Reason::Overload, Reason::Deadlock, Reason::Failure, Reason::Timeout];
+const REASONS: [Reason; 5] =
+    [Reason::Conflict, Reason::Overload, Reason::Deadlock, Reason::Failure, Reason::Timeout];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,10 +65,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let (stories, counters) = play(&trace, conditions, args.workload.seed);
     println!(
-        "        tries that ended in it:                       due in it, ms until the commit:"
+        "        tries that ended in it:                                due in it, ms until the commit:"
     );
     println!(
-        "second  commits overload deadlock  failure  timeout    never     p50     p99  bystanders"
+        "second  commits conflict overload deadlock  failure  timeout    never     p50     p99  bystanders"
     );
     for (second, row) in rows(&trace, &stories, 1_000_000).into_iter().enumerate() {
         row.print(&second.to_string());
@@ -115,12 +116,14 @@ fn row(rows: &mut Vec<Row>, index: u64) -> &mut Row {
 
 impl Row {
     fn print(mut self, name: &str) {
-        let Self { commits, aborts: [overload, deadlock, failure, timeout], lost, .. } = self;
+        let Self {
+            commits, aborts: [conflict, overload, deadlock, failure, timeout], lost, ..
+        } = self;
         let [p50, p99] = [50, 99].map(|percent| percentile(&mut self.latencies, percent));
         let bystanders = percentile(&mut self.bystanders, 99);
         println!(
-            "{name:>6} {commits:>8} {overload:>8} {deadlock:>8} {failure:>8} {timeout:>8} \
-             {lost:>8} {p50:>7} {p99:>7} {bystanders:>11}"
+            "{name:>6} {commits:>8} {conflict:>8} {overload:>8} {deadlock:>8} {failure:>8} \
+             {timeout:>8} {lost:>8} {p50:>7} {p99:>7} {bystanders:>11}"
         );
     }
 }

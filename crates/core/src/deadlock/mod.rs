@@ -8,8 +8,11 @@
 //!
 //! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
 //! a link is cut, their letters find other `routes`.
+//!
+//! A `clearance` shows the opposite: that a transaction which is about to yield is in no cycle.
 
 mod budget;
+mod clearance;
 mod confirm;
 mod cycles;
 mod graph;
@@ -29,7 +32,10 @@ use amalgam_wire::{
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use self::{confirm::Confirmations, post::Post, queues::Queues, searches::Searches};
+pub use self::clearance::Clearance;
+use self::{
+    clearance::Clearances, confirm::Confirmations, post::Post, queues::Queues, searches::Searches,
+};
 use crate::{Config, Outbox, SessionId, Time};
 
 /// What the detector needs to know of this host's transactions.
@@ -64,6 +70,7 @@ pub struct Detector {
     run: u64,
     queues: Queues,
     searches: Searches,
+    clearances: Clearances,
     confirmations: Confirmations,
     post: Post,
 }
@@ -77,6 +84,7 @@ impl Detector {
             run: random.random(),
             queues: Queues::new(config.host),
             searches: Searches::new(random.random()),
+            clearances: Clearances::default(),
             confirmations: Confirmations::new(random.random()),
             post: Post::new(config.host, config.placement.hosts()),
         }
@@ -148,6 +156,23 @@ impl Detector {
         self.confirmations.poll_victim()
     }
 
+    /// Begins to find out whether a transaction that was born here is in a cycle. If it is, that is
+    /// broken as any other.
+    pub fn begin_clearance(&mut self, txn: TxnId, out: &mut Outbox) {
+        out.count("clearances");
+        self.clearances.begin(self.searches.new_topic(), txn, &mut self.post);
+    }
+
+    /// None once it has found a cycle, or cannot rule one out.
+    pub fn clearance(&self, txn: TxnId) -> Option<&Clearance> {
+        self.clearances.get(txn)
+    }
+
+    /// Forgets it, finished or not.
+    pub fn end_clearance(&mut self, txn: TxnId) {
+        self.clearances.end(txn);
+    }
+
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
         let times = [self.searches.wake_at(), self.confirmations.wake_at(), self.post.wake_at()];
@@ -191,7 +216,7 @@ impl Detector {
         }
         let Letter { topic, kind: Some(kind), behind, .. } = letter else { return };
         let from = routes::back(self.host, sender, &behind);
-        let Self { queues, searches, confirmations, post, .. } = self;
+        let Self { queues, searches, clearances, confirmations, post, .. } = self;
         match kind {
             Kind::Seek(seek) => {
                 let mut sighting = Sighting { txn: seek.txn, ..Sighting::default() };
@@ -207,6 +232,11 @@ impl Detector {
                 post.send(from, topic, answer);
             }
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
+            Kind::Sighting(sighting) if clearances.has(topic) => {
+                if let Some(knot) = clearances.handle_sighting(topic, from.host, sighting, post) {
+                    searches.break_knot(now, knot, (&Default::default(), "accusations"), post, out);
+                }
+            }
             Kind::Sighting(sighting) => searches.advance(now, topic, post, out, |search, post| {
                 search.handle_sighting(from, sighting, post);
             }),

@@ -165,7 +165,7 @@ impl Search {
     }
 
     pub fn handle_sighting(&mut self, from: Route, seen: Sighting, post: &mut Post) {
-        let Sighting { txn, active, callees, queues, excerpts } = seen;
+        let Sighting { txn, active, callees, queues, excerpts, .. } = seen;
         let Some(cause) = self.answered(Question::Seek(from.host, txn), from) else { return };
         if active {
             self.active.entry(txn).or_default();
@@ -321,7 +321,11 @@ impl Search {
     fn send(&self, question: Question, route: Route, post: &mut Post) -> bool {
         match (self.kind, question) {
             (Kind::Sweep { .. }, Question::Seek(_, txn)) => {
-                post.send_soon(route, self.id, Seek { txn, sweep: true, origin: None });
+                post.send_soon(
+                    route,
+                    self.id,
+                    Seek { txn, sweep: true, origin: None, whole: None },
+                );
             }
             (Kind::Sweep { rank, starts }, Question::Read(id)) => {
                 let insists =
@@ -329,7 +333,11 @@ impl Search {
                 post.send_soon(route, self.id, ReadQueue { id, rank, insists });
             }
             (_, Question::Seek(_, txn)) if post.budget.spend(self.purpose()) => {
-                post.send(route, self.id, Seek { txn, sweep: false, origin: self.origin() });
+                post.send(
+                    route,
+                    self.id,
+                    Seek { txn, sweep: false, origin: self.origin(), whole: None },
+                );
             }
             (Kind::Quick { .. }, _) => return false,
         }

@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Transactions,
     budget::Purpose,
-    knot::Culling,
+    knot::{Culling, Knot},
     patience::RoundTrip,
     post::Post,
     queues::{ClaimId, Queues},
@@ -196,7 +196,7 @@ impl Searches {
         post: &mut Post,
         out: &mut Outbox,
     ) -> u64 {
-        let id = self.random.random();
+        let id = self.new_topic();
         self.running
             .insert(id, Running { search: search(id, post), timer: None, answered: now, start });
         self.settle(now, id, post, out);
@@ -254,13 +254,28 @@ impl Searches {
             self.suspects.repeat(now, suspect, post.round_trip);
         }
         let counter = if running.search.is_sweep() { "sweep_accusations" } else { "accusations" };
+        let routes = running.search.routes().clone();
         for knot in running.search.knots() {
-            let (accusations, rest) = knot.choose(now);
-            let routes = running.search.routes();
-            accuse(accusations, routes, counter, post, out);
-            let rest = rest.filter(|_| self.cullings.len() < CULLINGS_MAX);
-            self.cullings.extend(rest.map(|rest| (rest, routes.clone())));
+            self.break_knot(now, knot, (&routes, counter), post, out);
         }
+    }
+
+    pub fn break_knot(
+        &mut self,
+        now: Time,
+        knot: Knot,
+        (routes, counter): (&Routes, &'static str),
+        post: &mut Post,
+        out: &mut Outbox,
+    ) {
+        let (accusations, rest) = knot.choose(now);
+        accuse(accusations, routes, counter, post, out);
+        let rest = rest.filter(|_| self.cullings.len() < CULLINGS_MAX);
+        self.cullings.extend(rest.map(|rest| (rest, routes.clone())));
+    }
+
+    pub fn new_topic(&mut self) -> u64 {
+        self.random.random()
     }
 
     /// A sweep stays, for its leads.

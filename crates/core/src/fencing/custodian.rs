@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     HostId, Stamp,
-    peer::{AskLogged, Fence, Fenced},
+    peer::{AskLogged, Ballot, Fence, Fenced},
     record::Released,
 };
 use prost::Message;
@@ -87,6 +87,12 @@ impl Custodian {
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         while let Some((from, fence)) = self.postponed.pop_done(done) {
             answer(cx, from, fence);
+        }
+    }
+
+    pub fn handle_ballots(&mut self, cx: &mut Context, ballots: &[Ballot]) {
+        for (host, position) in ballots.iter().filter_map(|it| Some((it.host, it.logged?))) {
+            self.handle_logged(cx, host, position);
         }
     }
 

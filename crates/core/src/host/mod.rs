@@ -11,6 +11,8 @@ pub use self::route::Input;
 use self::view::View;
 use crate::{
     Config, Fatal, Outbox, SessionId, State, Time,
+    admission::Admission,
+    contention::Contention,
     context::Context,
     deadlock::Detector,
     fencing::{Custodian, Restart},
@@ -30,6 +32,8 @@ pub struct Host {
     txns: Manager,
     restart: Restart,
     custodian: Custodian,
+    admission: Admission,
+    contention: Contention,
     streams: Streams,
     detector: Detector,
     gossip: Gossip,
@@ -65,6 +69,8 @@ impl Host {
             txns: Manager::default(),
             restart: Restart::default(),
             custodian: Custodian::default(),
+            admission: Admission::new(seed),
+            contention: Contention::default(),
             streams: Streams::default(),
             detector: Detector::new(&config, seed),
             inspector: Inspector::new(now, seed),
@@ -78,8 +84,8 @@ impl Host {
                 peers: Peers::new(&config),
                 trust: Default::default(),
                 fences: Default::default(),
-                marks: Default::default(),
                 strain: Default::default(),
+                marks: Default::default(),
                 loopback: Default::default(),
                 config,
             },
@@ -88,8 +94,7 @@ impl Host {
 
     /// Refuses the session's oldest request to begin, if it has one that has waited long.
     pub fn bump(&mut self, session: SessionId, abort: Abort) -> bool {
-        let _ = (session, abort);
-        false
+        self.admission.bump(&mut self.cx, Some(session), abort)
     }
 
     /// Aborts a call's transaction instead of making the call.
@@ -124,7 +129,13 @@ impl Host {
         self.cx.replicas.expect_answers_in(self.cx.peers.answer_time());
         // What one part flushes can give another more to flush.
         loop {
-            let Self { cx, txns, restart, custodian, streams, detector, .. } = self;
+            let Self {
+                cx, txns, restart, custodian, admission, contention, streams, detector, ..
+            } = self;
+            for (txn, abort) in contention.flush(cx, txns.table(), detector) {
+                txns.fail(cx, txn, abort);
+            }
+            admission.flush(cx);
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             txns.flush(cx);
             restart.flush(cx);
@@ -146,6 +157,8 @@ impl Host {
                 || !self.cx.trust.has_begun();
             self.gossip.flush(&mut self.cx, self.txns.is_unanswered(now) || is_stalled);
         }
+        self.cx.strain.note_turn(now, self.txns.watch_at());
+        self.cx.peers.note_strain(&self.cx.strain);
         self.cx.peers.flush(now, &mut self.cx.out);
         self.cx.servers.flush(now, &mut self.cx.out);
         let is_short = self.cx.replicas.is_short_of_space();
@@ -171,19 +184,20 @@ impl Host {
 
     /// When the next turn is due if nothing happens.
     pub fn wake_at(&self) -> Option<Time> {
-        let Self { cx, txns, detector, .. } = self;
-        let times = [txns.wake_at(), detector.wake_at(), cx.replicas.wake_at(), cx.peers.wake_at()];
-        times
-            .into_iter()
-            .flatten()
-            .chain(
-                [cx.trust.wake_at(), self.restart.wake_at(), self.custodian.wake_at()]
-                    .into_iter()
-                    .flatten(),
-            )
-            .chain(cx.servers.wake_at())
-            .chain(cx.replicas.look_at())
-            .chain(self.gossip.wake_at())
-            .min()
+        let times = [
+            self.txns.wake_at(),
+            self.restart.wake_at(),
+            self.custodian.wake_at(),
+            self.admission.wake_at(),
+            self.contention.wake_at(),
+            self.detector.wake_at(),
+            self.gossip.wake_at(),
+            self.cx.replicas.wake_at(),
+            self.cx.replicas.look_at(),
+            self.cx.servers.wake_at(),
+            self.cx.peers.wake_at(),
+            self.cx.trust.wake_at(),
+        ];
+        times.into_iter().flatten().min()
     }
 }

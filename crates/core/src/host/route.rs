@@ -1,15 +1,16 @@
 //! Passes every input to the part that handles it, and what the parts produce to each other.
 
 use amalgam_wire::{
-    Abort, HostId, Reason, VERSION,
+    Abort, HostId, Marks, Reason, VERSION,
+    deadlock::to_detector,
     local::{Refused, Request, Status, Welcome},
-    peer::{Fenced, Logged, Message, Pong, Return, Voted},
+    peer::{Call, Fenced, Logged, Message, Pong},
 };
 
 use super::{Host, View};
 use crate::{
     Fatal, Output, Placement, SessionId, State, Time, context::Violation, gossip::Gossip,
-    log::DiskReply, replica::Event,
+    log::DiskReply, replica::Event, txn,
 };
 
 /// One thing that happened outside.
@@ -84,7 +85,7 @@ impl Host {
         session: SessionId,
         mut request: Request,
     ) -> Result<(), Violation> {
-        let Self { cx, txns, streams, detector, sessions, .. } = self;
+        let Self { cx, txns, admission, contention, streams, detector, sessions, .. } = self;
         match request.bound() {
             Ok(()) => {}
             Err(Refused { tag: 0, why }) => return Err(Violation(why)),
@@ -105,7 +106,16 @@ impl Host {
             }
             _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
 
-            Request::Begin(begin) => drop(txns.begin(cx, session, begin, cx.now)),
+            Request::Begin(begin) => admission.handle_begin(cx, session, begin),
+            Request::Reply(ref reply) => {
+                if reply.has_waited()
+                    && let Some((txn, _)) = txns.outstanding(reply.call)
+                    && cx.servers.of(session).is_some_and(|it| txns.table().has_joined(txn, it))
+                {
+                    contention.mark(cx, txn, Marks::WAITED);
+                }
+                txns.handle_request(cx, session, request)?;
+            }
             Request::Call(_)
             | Request::Commit(_)
             | Request::Confirm(_)
@@ -117,7 +127,6 @@ impl Host {
             | Request::Issue(_)
             | Request::Recall(_)
             | Request::Redeem(_)
-            | Request::Reply(_)
             | Request::Ballot(_)
             | Request::Quit(_) => txns.handle_request(cx, session, request)?,
 
@@ -131,6 +140,9 @@ impl Host {
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
 
             Request::Deadlock(request) => {
+                if let Some(to_detector::Kind::Report(report)) = &request.kind {
+                    contention.handle_report(cx, txns.table(), session, report);
+                }
                 let view = View { txns: txns.table(), servers: &cx.servers };
                 detector.handle_request(cx.now, session, request, &view, &mut cx.out);
             }
@@ -144,17 +156,36 @@ impl Host {
     }
 
     fn handle_message(&mut self, from: HostId, message: Message) {
-        let Self { cx, txns, custodian, detector, .. } = self;
+        let Self { cx, txns, custodian, admission, contention, detector, .. } = self;
         match message {
-            Message::Return(Return { ref ballots, .. })
-            | Message::Voted(Voted { ref ballots, .. }) => {
-                for (host, logged) in ballots.iter().filter_map(|it| Some((it.host, it.logged?))) {
-                    custodian.handle_logged(cx, host, logged);
+            Message::Call(Call { txn, marks, .. }) => {
+                contention.mark(cx, txn, marks.into());
+                txns.handle_message(cx, from, message);
+                if txns.table().age(txn).is_none() {
+                    contention.handle_ended(cx, detector, txn);
                 }
+            }
+            Message::Return(ref returned) => {
+                if let Some((txn, sent_at)) = txns.outstanding(returned.call.sequence) {
+                    let marks = Marks::from(returned.marks);
+                    contention.mark(cx, txn, marks);
+                    if !marks.contains(Marks::WAITED) {
+                        admission.handle_return(cx.now.since(sent_at));
+                    }
+                }
+                custodian.handle_ballots(cx, &returned.ballots);
                 txns.handle_message(cx, from, message);
             }
-            Message::Call(_)
-            | Message::Probe(_)
+            Message::Voted(ref voted) => {
+                custodian.handle_ballots(cx, &voted.ballots);
+                txns.handle_message(cx, from, message);
+            }
+            Message::Blocking(blocking) => {
+                if txns.table().age(blocking.txn).is_some() {
+                    contention.mark(cx, blocking.txn, blocking.marks.into());
+                }
+            }
+            Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_)
             | Message::Vouch(_)
@@ -222,6 +253,7 @@ impl Host {
     fn handle_disconnected(&mut self, session: SessionId) {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
+        self.admission.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
@@ -263,11 +295,17 @@ impl Host {
                 let mut abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
                 abort.bound();
                 self.txns.fail(&mut self.cx, victim, abort);
-            } else if self.txns.poll_event().is_some() {
             } else if let Some(event) = self.cx.replicas.poll_event() {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {
                 self.handle_message(self.cx.config.host, message);
+            } else if let Some(txn::Event::Ended { txn, age, abort }) = self.txns.poll_event() {
+                self.contention.handle_ended(&mut self.cx, &mut self.detector, txn);
+                if txn.birth == self.cx.config.host {
+                    self.admission.handle_ended(self.cx.now, txn, age, abort.as_ref());
+                }
+            } else if let Some((txn, begin)) = self.admission.poll(&mut self.cx, &mut self.txns) {
+                self.contention.handle_begun(&mut self.cx, txn, begin);
             } else {
                 return any;
             }

@@ -39,11 +39,11 @@ use std::{collections::VecDeque, time::Duration};
 use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::table::Table;
 use self::{
     branch::Branch, era::Eras, forget::Forgetter, held::HeldCalls, inquiries::Inquiries,
     owner::Owner, proofs::Proofs, tokens::Bearers,
 };
-pub(crate) use self::{owner::refuse, table::Table};
 use crate::{
     SessionId, Time,
     context::Context,
@@ -171,10 +171,14 @@ impl Manager {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
+        self.watch_at().into_iter().chain(self.forgetter.wake_at()).min()
+    }
+
+    /// When it next looks over its work, if it has any.
+    pub fn watch_at(&self) -> Option<Time> {
         let Shared { inquiries, held, .. } = &self.shared;
         let waits = !(inquiries.is_empty() && held.is_empty() && self.bearers.is_empty());
-        let is_busy = waits || self.table.len() > 0;
-        is_busy.then_some(self.watch_at).into_iter().chain(self.forgetter.wake_at()).min()
+        (waits || self.table.len() > 0).then_some(self.watch_at)
     }
 
     /// The transaction of a call that is outstanding from here, and when that was made.

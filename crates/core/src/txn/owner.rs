@@ -44,6 +44,6 @@ impl Owner {
 }
 
 /// Answers a request with an abort.
-pub(crate) fn refuse(cx: &mut Context, session: SessionId, tag: u64, abort: Abort) {
+pub(super) fn refuse(cx: &mut Context, session: SessionId, tag: u64, abort: Abort) {
     cx.notify(session, Finished { tag, outcome: Outcome::Aborted.into(), abort: Some(abort) });
 }

@@ -39,7 +39,10 @@ impl Manager {
             return None;
         }
         let txn = self.table.next_id(cx.config.host);
-        let age = begin.age.filter(|&age| age != NEVER_BEGUN).unwrap_or(since.0);
+        let age = begin
+            .age
+            .filter(|&age| age != NEVER_BEGUN)
+            .unwrap_or_else(|| self.table.next_age(since));
         let deadline = since + Duration::from_millis(begin.timeout_ms.into());
         self.table.insert(Branch::root(cx.now, txn, age, session, deadline));
         cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });

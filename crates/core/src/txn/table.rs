@@ -16,6 +16,7 @@ pub(crate) struct Table {
     roots: usize,
     /// The last id that was given out. Its term is the last in which this host opened, or 0.
     last: Stamp,
+    last_age: u64,
 }
 
 impl Table {
@@ -26,6 +27,12 @@ impl Table {
     pub(super) fn next_id(&mut self, birth: HostId) -> TxnId {
         self.last.sequence += 1;
         TxnId { birth, term: self.last.term, sequence: self.last.sequence }
+    }
+
+    /// A retry is known by its age, so no two first tries share one.
+    pub(super) fn next_age(&mut self, began: Time) -> u64 {
+        self.last_age = began.0.max(self.last_age + 1);
+        self.last_age
     }
 
     pub(super) fn insert(&mut self, branch: Branch) {

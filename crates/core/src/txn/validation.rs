@@ -154,7 +154,7 @@ impl View {
     fn validate(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Vouch> {
         let mut requests = Vec::new();
         let Some(validation) = &mut self.validation else { return requests };
-        let Validation { asked, repeat_at, proof, unproved, .. } = &mut **validation;
+        let Validation { asked, repeat_at, repeats, proof, unproved, .. } = &mut **validation;
         if asked.is_empty() {
             *repeat_at = cx.now + REPEAT_INTERVAL.max(cx.peers.lull());
         }
@@ -165,6 +165,10 @@ impl View {
                 is_valid = false;
                 if !asked.contains(&host) {
                     asked.push(host);
+                    if host >= cx.config.placement.hosts() {
+                        // It is not on this host's map yet, so its answers would be dropped.
+                        *repeats = REPEATS_MAX + 1;
+                    }
                     let vouch = Vouch { txn, branch, era: self.shown, proof, host: None };
                     cx.send(host, vouch);
                     requests.push(Vouch { host: Some(host), ..vouch });

@@ -3,6 +3,7 @@
 
 mod backfill;
 mod commit;
+mod contention;
 mod cut_links;
 mod implicit_votes;
 mod impostors;
@@ -10,6 +11,7 @@ mod leases;
 mod lost_calls;
 mod offers;
 mod old_copies;
+mod overload;
 mod regroup;
 mod restarts;
 mod stage;

@@ -60,7 +60,7 @@ fn much_redo_comes_back_in_pages() {
     (0..20).for_each(|_| _ = stage.transact(owner, &[store]));
     stage.crash(4);
     stage.heal();
-    stage.restart(4);
+    stage.swap_disk(4, MemoryStorage::new());
     stage.pass_ms(1000);
     assert!(stage.counter(4, "records_collected") >= 20 && stage.counter(0, "fence_pages") > 2);
 }

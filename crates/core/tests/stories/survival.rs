@@ -150,13 +150,16 @@ fn nor_can_one_that_only_passed_a_call_on() {
         stage.pass_ms(110);
         let again = passer(&mut stage, 1);
         if is_second_path {
-            stage.call(txn, &[owner, relay, again]);
+            stage.send_call(owner, None, txn, relay);
+            let call = hears!(stage, relay, Invoke).call;
+            stage.call_within(txn, Some(call), &[relay, again]);
+            stage.reply(relay, call);
         } else {
             stage.send_call(owner, None, txn, again);
             let call = hears!(stage, again, Invoke).call;
             stage.reply(again, call);
-            assert_eq!(stage.returned(owner), Err(Reason::Failure));
         }
+        assert_eq!(stage.returned(owner), Err(Reason::Failure));
         stage.commit(owner, txn);
         assert_eq!(stage.finished(owner), Err(Reason::Failure));
         stage.pass_ms(1500);

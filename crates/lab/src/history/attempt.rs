@@ -177,6 +177,8 @@ pub enum Reason {
     Failure,
     /// It was refused for lack of room.
     Overload,
+    /// It gave way to others, and was in no cycle.
+    Conflict,
 }
 
 impl From<amalgam_wire::Reason> for Reason {
@@ -186,7 +188,8 @@ impl From<amalgam_wire::Reason> for Reason {
             Wire::Deadlock => Self::Deadlock,
             Wire::Timeout => Self::Timeout,
             Wire::Requested => Self::Requested,
-            Wire::Vetoed | Wire::Conflict => Self::Vetoed,
+            Wire::Vetoed => Self::Vetoed,
+            Wire::Conflict => Self::Conflict,
             Wire::Failure => Self::Failure,
             Wire::Overload => Self::Overload,
         }

@@ -116,7 +116,7 @@ impl Transaction {
         Self { id, at_us, from, steps, end: End::Commit, retries: 0, timeout_ms }
     }
 
-    /// Whether this try can afford to be turned away early. With fewer than three retries none can,
+    /// Whether this try can afford to be turned away, or to yield. With fewer than three retries none can,
     /// since a deadlock or a fault may need those.
     pub fn can_yield(retries: u32, try_index: u32) -> bool {
         retries >= 3 && try_index < retries

@@ -1,118 +1,111 @@
-//! Keeps a delay at one lock from spreading to all.
+//! Who is turned away from a lock instead of joining its queue.
 //!
-//! Waiters hold locks of their own. Where those are busy, each wait soon causes more than one other,
-//! and a stall of a moment would clog the fleet for ever. So the host says with each call how much
-//! caution it needs, and then **nobody joins the queue of a lock that has fallen behind.** The newcomer
-//! is turned away, and tries again later, holding nothing. Whoever already waits is left alone: it may
-//! be in a cycle, and that must end as a deadlock.
+//! Long queues grow together into cycles, and in a cycle no blocker may yield. So whoever has tries to
+//! spare joins only a short queue, and otherwise waits for its retry, holding nothing.
 //!
-//! On a calm host, any crowd may gather that can be served in its time.
+//! Anybody else would lose its work. It is turned away from a *busy* lock, one that has gone to several
+//! waiters lately, while its birth host sees thrashing. And it is from an *overloaded* lock, which has
+//! kept changing hands for a second while more came than it served. A convoy is left alone, since its
+//! queue grows only while the lock stands still, and so is a crowd that came at once.
 
 use std::{hash::BuildHasher, time::Duration};
 
-use amalgam_wire::local::Caution;
+use amalgam_wire::Marks;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-/// A lock is behind if so many turns come before a newcomer's.
-const TURNS_MAX: usize = 2;
-/// Or if it has not changed hands for so many times as long as a lock is usually held.
-const STOP_MAX: u32 = 3;
-const USUAL_HOLD_MIN: Duration = Duration::from_millis(10);
+/// A queue is short while it has fewer turns than this. A lock is busy after as many.
+const TURNS_MAX: usize = 3;
+/// A key is forgotten when it has not gone to a waiter for this long, or up to twice as long.
+const MEMORY: Duration = Duration::from_secs(4);
 
-/// A lock is *busy* once it has been given out so often, and each time the youngest transaction to have
-/// asked for it was about [`USES_APART_US`] younger than the time before. So a crowd that came at once does not
-/// make it busy, nor one that gathers behind its first holder.
-const BUSY_USES: u8 = 3;
-const USES_APART_US: u64 = 25_000;
-/// A key is forgotten after a whole generation without a use.
-const GENERATION: Duration = Duration::from_secs(4);
-const GENERATION_KEYS_MAX: usize = 7000;
+const PERIOD: Duration = Duration::from_millis(250);
+/// More must come than are served in so many periods in a row. An overload is over after as many
+/// without a refusal.
+const PERIODS: u32 = 4;
+/// A smaller excess is never an overload.
+const EXCESS_MIN: usize = 32;
 
-/// So many may join a queue with too little time. A few who are impatient are left to time out, but
-/// if all were, the lock would only ever go to those who are about to.
-const HOPELESS_MAX: u32 = 32;
-
-/// What a newcomer finds at a lock that it would have to wait for.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Sight {
-    /// How long ago the lock last changed hands.
-    pub still: Duration,
-    pub waiters: usize,
-    /// How many turns come before its own, at least. Readers share one.
-    pub turns: usize,
-    pub is_busy: bool,
-}
-
-/// How much one server's locks are wanted, and for how long.
+/// The keys that have lately gone to a waiter, by their hashes.
 #[derive(Debug, Default)]
 pub(super) struct Demand {
-    /// By the hash of the key: this generation's, and the last's.
-    uses: [FxHashMap<u64, Uses>; 2],
-    generation_began: Duration,
-    /// Creeps towards the median, so a stall hardly moves it.
-    usual_hold: Duration,
+    keys: FxHashMap<u64, Key>,
+    tidied_at: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Uses {
-    count: u8,
-    /// Of the last that counted, in units of [`USES_APART_US`].
-    age: u32,
+#[derive(Debug, Default)]
+struct Key {
+    handovers: usize,
+    is_recent: bool,
+    period: Period,
+    /// In how many periods in a row more have come than it served, and how many more.
+    excess: (u32, usize),
+    overload: Option<Overload>,
+}
+
+#[derive(Debug, Default)]
+struct Period {
+    began: Duration,
+    arrivals: usize,
+    served: usize,
+}
+
+#[derive(Debug)]
+struct Overload {
+    turns_max: usize,
+    until: Duration,
 }
 
 impl Demand {
-    pub fn note_hold(&mut self, hold: Duration) {
-        let (usual, step) = (self.usual_hold, self.usual_hold / 32);
-        self.usual_hold =
-            USUAL_HOLD_MIN.max(if hold > usual { usual + step } else { usual - step });
+    pub fn note_handover(&mut self, key: &[u8]) {
+        let key = self.keys.entry(FxBuildHasher.hash_one(key)).or_default();
+        (key.handovers, key.is_recent) = (key.handovers + 1, true);
+        key.period.served += 1;
     }
 
-    /// The lock is given out, and the youngest that has asked for it has this age. True if it is busy.
-    pub fn note_use(&mut self, now: Duration, key: &[u8], age: u64) -> bool {
-        let [young, old] = &mut self.uses;
-        if now >= self.generation_began + GENERATION || young.len() >= GENERATION_KEYS_MAX {
-            std::mem::swap(young, old);
-            young.clear();
-            self.generation_began = now;
-        }
-        let hash = FxBuildHasher.hash_one(key);
-        let uses = young.entry(hash).or_insert_with(|| old.get(&hash).copied().unwrap_or_default());
-        let age = (age / USES_APART_US) as u32;
-        if age > uses.age {
-            *uses = Uses { count: uses.count.saturating_add(1), age };
-        }
-        uses.count >= BUSY_USES
+    pub fn is_busy(&self, key: &[u8]) -> bool {
+        self.keys.get(&FxBuildHasher.hash_one(key)).is_some_and(|key| key.handovers >= TURNS_MAX)
     }
 
-    pub fn turns_away(&self, Sight { still, turns, is_busy, .. }: Sight, caution: Caution) -> bool {
-        let is_minded = match caution {
-            Caution::Calm => false,
-            Caution::Wary => is_busy,
-            Caution::Jammed => true,
-        };
-        let has_stopped = still >= STOP_MAX * self.usual_hold.max(USUAL_HOLD_MIN);
-        is_minded && (has_stopped || turns >= TURNS_MAX)
+    pub fn tidy(&mut self, now: Duration) {
+        let passed = now.saturating_sub(self.tidied_at);
+        if passed >= MEMORY {
+            self.keys.retain(|_, key| std::mem::take(&mut key.is_recent) && passed < 2 * MEMORY);
+            self.tidied_at = now;
+        }
+    }
+
+    /// For a newcomer that would have to wait, with so many turns before its own.
+    pub fn turns_away(&mut self, now: Duration, key: &[u8], turns: usize, marks: Marks) -> bool {
+        // A backlog only keeps the lock at work, so fresh work is quick again as soon as a rush ends.
+        let is_behind =
+            |turns_max| turns >= if marks.contains(Marks::BACKLOG) { 1 } else { turns_max };
+        let must_be_short = marks.contains(Marks::CAN_YIELD)
+            || marks.contains(Marks::THRASHING) && self.is_busy(key);
+        let key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
+        let overload =
+            key.and_then(|key| key.note_arrival(now)).filter(|it| is_behind(it.turns_max));
+        let is_shed = overload.map(|overload| overload.until = now + PERIODS * PERIOD).is_some();
+        is_shed || must_be_short && is_behind(TURNS_MAX)
     }
 }
 
-/// How fast one lock's queue moves.
-#[derive(Debug, Default)]
-pub(super) struct Pace {
-    /// From one waiter to the next.
-    step: Duration,
-    hopeless: u32,
-}
-
-impl Pace {
-    /// One slow holder hardly counts.
-    pub fn note_grant(&mut self, still: Duration) {
-        self.step = (self.step * 31 + still.min(self.step * 4 + Duration::from_millis(1))) / 32;
-    }
-
-    /// Whether a newcomer would not be served in its time, like many before it.
-    pub fn is_overrun(&mut self, waiters: usize, time_left: Duration) -> bool {
-        let is_hopeless = self.step * waiters as u32 > time_left * 3 / 4;
-        self.hopeless = self.hopeless.saturating_add(is_hopeless.into());
-        is_hopeless && self.hopeless > HOPELESS_MAX
+impl Key {
+    fn note_arrival(&mut self, now: Duration) -> Option<&mut Overload> {
+        if now >= self.period.began + PERIOD {
+            let next = Period { began: now, arrivals: 0, served: 0 };
+            let Period { began, arrivals, served } = std::mem::replace(&mut self.period, next);
+            let is_behind = now < began + 2 * PERIOD && (1..arrivals).contains(&served);
+            let (periods, excess) = self.excess;
+            self.excess =
+                if is_behind { (periods + 1, excess + arrivals - served) } else { (0, 0) };
+            if self.excess.0 >= PERIODS && self.excess.1 > served.max(EXCESS_MIN) {
+                // Whoever is let in from now on waits for a quarter of a period at most.
+                let turns_max = TURNS_MAX.max(served / 4);
+                self.overload = Some(Overload { turns_max, until: now + PERIODS * PERIOD });
+                self.excess = (0, 0);
+            }
+        }
+        self.period.arrivals += 1;
+        self.overload.as_mut().filter(|overload| now < overload.until)
     }
 }

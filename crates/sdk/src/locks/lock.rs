@@ -1,6 +1,6 @@
 //! One lock: who holds it, who waits for it, and how much of that the detector has been told.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use amalgam_wire::{
     TxnId,
@@ -8,21 +8,19 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{
-    Mode, Ticket,
-    demand::{Pace, Sight},
-    reports::Reports,
-};
+use super::{Marks, Mode, Ticket, reports::Reports};
 
 /// A reader looks so far into a queue for another.
 const FRONT: usize = 16;
+/// A blocker counts as this much older than it is. So it goes first, and yet nobody is passed for ever.
+const HEAD_START_US: u64 = 10_000_000;
 
 /// A waiter's place in the queue, which is in the order of these fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     /// Upgrades come first.
     standing: Standing,
-    /// Its transaction's age, unless it shares another's turn.
+    /// By its transaction's rank, unless it shares another's turn.
     turn: u64,
     /// The id of its claim.
     pub claim: u64,
@@ -40,11 +38,8 @@ pub(super) struct Lock {
     /// An upgrade adds a claim, so that no claim ever changes its mode. An exclusive one is last.
     holders: Vec<Claim>,
     queue: BTreeMap<Place, Waiter>,
-    granted_at: Duration,
-    /// The age of the youngest that has waited.
-    youngest: u64,
+    /// As of when somebody last began to wait.
     pub is_busy: bool,
-    pub pace: Pace,
     /// The detector has a copy for as long as a reported wait lasts.
     copy: Option<DetectorCopy>,
 }
@@ -60,31 +55,17 @@ impl Lock {
         self.holders.is_empty() && self.queue.is_empty()
     }
 
-    /// What a transaction finds that has no claim here, unless it need not wait.
-    pub fn sight(&self, now: Duration, mode: Mode) -> Option<Sight> {
+    /// How many turns would come before that of a newcomer, unless it need not wait. Readers near the
+    /// front share one.
+    pub fn turns_before(&self, mode: Mode) -> Option<usize> {
         let is_written = self.holders.last().is_some_and(|holder| holder.exclusive);
-        if mode == Mode::Shared && !is_written && self.queue.is_empty() {
-            return None;
-        }
-        let turns = match (self.first_reader(), mode) {
-            (Some((ahead, _)), Mode::Shared) => ahead,
-            (Some(_), _) => self.front().filter(|(_, waiter)| waiter.claim.exclusive).count() + 1,
-            (None, _) => self.queue.len(),
+        let front = || self.queue.values().take(FRONT).map(|waiter| waiter.claim.exclusive);
+        let turns = match front().position(|is_writer| !is_writer) {
+            Some(writers_ahead) if mode == Mode::Shared => writers_ahead,
+            Some(_) => self.queue.len() + 1 - front().filter(|&is_writer| !is_writer).count(),
+            None => self.queue.len(),
         };
-        let still = now.saturating_sub(self.granted_at);
-        Some(Sight { still, turns, waiters: self.queue.len(), is_busy: self.is_busy })
-    }
-
-    fn front(&self) -> impl Iterator<Item = (&Place, &Waiter)> {
-        self.queue.iter().take(FRONT)
-    }
-
-    /// Of the first reader near the front: how many are ahead of it, and its turn.
-    fn first_reader(&self) -> Option<(usize, u64)> {
-        let mut front = self.front().enumerate();
-        front
-            .find(|(_, (_, it))| !it.claim.exclusive)
-            .map(|(ahead, (place, _))| (ahead, place.turn))
+        (mode == Mode::Exclusive || is_written || !self.queue.is_empty()).then_some(turns)
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
@@ -105,8 +86,7 @@ impl Lock {
         }
     }
 
-    pub fn hold(&mut self, mut claim: Claim, now: Duration, reports: &mut Reports) {
-        self.granted_at = now;
+    pub fn hold(&mut self, mut claim: Claim, reports: &mut Reports) {
         claim.set_standing(Standing::Holding);
         (claim.turn, claim.is_busy) = (None, self.is_busy.then_some(true));
         self.holders.push(claim);
@@ -127,18 +107,21 @@ impl Lock {
     pub fn pass_on(&mut self, txn: TxnId, heir: TxnId, id: u64, reports: &mut Reports) {
         if let Some(&strongest) = self.holders.iter().rfind(|holder| holder.txn == txn) {
             self.let_go(txn, reports);
-            self.hold(Claim { id, txn: heir, ..strongest }, self.granted_at, reports);
+            self.hold(Claim { id, txn: heir, ..strongest }, reports);
         }
     }
 
-    /// With all queues in order of age, the holder of one hot lock is near the front at the next, and
-    /// does not keep its own queue waiting for the whole of that one. Readers share a turn, which
-    /// leaves more of a hot lock's time for writers.
-    pub fn enqueue(&mut self, mut claim: Claim, ticket: Ticket) -> Place {
-        self.youngest = self.youngest.max(claim.age);
+    /// A blocker goes first, so that its own queue does not wait for the whole of this one. Nobody
+    /// else passes the head. Readers share a turn, which leaves more of a hot lock's time for writers.
+    pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
         let head_turn = self.queue.first_key_value().map_or(0, |(place, _)| place.turn);
-        let shared = self.first_reader().filter(|_| !claim.exclusive);
-        let turn = claim.age.max(head_turn).min(shared.map_or(u64::MAX, |(_, turn)| turn));
+        let own_turn = match marks.contains(Marks::BLOCKER) {
+            true => claim.age,
+            false => claim.age.saturating_add(HEAD_START_US).max(head_turn),
+        };
+        let mut front = self.queue.iter().take(FRONT);
+        let reader = front.find(|(_, waiter)| !claim.exclusive && !waiter.claim.exclusive);
+        let turn = reader.map_or(own_turn, |(place, _)| place.turn.min(own_turn));
         claim.turn = Some(turn);
         let place = Place { standing: claim.standing(), turn, claim: claim.id };
         self.queue.insert(place, Waiter { claim, ticket, reported: false });
@@ -154,22 +137,14 @@ impl Lock {
         }
     }
 
-    /// Gives the lock to the head of the queue, if it can have it. `note_use` takes the age of the
-    /// youngest that has waited, and says whether the lock is busy.
-    pub fn grant_next(
-        &mut self,
-        now: Duration,
-        reports: &mut Reports,
-        note_use: impl FnOnce(u64) -> bool,
-    ) -> Option<Waiter> {
+    /// Gives the lock to the head of the queue, if it can have it.
+    pub fn grant_next(&mut self, reports: &mut Reports) -> Option<Waiter> {
         self.queue.values().next().filter(|head| self.fits(&head.claim))?;
         let (_, head) = self.queue.pop_first()?;
-        self.pace.note_grant(now.saturating_sub(self.granted_at));
-        self.is_busy = note_use(self.youngest);
         if head.reported {
             self.end_reported_wait(reports);
         }
-        self.hold(head.claim, now, reports);
+        self.hold(head.claim, reports);
         Some(head)
     }
 
@@ -179,7 +154,8 @@ impl Lock {
         let copy = self.copy.get_or_insert_with(|| {
             let queue = waiter.claim.id;
             reports.open(queue, key, false);
-            self.holders.iter().for_each(|&holder| reports.change(queue, holder));
+            let is_busy = self.is_busy.then_some(true);
+            self.holders.iter().for_each(|&it| reports.change(queue, Claim { is_busy, ..it }));
             DetectorCopy { queue, waits: 0 }
         });
         copy.waits += 1;

@@ -15,7 +15,7 @@ mod tests;
 
 use std::time::Duration;
 
-pub use amalgam_wire::local::Caution;
+pub use amalgam_wire::Marks;
 use amalgam_wire::{
     TxnId,
     deadlock::{FromDetector, ToDetector},
@@ -35,6 +35,21 @@ pub enum Mode {
     Shared,
     /// Alone.
     Exclusive,
+}
+
+/// Where a request goes in a queue. Both come with its call.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rank {
+    /// The older goes first.
+    pub age: u64,
+    /// But a blocker goes before those that are not.
+    pub marks: Marks,
+}
+
+impl From<u64> for Rank {
+    fn from(age: u64) -> Self {
+        Self { age, marks: Marks::empty() }
+    }
 }
 
 /// Names one request that had to wait. Never reused.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Acquired, Blocked, Caution, Grant, Mode, REPORT_AFTER, Reporter, Ticket,
+    Acquired, Blocked, Grant, Marks, Mode, REPORT_AFTER, Rank, Reporter, Ticket,
     demand::Demand,
     lock::{Lock, Place},
     reports::Reports,
@@ -23,9 +23,9 @@ const TABLE: u32 = 0;
 
 /// One server's locks, for the life of one connection to its daemon.
 ///
-/// The oldest transaction is served first, but nobody passes the head of a queue, so a reader waits
-/// behind a waiting writer, together with any reader near the front. An upgrade goes to the very front:
-/// those in the queue wait for its shared hold anyway.
+/// Blockers are served first, and then the oldest. Only a blocker passes the head of a queue, so a
+/// reader waits behind a waiting writer, together with any reader near the front. An upgrade goes to the
+/// very front: those in the queue wait for its shared hold anyway.
 #[derive(Debug)]
 pub struct LockTable {
     locks: FxHashMap<Bytes, Lock>,
@@ -34,11 +34,6 @@ pub struct LockTable {
     young: BTreeMap<u64, YoungWait>,
     grants: VecDeque<Grant>,
     demand: Demand,
-    /// For each transaction that was released since `now`, when it got its last lock. The next time that
-    /// the table is told ends those holds.
-    released: Vec<Duration>,
-    /// The latest time that it has been told. A release has none, so hand-overs are dated a little early.
-    now: Duration,
     reports: Reports,
     last_id: u64,
 }
@@ -48,7 +43,6 @@ pub struct LockTable {
 struct Party {
     held: Vec<Bytes>,
     waits: Vec<Wait>,
-    last_granted_at: Duration,
 }
 
 /// A transaction has one place in a queue, however often it asks.
@@ -64,7 +58,7 @@ struct Wait {
 struct Request {
     ticket: Ticket,
     txn: TxnId,
-    age: u64,
+    rank: Rank,
     key: Bytes,
     mode: Mode,
     since: Duration,
@@ -92,51 +86,45 @@ impl LockTable {
             young: BTreeMap::new(),
             grants: VecDeque::new(),
             demand: Demand::default(),
-            released: Vec::new(),
-            now: Duration::ZERO,
             reports: Reports::new(TABLE),
             last_id: 0,
         }
     }
 
-    /// Takes a lock, or joins its queue. `age` is the one that came with the call.
+    /// Takes a lock, or joins its queue. The `rank` may be just the age that came with the call.
     pub fn acquire(
         &mut self,
         now: Duration,
         txn: TxnId,
-        age: u64,
+        rank: impl Into<Rank>,
         key: Bytes,
         mode: Mode,
     ) -> Acquired {
-        self.set_time(now);
+        self.demand.tidy(now);
         let ticket = Ticket(self.next_id());
-        self.submit(Request { ticket, txn, age, key, mode, since: now })
+        self.submit(Request { ticket, txn, rank: rank.into(), key, mode, since: now })
     }
 
     /// Whether the transaction should be aborted as overload instead of joining this lock's queue,
-    /// because the lock has fallen behind. `caution` and `time_left` came with the call. A server
-    /// that asks once before each [`Self::acquire`] recovers from any backlog.
+    /// which is too long. Ask once before each [`Self::acquire`].
     pub fn turns_away(
         &mut self,
         now: Duration,
         txn: TxnId,
         key: &Bytes,
         mode: Mode,
-        caution: Caution,
-        time_left: Duration,
+        marks: Marks,
     ) -> bool {
-        self.set_time(now);
-        let Some(lock) = self.locks.get_mut(key) else { return false };
+        let Some(lock) = self.locks.get(key) else { return false };
         let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
         let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
-        lock.sight(now, mode).filter(|_| is_new).is_some_and(|sight| {
-            self.demand.turns_away(sight, caution) || lock.pace.is_overrun(sight.waiters, time_left)
-        })
+        let turns = lock.turns_before(mode).filter(|_| is_new);
+        turns.is_some_and(|turns| self.demand.turns_away(now, key, turns, marks))
     }
 
     /// Takes a lock only if that needs no wait.
     pub fn try_acquire(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> bool {
-        self.take(txn, 0, key, mode).is_ok()
+        self.take(txn, key, mode).is_ok()
     }
 
     /// Whether the transaction has the lock, in this mode or a stronger one.
@@ -164,7 +152,6 @@ impl LockTable {
     /// Gives up everything that the transaction holds or awaits. None of its tickets is granted.
     pub fn release(&mut self, txn: TxnId) {
         let Some(party) = self.parties.remove(&txn) else { return };
-        self.released.extend((!party.held.is_empty()).then_some(party.last_granted_at));
         self.grants.retain(|grant| grant.txn != txn);
         for wait in &party.waits {
             self.leave_queue(wait);
@@ -187,16 +174,13 @@ impl LockTable {
     pub fn bequeath(&mut self, txn: TxnId, heir: TxnId) {
         let Some(party) = self.parties.get_mut(&txn) else { return };
         let held = std::mem::take(&mut party.held);
-        let last_granted_at = party.last_granted_at;
         for key in &held {
             let id = self.next_id();
             if let Some(lock) = self.locks.get_mut(key) {
                 lock.pass_on(txn, heir, id, &mut self.reports);
             }
         }
-        let heir = self.parties.entry(heir).or_default();
-        heir.held.extend(held);
-        heir.last_granted_at = last_granted_at;
+        self.parties.entry(heir).or_default().held.extend(held);
     }
 
     /// The next request whose wait is over. Poll after [`Self::release`] and [`Self::cancel`].
@@ -226,18 +210,13 @@ impl LockTable {
         })
     }
 
-    fn set_time(&mut self, now: Duration) {
-        self.now = now;
-        self.released.drain(..).for_each(|since| self.demand.note_hold(now.saturating_sub(since)));
-    }
-
     fn next_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
     }
 
     /// Takes the lock, or returns the claim that has to wait for it.
-    fn take(&mut self, txn: TxnId, age: u64, key: Bytes, mode: Mode) -> Result<(), Claim> {
+    fn take(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> Result<(), Claim> {
         let id = self.next_id();
         let lock = self.locks.entry(key.clone()).or_default();
         let standing = match lock.held_by(txn) {
@@ -250,17 +229,16 @@ impl LockTable {
         if !lock.admits(&claim) {
             return Err(claim);
         }
-        lock.is_busy = self.demand.note_use(self.now, &key, age);
-        lock.hold(claim, self.now, &mut self.reports);
+        lock.hold(claim, &mut self.reports);
         if standing == Standing::Queued {
-            self.parties.entry(txn).or_default().note_held(self.now, key);
+            self.parties.entry(txn).or_default().held.push(key);
         }
         Ok(())
     }
 
     fn submit(&mut self, request: Request) -> Acquired {
-        let Request { ticket, txn, age, .. } = request;
-        let Err(claim) = self.take(txn, age, request.key.clone(), request.mode) else {
+        let Request { ticket, txn, rank: Rank { age, marks }, .. } = request;
+        let Err(claim) = self.take(txn, request.key.clone(), request.mode) else {
             return Acquired::Granted;
         };
         let waits = &mut self.parties.entry(txn).or_default().waits;
@@ -269,9 +247,12 @@ impl LockTable {
         } else {
             let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
             let lock = self.locks.entry(key.clone()).or_default();
-            let place = lock.enqueue(Claim { age, ..claim }, ticket);
-            self.young.insert(claim.id, YoungWait { due, key, place });
+            lock.is_busy = self.demand.is_busy(&key);
+            let place = lock.enqueue(Claim { age, ..claim }, marks, ticket);
+            self.young.insert(claim.id, YoungWait { due, key: key.clone(), place });
             waits.push(Wait { request, place, followers: Vec::new() });
+            // A reader that has passed the head may fit in with those that hold the lock.
+            self.grant_waiters(&key);
         }
         Acquired::Waiting(ticket)
     }
@@ -295,16 +276,15 @@ impl LockTable {
 
     fn grant_waiters(&mut self, key: &Bytes) {
         while let Some(lock) = self.locks.get_mut(key)
-            && let Some(waiter) = lock.grant_next(self.now, &mut self.reports, |age| {
-                self.demand.note_use(self.now, key, age)
-            })
+            && let Some(waiter) = lock.grant_next(&mut self.reports)
         {
             let Claim { id, txn, .. } = waiter.claim;
             self.young.remove(&id);
+            self.demand.note_handover(key);
             self.grants.push_back(Grant { txn, ticket: waiter.ticket });
             let party = self.parties.entry(txn).or_default();
             if waiter.claim.standing() == Standing::Queued {
-                party.note_held(self.now, key.clone());
+                party.held.push(key.clone());
             }
             if let Some(wait) = party.take_wait(waiter.ticket) {
                 self.resubmit(wait.followers);
@@ -327,11 +307,6 @@ impl LockTable {
 }
 
 impl Party {
-    fn note_held(&mut self, now: Duration, key: Bytes) {
-        self.held.push(key);
-        self.last_granted_at = now;
-    }
-
     fn take_wait(&mut self, ticket: Ticket) -> Option<Wait> {
         let index = self.waits.iter().position(|wait| wait.request.ticket == ticket)?;
         Some(self.waits.remove(index))
@@ -345,7 +320,6 @@ impl Reporter for LockTable {
     }
 
     fn poll_detector(&mut self, now: Duration) -> Option<ToDetector> {
-        self.set_time(now);
         while let Some(oldest) = self.young.first_entry().filter(|wait| wait.get().due <= now) {
             let YoungWait { key, place, .. } = oldest.remove();
             if let Some(lock) = self.locks.get_mut(&key) {

@@ -150,112 +150,162 @@ fn a_new_holder_voids_a_wait_for_any_but_not_a_wait_for_all() {
     }
 }
 
-const CALM: Caution = Caution::Calm;
-const WARY: Caution = Caution::Wary;
-const JAMMED: Caution = Caution::Jammed;
-
 fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }
 
 /// Asks as a server does, and says whether the transaction was let in.
-fn ask(table: &mut LockTable, at_ms: u64, who: u64, mode: Mode, caution: Caution) -> bool {
-    let is_let_in = !table.turns_away(ms(at_ms), txn(who), &KEY, mode, caution, ms(10_000));
+fn ask(table: &mut LockTable, at_ms: u64, who: u64, marks: Marks) -> bool {
+    let is_let_in = !table.turns_away(ms(at_ms), txn(who), &KEY, Exclusive, marks);
     if is_let_in {
-        _ = table.acquire(ms(at_ms), txn(who), at_ms * 1000, KEY, mode);
+        _ = table.acquire(ms(at_ms), txn(who), Rank { age: who, marks }, KEY, Exclusive);
     }
     is_let_in
 }
 
-/// A lock that many have just held for so long each, and that transaction 0 takes at 100 s.
-fn busy(hold_ms: u64, mode: Mode) -> LockTable {
-    let mut table = LockTable::new();
-    for who in (1..200).rev() {
-        assert!(ask(&mut table, 100_000 - who * hold_ms, who, Exclusive, WARY));
-        release(&mut table, who);
-    }
-    assert!(ask(&mut table, 100_000, 0, mode, WARY));
-    table
-}
+const FRESH: Marks = Marks::empty();
 
 #[test]
 fn a_convoy_turns_nobody_away_as_it_gathers_or_drains() {
     let mut table = LockTable::new();
-    assert!((0..1000).all(|who| ask(&mut table, who * 10, who, Exclusive, WARY)));
+    assert!((0..1000).all(|who| ask(&mut table, who * 10, who, FRESH)));
     for step in 0..900 {
         release(&mut table, 2 * step);
         release(&mut table, 2 * step + 1);
-        assert!(ask(&mut table, 10_000 + step * 10, 1000 + step, Exclusive, CALM));
+        assert!(ask(&mut table, 10_000 + step * 10, 1000 + step, FRESH));
     }
 }
 
 #[test]
-fn a_convoy_that_is_served_a_little_too_slowly_turns_nobody_away() {
+fn a_crowd_that_comes_within_a_moment_turns_nobody_away() {
     let mut table = LockTable::new();
-    for who in 0..600 {
-        assert!(ask(&mut table, who * 16, who, Exclusive, CALM));
-        if who > 200 && who % 6 != 0 {
-            release(&mut table, who - 201 - (who / 6 - 33));
-        }
+    for turn in 0..5000 {
+        let comers = if turn < 140 { 20 * turn..20 * turn + 20 } else { turn + 2660..turn + 2661 };
+        assert!(comers.into_iter().all(|who| ask(&mut table, 5 * turn, who, FRESH)), "at {turn}");
+        release(&mut table, turn);
+    }
+}
+
+/// A key that serves one in each turn of 5 ms.
+#[derive(Default)]
+struct HotKey {
+    table: LockTable,
+    turns: u64,
+    /// The turn in which each that was let in asked.
+    asked_in: Vec<u64>,
+    served: usize,
+}
+
+impl HotKey {
+    /// Says which of these were let in, and for how many milliseconds the one that is served has waited.
+    fn turn<const N: usize>(&mut self, comers: [Marks; N]) -> ([bool; N], u64) {
+        self.turns += 1;
+        let let_in = comers.map(|marks| {
+            let is_let_in = ask(&mut self.table, 5 * self.turns, self.asked_in.len() as u64, marks);
+            self.asked_in.extend(is_let_in.then_some(self.turns));
+            is_let_in
+        });
+        let asked_in = *self.asked_in.get(self.served).expect("the lock is never idle");
+        release(&mut self.table, self.served as u64);
+        self.served += 1;
+        (let_in, 5 * (self.turns - asked_in))
     }
 }
 
 #[test]
-fn a_wary_server_lets_nobody_new_wait_for_a_busy_lock_that_is_behind() {
-    let mut table = busy(5, Shared);
-    assert!(ask(&mut table, 100_040, 1, Shared, WARY), "it need not wait");
-    assert!(ask(&mut table, 100_060, 2, Exclusive, WARY), "the lock is not behind yet");
-    assert!(!ask(&mut table, 100_080, 3, Shared, WARY));
-    assert!(ask(&mut table, 100_080, 2, Exclusive, WARY), "it waits already");
-    assert!(ask(&mut table, 100_080, 1, Exclusive, WARY), "it holds the lock");
+fn a_key_at_three_times_its_limit_sheds_the_excess_and_is_normal_two_seconds_after() {
+    for rush_ms in [1000, 1500, 3000, 30_000] {
+        let mut key = HotKey::default();
+        for turn in 0..rush_ms / 5 {
+            let (_, waited_ms) = key.turn([FRESH; 3]);
+            assert!(waited_ms <= if turn < 800 { 2500 } else { 100 }, "{waited_ms} ms at {turn}");
+        }
+        let backlog_ms = 5 * (key.asked_in.len() - key.served);
+        assert!(backlog_ms <= 2000, "{backlog_ms} ms of work after a rush of {rush_ms} ms");
+    }
 }
 
 #[test]
-fn a_calm_server_lets_a_crowd_gather_at_a_busy_lock() {
-    let let_in = |at_ms, caution| {
-        let mut table = busy(5, Exclusive);
-        (1..100).filter(|&who| ask(&mut table, at_ms, who, Exclusive, caution)).count()
-    };
-    assert_eq!([let_in(100_000, WARY), let_in(101_000, CALM)], [2, 99]);
+fn after_a_rush_fresh_work_is_quick_while_retries_get_what_is_left() {
+    let mut key = HotKey::default();
+    (0..1000).for_each(|_| _ = key.turn([FRESH; 3]));
+    (0..50).for_each(|_| _ = key.turn([Marks::BACKLOG; 5]));
+    let mut retries = 0;
+    for _ in 0..1000 {
+        let (let_in, waited_ms) = key.turn([Marks::BACKLOG, Marks::BACKLOG, FRESH]);
+        assert!(let_in[2] && waited_ms <= 15, "{let_in:?} after {waited_ms} ms");
+        let more = key.turn([Marks::BACKLOG; 3]).0;
+        retries += let_in[..2].iter().chain(&more).filter(|&&is_let_in| is_let_in).count();
+    }
+    assert!(retries >= 995, "{retries}");
 }
 
 #[test]
-fn in_a_jam_even_a_lock_that_was_never_busy_keeps_its_queue_short() {
-    let let_in = |at_ms| {
+fn a_key_that_was_overloaded_lets_a_convoy_gather_later() {
+    let mut key = HotKey::default();
+    (0..1000).for_each(|_| _ = key.turn([FRESH; 3]));
+    assert!((10_000..11_000).all(|who| ask(&mut key.table, 6100, who, FRESH)));
+}
+
+#[test]
+fn whoever_has_tries_to_spare_joins_only_a_short_queue() {
+    let let_in = |marks| {
         let mut table = LockTable::new();
-        assert!(ask(&mut table, 0, 0, Exclusive, JAMMED));
-        (1..100).filter(|&who| ask(&mut table, at_ms, who, Exclusive, JAMMED)).count()
+        hold(&mut table, 0, Exclusive);
+        (1..100).filter(|&who| ask(&mut table, 0, who, marks)).count()
     };
-    assert_eq!([let_in(5), let_in(35)], [2, 0]);
+    let all = [FRESH, Marks::CAN_YIELD, Marks::CAN_YIELD | Marks::BACKLOG, Marks::BACKLOG];
+    assert_eq!(all.map(let_in), [99, 3, 1, 99]);
 }
 
 #[test]
-fn behind_is_measured_in_usual_holds() {
-    let mut table = busy(100, Exclusive);
-    assert!(ask(&mut table, 100_250, 1, Exclusive, WARY));
-    assert!(!ask(&mut table, 100_350, 2, Exclusive, WARY));
+fn thrashing_keeps_only_the_queues_of_busy_locks_short() {
+    let let_in = |handovers, at_ms| {
+        let mut table = LockTable::new();
+        assert!((0..=handovers).all(|who| ask(&mut table, 0, who, FRESH)));
+        (0..=handovers).for_each(|who| _ = release(&mut table, who));
+        (100..200).filter(|&who| ask(&mut table, at_ms, who, Marks::THRASHING)).count()
+    };
+    assert_eq!([let_in(2, 100), let_in(3, 100), let_in(3, 10_000)], [100, 4, 100]);
 }
 
 #[test]
-fn a_crowd_that_came_at_once_does_not_make_a_lock_busy() {
+fn nobody_is_turned_away_who_shares_a_turn_or_has_a_claim_already() {
     let mut table = LockTable::new();
-    assert!((0..100).all(|who| ask(&mut table, 1000, who, Exclusive, WARY)));
-    (0..50).for_each(|who| _ = release(&mut table, who));
-    assert!(ask(&mut table, 2000, 100, Exclusive, WARY));
+    hold(&mut table, 0, Shared);
+    for (who, mode) in [(1, Exclusive), (2, Shared), (3, Exclusive)] {
+        wait(&mut table, who, mode);
+    }
+    let turned_away = [(0, Exclusive), (3, Exclusive), (4, Shared), (4, Exclusive)]
+        .map(|(who, mode)| table.turns_away(START, txn(who), &KEY, mode, Marks::CAN_YIELD));
+    assert_eq!(turned_away, [false, false, false, true]);
+}
+
+fn ask_as_blocker(table: &mut LockTable, age: u64, mode: Mode) -> Ticket {
+    match table.acquire(START, txn(age), Rank { age, marks: Marks::BLOCKER }, KEY, mode) {
+        Acquired::Waiting(ticket) => ticket,
+        Acquired::Granted => panic!("{age} did not have to wait"),
+    }
 }
 
 #[test]
-fn a_lasting_rush_keeps_the_lock_at_work_for_those_who_have_time_left() {
-    let (mut table, mut asked_at) = (LockTable::new(), Vec::new());
-    for turn in 0..6000 {
-        for _ in 0..3 {
-            let is_let_in = ask(&mut table, 5 * turn, asked_at.len() as u64, Exclusive, CALM);
-            assert!(is_let_in || turn > 700, "it would have been served in time");
-            asked_at.extend(is_let_in.then_some(turn));
-        }
-        assert_eq!(release(&mut table, turn).len(), 1, "the lock is never idle");
-        assert!(5 * (turn - asked_at[turn as usize]) < 9000, "served too late at {turn}");
-    }
+fn blockers_pass_the_head_but_not_one_who_is_far_older() {
+    let mut table = LockTable::new();
+    hold(&mut table, 9, Exclusive);
+    let head = wait(&mut table, 1, Exclusive);
+    let [second, first, last] =
+        [7, 5, 20_000_000].map(|age| ask_as_blocker(&mut table, age, Exclusive));
+    let granted = [9, 5, 7, 1].map(|who| release(&mut table, who));
+    assert_eq!(granted, [[first], [second], [head], [last]]);
+}
+
+#[test]
+fn a_blocker_that_reads_joins_those_who_hold_the_lock() {
+    let mut table = LockTable::new();
+    hold(&mut table, 1, Shared);
+    wait(&mut table, 2, Exclusive);
+    let ticket = ask_as_blocker(&mut table, 3, Shared);
+    assert_eq!(table.poll_grant(), Some(Grant { txn: txn(3), ticket }));
 }
 
 #[test]

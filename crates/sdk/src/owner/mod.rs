@@ -1,6 +1,5 @@
 //! The owner's side: beginning transactions, ending them, and asking what became of them.
 
-mod backlog;
 mod deadline;
 mod transaction;
 
@@ -20,9 +19,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::backlog::Backlog;
 pub(crate) use self::deadline::Deadline;
-pub use self::{backlog::BACKLOG_MAX, transaction::Transaction};
+pub use self::transaction::Transaction;
 use crate::{
     Caller, Error, Result,
     backoff::Backoff,
@@ -56,7 +54,6 @@ struct Connection {
     link: Mutex<Link>,
     /// Of the retries that wait for the daemon, only one dials.
     dialling: Mutex<()>,
-    backlog: Backlog,
 }
 
 impl Host {
@@ -70,7 +67,6 @@ impl Host {
                 welcome,
                 link: Mutex::new(link),
                 dialling: Mutex::new(()),
-                backlog: Backlog::new(),
             }),
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
@@ -91,9 +87,9 @@ impl Host {
         Self { patience, ..self.clone() }
     }
 
-    /// A clone that says whether you have several tries to spare. If so, a busy lock turns its
-    /// transactions away long before a jam forms, which is quicker for all. [`Self::transact`] says so
-    /// for the first half of its patience.
+    /// A clone that says whether you have several tries to spare. If so, a transaction is turned away
+    /// from a long queue, and yields if it is stuck while others wait for it, which is quicker for all.
+    /// [`Self::transact`] says so for the first half of its patience.
     pub fn with_yielding(&self, can_yield: bool) -> Self {
         Self { can_yield, ..self.clone() }
     }
@@ -123,28 +119,26 @@ impl Host {
         let mut age = None;
         loop {
             let host = self.with_yielding(started.elapsed() < self.patience / 2);
-            match host.try_once(&mut age, &mut work).await {
+            let begun = host.begin_aged(age).await;
+            let was_refused = begun.is_err();
+            // Even if it was refused, the next try is a retry.
+            age = begun.as_ref().map(|txn| txn.age()).ok().or(age).or(Some(NEVER_BEGUN));
+            match async { self.finish(begun?, &mut work).await }.await {
                 Err(error) if error.is_transient() && started.elapsed() < self.patience => {
-                    backoff.pause().await;
+                    // A retry pauses in the daemon's queue, unless that has no place for it.
+                    if was_refused {
+                        backoff.pause().await;
+                    }
                 }
                 done => return done,
             }
         }
     }
 
-    async fn try_once<T, F>(
-        &self,
-        age: &mut Option<u64>,
-        work: impl FnOnce(Caller) -> F,
-    ) -> Result<T>
+    async fn finish<T, F>(&self, txn: Transaction, work: impl FnOnce(Caller) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let begun = self.begin_aged(*age).await;
-        // Even if it was refused, the next try is a retry.
-        age.get_or_insert(NEVER_BEGUN);
-        let txn = begun?;
-        *age = Some(txn.age());
         let value = match work(Caller::clone(&txn)).await {
             Err(error) if !error.is_transient() => {
                 let doubt = txn.confirm().await.err().filter(Error::is_transient);
@@ -168,14 +162,11 @@ impl Host {
     /// not lose every deadlock, or [`NEVER_BEGUN`], so that it is at least known as a retry.
     pub async fn begin_aged(&self, age: Option<u64>) -> Result<Transaction> {
         let Some(age) = age else { return self.begin_now(None).await };
-        let (backlog, since) = (&self.connection.backlog, Instant::now());
-        let retry = async {
-            self.await_daemon().await;
-            let _place = backlog.enter(age, self.timeout / 2).await?;
-            let waited = Duration::from_millis(since.elapsed().as_millis() as u64);
-            self.with_timeout(self.timeout.saturating_sub(waited)).begin_now(Some(age)).await
-        };
-        let mut txn = retry.await.inspect_err(|error| backlog.note(age, error))?;
+        let since = Instant::now();
+        self.await_daemon().await;
+        let waited = Duration::from_millis(since.elapsed().as_millis() as u64);
+        let host = self.with_timeout(self.timeout.saturating_sub(waited));
+        let mut txn = host.begin_now(Some(age)).await?;
         txn.timeout_ms = self.timeout_ms();
         Ok(txn)
     }

@@ -4,9 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     Abort, Lsn, Reason, Style, TxnId, Vote,
-    local::{
-        Attach, Attached, Ballot, Bequeath, Caution, Invoke, Notice, Ready, Request, Scan, Scanned,
-    },
+    local::{Attach, Attached, Ballot, Bequeath, Invoke, Notice, Ready, Request, Scan, Scanned},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -19,7 +17,7 @@ use super::{
 use crate::{
     Error, Result,
     link::unexpected,
-    locks::{Acquired, LockTable, Mode, Reporter, Ticket},
+    locks::{Acquired, LockTable, Mode, Rank, Reporter, Ticket},
     server::Offer,
 };
 
@@ -79,10 +77,8 @@ enum Phase {
 /// One transaction's part here. Nobody else sees its writes, and an abort just forgets them.
 #[derive(Default)]
 struct Part {
-    age: u64,
-    /// Both as of its last call.
-    caution: Caution,
-    time_left: Duration,
+    /// As of its last call.
+    rank: Rank,
     writes: Writes,
     redo: Redo,
     /// Votes have been asked for, so readers elsewhere may have let go.
@@ -153,12 +149,12 @@ impl Machine {
             if part.late {
                 return part.doom("it needed a new lock while votes were collected");
             }
-            if self.locks.turns_away(now, txn, key, mode, part.caution, part.time_left) {
+            if self.locks.turns_away(now, txn, key, mode, part.rank.marks) {
                 part.doomed = true;
-                return Step::Aborted(Abort::new(Reason::Overload, "a lock has fallen behind"));
+                return Step::Aborted(Abort::new(Reason::Overload, "a lock's queue is too long"));
             }
             if let Acquired::Waiting(ticket) =
-                self.locks.acquire(now, txn, part.age, key.clone(), mode)
+                self.locks.acquire(now, txn, part.rank, key.clone(), mode)
             {
                 part.has_waited = true;
                 return Step::Wait(Hurdle::Lock(txn, ticket));
@@ -296,9 +292,7 @@ impl Machine {
 
     fn join(&mut self, invoke: &Invoke) {
         let part = self.parts.entry(invoke.txn).or_default();
-        part.age = invoke.age;
-        part.caution = invoke.caution();
-        part.time_left = Duration::from_millis(invoke.timeout_ms.unwrap_or(u32::MAX).into());
+        part.rank = Rank { age: invoke.age, marks: invoke.marks.into() };
         part.late |= invoke.late;
         part.voted = false;
     }

@@ -4,9 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     Lsn, Reason, TxnId, Vote,
-    local::{
-        self, Attached, Caution, CheckpointWanted, Forced, LogRecord, Prepare, Request, Scanned,
-    },
+    local::{self, Attached, CheckpointWanted, Forced, LogRecord, Prepare, Request, Scanned},
 };
 use proptest::prelude::*;
 
@@ -361,17 +359,13 @@ proptest! {
 }
 
 #[test]
-fn a_wary_call_is_turned_away_from_a_busy_lock_that_is_behind() {
-    for (caution, is_wary) in [(Caution::Calm, false), (Caution::Wary, true)] {
-        let (mut rig, write) = (Rig::new(Durability::Volatile), put("hot", 1, 1));
-        for txn in 0..10 {
-            rig.tell(Invoke { txn: id(txn), age: txn * 100_000, ..Invoke::default() });
-            _ = rig.machine.execute(Duration::ZERO, id(txn), &write);
-            rig.end(txn, false);
-        }
-        _ = rig.run(10, &write);
-        rig.tell(Invoke { txn: id(11), caution: Some(caution.into()), ..Invoke::default() });
-        let step = rig.machine.execute(Duration::from_millis(50), id(11), &write);
-        assert_eq!(matches!(step, Step::Aborted(it) if it.reason() == Reason::Overload), is_wary);
-    }
+fn a_call_that_is_marked_as_a_blocker_goes_first() {
+    let (mut rig, write) = (Rig::new(Durability::Volatile), put("hot", 1, 1));
+    _ = rig.run(1, &write);
+    let [_, blocker] = [(2, None), (3, crate::locks::Marks::BLOCKER.into())].map(|(txn, marks)| {
+        rig.tell(Invoke { txn: id(txn), age: txn, marks, ..Invoke::default() });
+        rig.machine.execute(Duration::ZERO, id(txn), &write)
+    });
+    rig.end(1, false);
+    assert!(matches!(blocker, Step::Wait(hurdle) if rig.machine.poll_cleared() == Some(hurdle)));
 }

@@ -230,7 +230,7 @@ impl Owner {
         let Some(Current { begun: Some(begun), script, .. }) = &self.current else { return };
         let needs = |host| script.stages.iter().flatten().any(|&job| cx.jobs.needs(job, host));
         cx.truth.report_abort(begun.txn, abort, needs);
-        if abort.reason() == Reason::Deadlock || self.errand.is_some() {
+        if matches!(abort.reason(), Reason::Deadlock | Reason::Conflict) || self.errand.is_some() {
             self.retry = Some((script.clone(), begun.age));
         }
     }

@@ -3,11 +3,11 @@
 use std::{
     cell::RefCell,
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, VecDeque},
+    collections::{BTreeMap, BinaryHeap},
     rc::Rc,
 };
 
-use amalgam::{BACKLOG_MAX, DAEMON_WAIT_MAX};
+use amalgam::DAEMON_WAIT_MAX;
 use amalgam_core::Time;
 use amalgam_lab::trace::{End, Transaction};
 use amalgam_wire::{
@@ -41,14 +41,7 @@ struct Entry {
     retries: u32,
     timeout_ms: u32,
     age: Option<u64>,
-    was_refused: bool,
     story: Story,
-}
-
-impl Entry {
-    fn is_backlog(&self) -> bool {
-        self.was_refused || self.age == Some(NEVER_BEGUN)
-    }
 }
 
 impl Birthplace {
@@ -60,15 +53,7 @@ impl Birthplace {
         let Transaction { at_us, end, retries, timeout_ms, .. } = *transaction;
         let (steps, commits, story) = (index as StepId, end == End::Commit, Story::default());
         self.due.push(Reverse((Time(START.0 + at_us), self.entries.len())));
-        self.entries.push(Entry {
-            steps,
-            commits,
-            retries,
-            timeout_ms,
-            age: None,
-            was_refused: false,
-            story,
-        });
+        self.entries.push(Entry { steps, commits, retries, timeout_ms, age: None, story });
     }
 
     pub fn is_done(&self) -> bool {
@@ -107,9 +92,6 @@ pub struct Owner {
     plan: Rc<Plan>,
     place: Rc<RefCell<Birthplace>>,
     tries: BTreeMap<u32, Try>,
-    /// As in the SDK, only so many of those that could not begin ask at once.
-    backlog: VecDeque<usize>,
-    backlog_asking: usize,
     last_try: u32,
     alarm: Option<Time>,
 }
@@ -122,25 +104,14 @@ struct Try {
 
 impl Owner {
     pub fn new(plan: Rc<Plan>, place: Rc<RefCell<Birthplace>>) -> Self {
-        let (tries, backlog) = Default::default();
-        Self { plan, place, tries, backlog, backlog_asking: 0, last_try: 0, alarm: None }
+        Self { plan, place, tries: BTreeMap::new(), last_try: 0, alarm: None }
     }
 
     fn begin_due(&mut self, cx: &mut Context) {
         let mut place = self.place.borrow_mut();
-        loop {
-            let due = place.pop_due(cx.now).map(|(_, index)| index);
-            if let Some(index) = due.filter(|&it| place.entries[it].is_backlog()) {
-                self.backlog.push_back(index);
-                continue;
-            }
-            let has_place = self.backlog_asking < BACKLOG_MAX;
-            let Some(index) = due.or_else(|| self.backlog.pop_front_if(|_| has_place)) else {
-                break;
-            };
+        while let Some((_, index)) = place.pop_due(cx.now) {
             let Entry { retries, timeout_ms, age, ref story, .. } = place.entries[index];
             let can_yield = Some(Transaction::can_yield(retries, story.aborts.len() as u32));
-            self.backlog_asking += usize::from(place.entries[index].is_backlog());
             self.last_try += 1;
             self.tries.insert(self.last_try, Try { index, walk: None, is_committing: false });
             cx.send(Begin { tag: Walk::tag(self.last_try, 0), timeout_ms, age, can_yield });
@@ -167,14 +138,8 @@ impl Owner {
 
     fn end(&mut self, tag: u64, ending: Result<Ending, Reason>, cx: &mut Context) {
         let Some(it) = self.tries.remove(&Walk::number_in(tag)) else { return };
-        let has_begun = it.walk.is_some();
         if let Some(walk) = it.walk.filter(|_| !it.is_committing) {
             cx.send(Cancel { txn: walk.txn });
-        }
-        if !has_begun {
-            let entry = &mut self.place.borrow_mut().entries[it.index];
-            self.backlog_asking -= usize::from(entry.is_backlog());
-            entry.was_refused = ending == Err(Reason::Overload);
         }
         match ending {
             Ok(ending) => self.place.borrow_mut().end(cx.now, it.index, ending),
@@ -208,8 +173,7 @@ impl Actor for Owner {
                 let number = Walk::number_in(begun.tag);
                 let it = self.tries.get_mut(&number).expect("it asked to begin");
                 let entry = &mut self.place.borrow_mut().entries[it.index];
-                self.backlog_asking -= usize::from(entry.is_backlog());
-                (entry.age, entry.was_refused) = (Some(begun.age), false);
+                entry.age = Some(begun.age);
                 let walk = it.walk.insert(Walk::new(number, begun.txn, None));
                 walk.start(&self.plan, entry.steps, cx);
             }
@@ -236,10 +200,6 @@ impl Actor for Owner {
 
     fn disconnected(&mut self, cx: &mut Context) {
         self.alarm = None;
-        for index in self.backlog.drain(..) {
-            self.place.borrow_mut().abort(cx.now, index, Reason::Failure);
-        }
-        self.backlog_asking = 0;
         for it in std::mem::take(&mut self.tries).into_values() {
             match it.is_committing {
                 true => self.place.borrow_mut().end(cx.now, it.index, Ending::Unknown),

@@ -10,6 +10,8 @@ use crate::{actors::JobId, dice::ms};
 
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
+/// No blocker yields sooner.
+const STUCK_MIN: Duration = ms(50);
 
 /// Who shows how a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +31,7 @@ pub struct Attempt {
     pub(super) begun: Instant,
     /// When its root showed that it was aborted.
     pub(super) doomed: Option<Instant>,
+    was_doomed_in_cycle: bool,
     pub(super) acknowledged: Option<Instant>,
     /// The accesses whose results its owner, or a server as it voted, has seen.
     pub(super) accesses: Vec<AccessId>,
@@ -124,8 +127,9 @@ impl Truth {
     /// The transaction's root has begun to tell others that it is aborted.
     pub fn doom(&mut self, txn: TxnId) {
         let instant = self.tick();
-        if let Some(attempt) = self.attempts.get_mut(&txn) {
-            attempt.doomed.get_or_insert(instant);
+        if self.attempts.get(&txn).is_some_and(|attempt| attempt.doomed.is_none()) {
+            self.attempt(txn).was_doomed_in_cycle = self.is_in_standing_cycle(txn);
+            self.attempt(txn).doomed = Some(instant);
         }
     }
 
@@ -140,16 +144,28 @@ impl Truth {
         self.witness(txn, false, Witness::Owner);
         self.judge_victim(&abort.cycle);
         let attempt = &self.attempts[&txn];
+        let may_have_missed = |missed: &dyn Fn(HostId) -> bool| {
+            self.healthy_since.is_none_or(|since| attempt.begun_at < since)
+                || self.outcast.is_some_and(|it| missed(it) && (it == txn.birth || needs(it)))
+        };
         let honest = match abort.reason() {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && !attempt.commit_asked,
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
-            Reason::Conflict => false,
-            Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
-            Reason::Failure => {
-                self.healthy_since.is_none_or(|since| attempt.begun_at < since)
-                    || self.outcast.is_some_and(|host| host == txn.birth || needs(host))
+            Reason::Conflict => {
+                let (has_waited, has_blocked) = self.waits.has_waited_and_blocked(txn);
+                let was_stuck = match abort.lost_host {
+                    Some(silent) => may_have_missed(&|host| host == silent),
+                    None => has_waited,
+                };
+                let is_in_cycle = attempt.was_doomed_in_cycle || self.is_in_standing_cycle(txn);
+                has_blocked
+                    && was_stuck
+                    && !is_in_cycle
+                    && self.may_have_passed(attempt.begun_at, STUCK_MIN)
             }
+            Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
+            Reason::Failure => may_have_missed(&|_| true),
             Reason::Timeout => {
                 self.may_have_passed(attempt.begun_at, attempt.timeout)
                     || attempt

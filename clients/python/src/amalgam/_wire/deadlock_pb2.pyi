@@ -18,20 +18,22 @@ STANDING_UPGRADING: Standing
 STANDING_QUEUED: Standing
 
 class Claim(_message.Message):
-    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn")
+    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "is_busy")
     ID_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     TURN_FIELD_NUMBER: _ClassVar[int]
+    IS_BUSY_FIELD_NUMBER: _ClassVar[int]
     id: int
     txn: _txn_pb2.TxnId
     age: int
     exclusive: bool
     standing: Standing
     turn: int
-    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ...) -> None: ...
+    is_busy: bool
+    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ..., is_busy: _Optional[bool] = ...) -> None: ...
 
 class ToDetector(_message.Message):
     __slots__ = ("report", "checked")
@@ -148,7 +150,7 @@ class DetectorMessage(_message.Message):
     def __init__(self, letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ..., sent_us: _Optional[int] = ..., echo_us: _Optional[int] = ...) -> None: ...
 
 class Letter(_message.Message):
-    __slots__ = ("topic", "seek", "sighting", "read_queue", "queue_read", "ask_leads", "leads", "accusation", "ask_active", "ask_stands", "testimony")
+    __slots__ = ("topic", "seek", "sighting", "read_queue", "queue_read", "ask_leads", "leads", "accusation", "ask_active", "ask_stands", "testimony", "ahead", "behind")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SIGHTING_FIELD_NUMBER: _ClassVar[int]
@@ -160,6 +162,8 @@ class Letter(_message.Message):
     ASK_ACTIVE_FIELD_NUMBER: _ClassVar[int]
     ASK_STANDS_FIELD_NUMBER: _ClassVar[int]
     TESTIMONY_FIELD_NUMBER: _ClassVar[int]
+    AHEAD_FIELD_NUMBER: _ClassVar[int]
+    BEHIND_FIELD_NUMBER: _ClassVar[int]
     topic: int
     seek: Seek
     sighting: Sighting
@@ -171,29 +175,45 @@ class Letter(_message.Message):
     ask_active: AskActive
     ask_stands: AskStands
     testimony: Testimony
-    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., read_queue: _Optional[_Union[ReadQueue, _Mapping]] = ..., queue_read: _Optional[_Union[QueueRead, _Mapping]] = ..., ask_leads: _Optional[_Union[AskLeads, _Mapping]] = ..., leads: _Optional[_Union[Leads, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ...) -> None: ...
+    ahead: _containers.RepeatedScalarFieldContainer[int]
+    behind: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., read_queue: _Optional[_Union[ReadQueue, _Mapping]] = ..., queue_read: _Optional[_Union[QueueRead, _Mapping]] = ..., ask_leads: _Optional[_Union[AskLeads, _Mapping]] = ..., leads: _Optional[_Union[Leads, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., ahead: _Optional[_Iterable[int]] = ..., behind: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class Route(_message.Message):
+    __slots__ = ("host", "via")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    VIA_FIELD_NUMBER: _ClassVar[int]
+    host: int
+    via: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, host: _Optional[int] = ..., via: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Seek(_message.Message):
-    __slots__ = ("txn", "sweep")
+    __slots__ = ("txn", "sweep", "origin", "whole")
     TXN_FIELD_NUMBER: _ClassVar[int]
     SWEEP_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    WHOLE_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     sweep: bool
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., sweep: _Optional[bool] = ...) -> None: ...
+    origin: _txn_pb2.TxnId
+    whole: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., sweep: _Optional[bool] = ..., origin: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., whole: _Optional[bool] = ...) -> None: ...
 
 class Sighting(_message.Message):
-    __slots__ = ("txn", "active", "callees", "queues", "excerpts")
+    __slots__ = ("txn", "active", "callees", "queues", "excerpts", "is_partial")
     TXN_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_FIELD_NUMBER: _ClassVar[int]
     CALLEES_FIELD_NUMBER: _ClassVar[int]
     QUEUES_FIELD_NUMBER: _ClassVar[int]
     EXCERPTS_FIELD_NUMBER: _ClassVar[int]
+    IS_PARTIAL_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     active: bool
     callees: _containers.RepeatedScalarFieldContainer[int]
     queues: _containers.RepeatedCompositeFieldContainer[QueueId]
     excerpts: _containers.RepeatedCompositeFieldContainer[Queue]
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., active: _Optional[bool] = ..., callees: _Optional[_Iterable[int]] = ..., queues: _Optional[_Iterable[_Union[QueueId, _Mapping]]] = ..., excerpts: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ...) -> None: ...
+    is_partial: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., active: _Optional[bool] = ..., callees: _Optional[_Iterable[int]] = ..., queues: _Optional[_Iterable[_Union[QueueId, _Mapping]]] = ..., excerpts: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., is_partial: _Optional[bool] = ...) -> None: ...
 
 class ReadQueue(_message.Message):
     __slots__ = ("id", "rank", "insists")
@@ -228,14 +248,16 @@ class Leads(_message.Message):
     def __init__(self, queues: _Optional[_Iterable[_Union[QueueId, _Mapping]]] = ...) -> None: ...
 
 class Accusation(_message.Message):
-    __slots__ = ("steps", "cycle_length", "precedence")
+    __slots__ = ("steps", "cycle_length", "precedence", "detours")
     STEPS_FIELD_NUMBER: _ClassVar[int]
     CYCLE_LENGTH_FIELD_NUMBER: _ClassVar[int]
     PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
+    DETOURS_FIELD_NUMBER: _ClassVar[int]
     steps: _containers.RepeatedCompositeFieldContainer[Step]
     cycle_length: int
     precedence: Precedence
-    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ...) -> None: ...
+    detours: _containers.RepeatedCompositeFieldContainer[Route]
+    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
 
 class Step(_message.Message):
     __slots__ = ("waiter", "queue", "server", "key", "edges")

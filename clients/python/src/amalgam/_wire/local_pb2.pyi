@@ -142,14 +142,16 @@ class Refused(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("tag", "timeout_ms", "age")
+    __slots__ = ("tag", "timeout_ms", "age", "can_yield")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
+    CAN_YIELD_FIELD_NUMBER: _ClassVar[int]
     tag: int
     timeout_ms: int
     age: int
-    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ...) -> None: ...
+    can_yield: bool
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ...) -> None: ...
 
 class Begun(_message.Message):
     __slots__ = ("tag", "txn", "age", "timeout_ms")
@@ -304,18 +306,20 @@ class Redeem(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
     ENDS_CAN_WAIT_FIELD_NUMBER: _ClassVar[int]
     CAN_BEQUEATH_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_LOG_FIELD_NUMBER: _ClassVar[int]
     tag: int
     name: str
     style: _txn_pb2.Style
     ends_can_wait: bool
     can_bequeath: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ...) -> None: ...
+    coordinator_log: bool
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ...) -> None: ...
 
 class Attached(_message.Message):
     __slots__ = ("tag", "tail", "next", "in_doubt")
@@ -334,22 +338,26 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "tag")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     LATE_FIELD_NUMBER: _ClassVar[int]
     CAUTION_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    MARKS_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
     payload: bytes
     late: bool
     caution: Caution
+    timeout_ms: int
     tag: int
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., tag: _Optional[int] = ...) -> None: ...
+    marks: int
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited")
@@ -503,7 +511,7 @@ class AskStatus(_message.Message):
     def __init__(self, tag: _Optional[int] = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("tag", "open", "standing", "replicas", "servers", "transactions", "in_doubt", "counters", "caught_up")
+    __slots__ = ("tag", "open", "standing", "replicas", "servers", "transactions", "in_doubt", "counters", "caught_up", "awaited_groups")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -520,6 +528,7 @@ class Status(_message.Message):
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_GROUPS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     open: bool
     standing: str
@@ -529,7 +538,8 @@ class Status(_message.Message):
     in_doubt: _containers.RepeatedCompositeFieldContainer[InDoubt]
     counters: _containers.ScalarMap[str, int]
     caught_up: bool
-    def __init__(self, tag: _Optional[int] = ..., open: _Optional[bool] = ..., standing: _Optional[str] = ..., replicas: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., caught_up: _Optional[bool] = ...) -> None: ...
+    awaited_groups: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, tag: _Optional[int] = ..., open: _Optional[bool] = ..., standing: _Optional[str] = ..., replicas: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., caught_up: _Optional[bool] = ..., awaited_groups: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class InDoubt(_message.Message):
     __slots__ = ("txn", "waited_ms", "why")

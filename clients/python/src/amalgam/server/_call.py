@@ -1,22 +1,30 @@
 """A handler's part in its transaction."""
 
 from .._caller import AsyncCaller
-from .._errors import Vetoed
+from .._errors import Aborted
 from .._id import TxnId
 from .._link import Link
+
+_BLOCKER, _CAN_YIELD = 1, 2
 
 
 class Call(AsyncCaller):
     """The call that a handler answers, or the request for a vote. It can call other servers."""
 
-    def __init__(self, link: Link, txn: TxnId, age: int, within: int | None, is_late: bool) -> None:
+    def __init__(
+        self, link: Link, txn: TxnId, age: int, within: int | None, is_late: bool, marks: int = 0
+    ) -> None:
         super().__init__(link, txn, age, within=within)
         #: Votes are being collected, so readers may have let go, and no new lock may be taken.
         self.is_late = is_late
+        #: Others wait for its locks, so it should go first in this server's queues.
+        self.is_blocker = bool(marks & _BLOCKER)
+        #: Its owner has tries to spare, so it should not join a long queue.
+        self.can_yield = bool(marks & _CAN_YIELD)
         self._has_ended = False
-        self._veto: Vetoed | None = None
+        self._abort: Aborted | None = None
 
-    def _doom(self, why: str) -> Vetoed:
+    def _doom(self, abort: Aborted) -> Aborted:
         """Aborts the transaction even if the handler swallows the exception."""
-        self._veto = Vetoed(why)
-        return self._veto
+        self._abort = abort
+        return abort

@@ -6,7 +6,7 @@ import itertools
 from dataclasses import dataclass, field
 from typing import Any
 
-from .._errors import Unrecoverable
+from .._errors import Overload, Unrecoverable, Vetoed
 from .._id import TxnId, id_from_wire, id_to_wire
 from .._link import Link
 from .._wire import deadlock_pb2 as deadlock
@@ -15,6 +15,10 @@ from ._call import Call
 #: A shorter wait costs no message.
 _REPORT_AFTER_S = 0.002
 _KEY_BYTES_MAX = 256
+#: A blocker counts as this much older than it is. So it goes first, and nobody is passed for ever.
+_HEAD_START_US = 10_000_000
+#: Whoever has tries to spare does not queue behind so many.
+_WAITERS_MAX = 3
 
 
 @dataclass(eq=False)
@@ -27,14 +31,16 @@ class _Claim:
     exclusive: bool
     lock: "_Lock"
     standing: deadlock.Standing
+    #: The lower goes first. A holder has none.
+    turn: int = 0
     #: Set when it is granted or withdrawn.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def conflicts_with(self, other: "_Claim") -> bool:
         return self.txn != other.txn and (self.exclusive or other.exclusive)
 
-    def place(self) -> tuple[int, int]:
-        return self.standing, self.id
+    def place(self) -> tuple[int, int, int]:
+        return self.standing, self.turn, self.id
 
     def to_wire(self) -> deadlock.Claim:
         return deadlock.Claim(
@@ -43,6 +49,7 @@ class _Claim:
             age=self.age,
             exclusive=self.exclusive,
             standing=self.standing,
+            turn=self.turn,
         )
 
 
@@ -50,14 +57,17 @@ class _Claim:
 class _Lock:
     key: bytes
     holders: list[_Claim] = field(default_factory=list)
-    #: In order of place: upgrades, and then the rest as they came.
+    #: In order of place: upgrades, and then the rest by their turns.
     waiters: list[_Claim] = field(default_factory=list)
     #: The number of the detector's copy. It has one from when a wait has lasted until none is left.
     queue: int | None = None
 
 
 class Locks:
-    """One server's locks, for the life of one connection. Queues are first come, first served."""
+    """One server's locks, for the life of one connection.
+
+    Blockers are served first, and then the oldest. Only a blocker passes the head of a queue.
+    """
 
     def __init__(self, link: Link) -> None:
         self._link = link
@@ -76,12 +86,14 @@ class Locks:
             if any(claim.exclusive or not exclusive for claim in held):
                 return
             if call.is_late:
-                raise call._doom("it needed a new lock while votes were collected")
+                raise call._doom(Vetoed("it needed a new lock while votes were collected"))
             if len(held) < len(own):
                 # A transaction has one place in a queue, however often it asks.
                 await own[-1].settled.wait()
+            elif call.can_yield and not own and self._waiters(key) >= _WAITERS_MAX:
+                raise call._doom(Overload("a lock's queue is too long"))
             else:
-                await self._wait(self._enqueue(call.id, call.age, key, exclusive))
+                await self._wait(self._enqueue(call.id, call.age, key, exclusive, call.is_blocker))
 
     def restore(self, txn: TxnId, key: bytes) -> None:
         """Gives a transaction that is in doubt its exclusive lock back, during recovery."""
@@ -119,14 +131,21 @@ class Locks:
             and wait.conflicts_with(obstacle)
         )
 
+    def _waiters(self, key: bytes) -> int:
+        return len(self._locks[key].waiters) if key in self._locks else 0
+
     def _own(self, txn: TxnId, key: bytes) -> list[_Claim]:
         lock = self._locks.get(key)
         return self._by_txn.get(txn, {}).get(lock, []) if lock else []
 
-    def _enqueue(self, txn: TxnId, age: int, key: bytes, exclusive: bool) -> _Claim:
+    def _enqueue(
+        self, txn: TxnId, age: int, key: bytes, exclusive: bool, is_blocker: bool = False
+    ) -> _Claim:
         lock = self._locks.get(key) or self._locks.setdefault(key, _Lock(key))
         standing = deadlock.STANDING_UPGRADING if self._own(txn, key) else deadlock.STANDING_QUEUED
-        claim = _Claim(next(self._ids), txn, age, exclusive, lock, standing)
+        head_turn = lock.waiters[0].turn if lock.waiters else 0
+        turn = age if is_blocker else max(age + _HEAD_START_US, head_turn)
+        claim = _Claim(next(self._ids), txn, age, exclusive, lock, standing, turn)
         self._enter(claim)
         bisect.insort(lock.waiters, claim, key=_Claim.place)
         self._grant(lock)
@@ -164,7 +183,7 @@ class Locks:
     def _grant(self, lock: _Lock) -> None:
         while lock.waiters and not any(map(lock.waiters[0].conflicts_with, lock.holders)):
             claim = lock.waiters.pop(0)
-            claim.standing = deadlock.STANDING_HOLDING
+            claim.standing, claim.turn = deadlock.STANDING_HOLDING, 0
             lock.holders.append(claim)
             claim.settled.set()
             self._report_claim(claim)

@@ -34,15 +34,21 @@ async def serve(
     *,
     socket: Path | None = None,
     can_bequeath: bool = False,
+    coordinator_log: bool = False,
 ) -> NoReturn:
     """Serves calls to `name`, through any number of restarts of the daemon.
 
     `recover` makes the server, which gets no call before that. One that has no locks but those of
     `Start.locks` may say `can_bequeath`; otherwise it aborts a transaction's `checkpoint`.
+    With `coordinator_log` a two-phase server's offers count as votes at once, so that a commit
+    takes one round trip. After an unclean stop of its host it then starts only once the hosts that
+    may hold its redo have answered.
     This raises `Refused` if the name is taken, and whatever `recover`, `offer`, `end` or
     `checkpoint` raises.
     """
-    await keep_connected(socket, lambda link: attach(link, name, style, recover, can_bequeath))
+    await keep_connected(
+        socket, lambda link: attach(link, name, style, recover, can_bequeath, coordinator_log)
+    )
 
 
 async def keep_connected(
@@ -71,10 +77,12 @@ async def keep_connected(
 
 
 async def attach(
-    link: Link, name: str, style: Style, recover: Recover, can_bequeath: bool
+    link: Link, name: str, style: Style, recover: Recover, can_bequeath: bool, coordinator_log: bool
 ) -> Session:
     link.server_name = name
-    request = local.Attach(name=name, style=style.value, can_bequeath=can_bequeath)
+    request = local.Attach(
+        name=name, style=style.value, can_bequeath=can_bequeath, coordinator_log=coordinator_log
+    )
     attached: local.Attached = await answer(link.ask(request))
     log, locks = Log(link, attached.tail, attached.next), Locks(link)
     in_doubt = frozenset(map(id_from_wire, attached.in_doubt))

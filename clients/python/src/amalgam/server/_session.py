@@ -71,7 +71,7 @@ class Session:
         match notice:
             case local.Invoke():
                 txn = id_from_wire(notice.txn)
-                call = Call(self._link, txn, notice.age, notice.call, notice.late)
+                call = Call(self._link, txn, notice.age, notice.call, notice.late, notice.marks)
                 self._calls.setdefault(txn, {})[call] = None
                 task = self._spawn(self._reply(call, notice.call, self._work_for(notice)))
                 if notice.tag in self._visitors:
@@ -134,7 +134,7 @@ class Session:
         del calls[call]
         if not calls:
             del self._calls[call.id]
-        return Failure("it ended during the call") if call._has_ended else call._veto or outcome
+        return Failure("it ended during the call") if call._has_ended else call._abort or outcome
 
     async def _reply(self, call: Call, number: int, work: Work) -> None:
         async def handle() -> bytes:

@@ -20,7 +20,12 @@ Handler = Callable[["Access", bytes], Awaitable[bytes | str]]
 
 
 async def serve(
-    name: str, handler: Handler, *, recoverable: bool = True, socket: Path | None = None
+    name: str,
+    handler: Handler,
+    *,
+    recoverable: bool = True,
+    coordinator_log: bool = True,
+    socket: Path | None = None,
 ) -> NoReturn:
     """Serves calls to `name` with `handler`, through any number of restarts of the daemon.
 
@@ -28,8 +33,13 @@ async def serve(
     its process or its daemon does, and in the second case logs an error. A handler that raises
     after it has written aborts the transaction, even with `Rejected`, so that half a call never
     commits.
+
+    Without `coordinator_log` it uses plain two-phase commit. A commit then takes three round trips
+    instead of one, and in return the store's restart never waits for another host's group.
     """
-    await door(name, handler, recoverable=recoverable, socket=socket).serve()
+    await door(
+        name, handler, recoverable=recoverable, coordinator_log=coordinator_log, socket=socket
+    ).serve()
 
 
 def door(
@@ -37,6 +47,7 @@ def door(
     handler: Handler | None = None,
     *,
     recoverable: bool = True,
+    coordinator_log: bool = True,
     socket: Path | None = None,
 ) -> Door["Access"]:
     """A store for work that comes with a token. With a `handler` it answers calls as well."""
@@ -47,7 +58,9 @@ def door(
         return _Store(start, handler, recoverable, *await replay(start))
 
     def open_session(link: Link) -> Awaitable[Session]:
-        return attach(link, name, Style.TWO_PHASE, recover, can_bequeath=True)
+        return attach(
+            link, name, Style.TWO_PHASE, recover, can_bequeath=True, coordinator_log=coordinator_log
+        )
 
     return Door(socket, open_session, _Store.run)
 

@@ -144,6 +144,10 @@ impl Queues {
         let waits = self.waits.get(&sighting.txn).into_iter().flatten();
         if seek.sweep {
             sighting.queues = waits.map(|wait| wait.queue).collect();
+        } else if seek.whole() {
+            let whole: Option<_> = waits.map(|&wait| self.all_ahead(wait)).collect();
+            sighting.is_partial = whole.is_none().then_some(true);
+            sighting.excerpts = whole.unwrap_or_default();
         } else {
             sighting.excerpts = waits.filter_map(|&wait| self.excerpt(wait, seek.origin)).collect();
         }
@@ -178,6 +182,13 @@ impl Queues {
                 claims.chain(buried.and_then(|it| self.claim(it))).chain([wait]),
             ),
         )
+    }
+
+    /// All the claims before one that waits, and that one. None if they are too many.
+    fn all_ahead(&self, ClaimId { queue, place }: ClaimId) -> Option<Queue> {
+        let copy = self.copies.get(&queue)?;
+        let claims = || copy.claims.range(..=place).map(|(_, claim)| claim);
+        claims().nth(EXCERPT_HOLDERS_MAX).is_none().then(|| copy.with_claims(queue, claims()))
     }
 
     /// Shows a sweep a whole queue, unless one of higher rank has just been here: that one goes on

@@ -88,16 +88,19 @@ impl Branch {
         it: peer::Abort,
     ) {
         let is_final = it.is_final();
-        let is_obeyed = match self.state {
-            State::Prepared | State::Objecting(_) => self.superior() == Some(from),
-            State::Active | State::Preparing { .. } | State::Aborting(_) => {
-                self.superior() == Some(from) || is_final
+        let is_from_above = self.superior() == Some(from);
+        match self.state {
+            State::Prepared | State::Objecting(_) if is_from_above => {
+                self.abort(cx, shared, it.abort, is_final)
             }
-            _ => false,
-        };
-        match is_obeyed {
-            true => self.abort(cx, shared, it.abort, is_final),
-            false => self.fail(cx, shared, it.abort),
+            // It is also told by a caller that is not its superior.
+            State::Active | State::Preparing { .. } | State::Aborting(_) => {
+                match is_from_above || is_final {
+                    true => self.abort(cx, shared, it.abort, is_final),
+                    false => self.fail(cx, shared, it.abort),
+                }
+            }
+            _ => {}
         }
     }
 

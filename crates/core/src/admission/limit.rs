@@ -1,0 +1,95 @@
+//! How many transactions may be under way from this host: any number, until processors are short.
+//!
+//! That shows as delay, as in TCP Vegas. We time the calls to other hosts that met no lock wait, so
+//! hot keys and slow disks have no part in it. What they take while only a few transactions are under
+//! way is *usual*, whatever the cause, since holding work back cannot cure it. The limit falls while
+//! they take clearly longer, or this host's own timers are late, and otherwise it grows.
+//!
+//! Only young transactions count. An older one sleeps or waits for a lock, and must not keep others out.
+
+use std::{mem, time::Duration};
+
+use amalgam_wire::TxnId;
+use rustc_hash::FxHashSet;
+
+use crate::Time;
+
+/// The limit changes once in an epoch. A transaction is young until the end of the next one.
+pub(super) const EPOCH: Duration = Duration::from_millis(50);
+/// Calls queue for processors if their median is this much above the usual.
+const DELAY_MAX: Duration = Duration::from_millis(4);
+/// In a quiet epoch a few calls say nothing, so they are kept until there are so many.
+const CALLS_MIN: usize = 16;
+const FEW: usize = 8;
+/// What the limit is multiplied or divided by.
+const STEP: f64 = 1.25;
+
+#[derive(Default)]
+pub(super) struct Limit {
+    /// `None` while there is no need for one.
+    places: Option<usize>,
+    /// Those that began in this epoch, and in the one before.
+    young: [FxHashSet<TxnId>; 2],
+    epoch_began: Time,
+    /// The most that were young at once in this epoch.
+    peak: usize,
+    calls: Vec<Duration>,
+    usual_call: Option<Duration>,
+}
+
+impl Limit {
+    /// Whether less than this share of the places is taken.
+    pub fn has_room(&self, share: f64) -> bool {
+        self.places.is_none_or(|places| (self.running() as f64) < places as f64 * share)
+    }
+
+    pub fn note_begin(&mut self, txn: TxnId) {
+        self.young[0].insert(txn);
+        self.peak = self.peak.max(self.running());
+    }
+
+    pub fn note_end(&mut self, txn: TxnId) {
+        _ = self.young.iter_mut().any(|young| young.remove(&txn));
+    }
+
+    pub fn note_call(&mut self, took: Duration) {
+        self.calls.push(took);
+    }
+
+    /// Begins a new epoch if one is due, and says whether it did. On a host that is far behind it lasts
+    /// for the `lull`, or every transaction would be old before its first answer.
+    pub fn tick(&mut self, now: Time, is_strained: bool, lull: Duration) -> bool {
+        if now.since(self.epoch_began) < EPOCH.max(lull) {
+            return false;
+        }
+        let do_calls_queue = self.do_calls_queue();
+        self.places = match self.places {
+            places if is_strained || do_calls_queue => {
+                let used = self.peak.min(places.unwrap_or(usize::MAX));
+                // Promise 2 is at stake on a host that is far behind.
+                let least = if lull > EPOCH { FEW / 4 } else { FEW };
+                Some(least.max((used as f64 / STEP) as usize))
+            }
+            Some(places) if 2 * self.peak >= places => Some((places as f64 * STEP).ceil() as usize),
+            _ => None,
+        };
+        self.young[1] = mem::take(&mut self.young[0]);
+        (self.epoch_began, self.peak) = (now, self.running());
+        true
+    }
+
+    fn do_calls_queue(&mut self) -> bool {
+        if self.calls.len() < CALLS_MIN {
+            return false;
+        }
+        let middle = self.calls.len() / 2;
+        let median = *self.calls.select_nth_unstable(middle).1;
+        self.calls.clear();
+        let usual = self.usual_call.filter(|&usual| self.peak > FEW && usual < median);
+        median > *self.usual_call.insert(usual.unwrap_or(median)) + DELAY_MAX
+    }
+
+    fn running(&self) -> usize {
+        self.young.iter().map(FxHashSet::len).sum()
+    }
+}

@@ -1,0 +1,198 @@
+//! Who may begin, and when. None of it affects an outcome.
+//!
+//! Every request to begin passes one queue, where it holds nothing and so delays nobody. It leaves
+//! when it is due, which for a retry is after a pause (see [`retries`]), and the [`limit`] has room.
+//!
+//! A short queue is served in order. Whoever has been due for long, or was refused before, is *backlog*,
+//! and gets only spare room, oldest first. While there is a backlog the newest of the others goes first.
+//! So most owners see the usual latency, and all new ones do as soon as an overload ends. One of the
+//! backlog begins in each epoch in any case, so none starves.
+
+mod limit;
+mod retries;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::{
+    Abort, HostId, Outcome, Reason, TxnId,
+    local::{Begin, Finished},
+};
+
+use self::{
+    limit::{EPOCH, Limit},
+    retries::{PAUSE_MAX, Pause, Retries},
+};
+use crate::{SessionId, Time, context::Context, replica::Standing, txn::Manager};
+
+/// Whoever has been due for this long is backlog.
+const FRESH: Duration = Duration::from_millis(100);
+/// The backlog begins only while less than this share of the limit is in use.
+const BACKLOG_SHARE: f64 = 0.5;
+/// As many may wait to begin as may be under way, and this many in any case.
+const QUEUE_LENGTH_MIN: usize = 256;
+
+pub(crate) struct Admission {
+    /// By when each is due, and then by arrival.
+    queue: BTreeMap<(Time, u64), Applicant>,
+    arrivals: u64,
+    limit: Limit,
+    retries: Retries,
+    /// None of the backlog has begun in this epoch.
+    is_backlogs_turn: bool,
+    wake_at: Option<Time>,
+}
+
+struct Applicant {
+    session: SessionId,
+    begin: Begin,
+    since: Time,
+    pause: Pause,
+}
+
+impl Admission {
+    pub fn new(seed: u64) -> Self {
+        let (queue, limit, retries) = (BTreeMap::new(), Limit::default(), Retries::new(seed));
+        Self { queue, arrivals: 0, limit, retries, is_backlogs_turn: false, wake_at: None }
+    }
+
+    pub fn handle_begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
+        let pause = self.retries.take(cx.now, cx.config.host, begin.age);
+        let applicant = Applicant { session, begin, since: cx.now, pause };
+        let is_full = self.queue.len() >= cx.config.transactions_max.max(QUEUE_LENGTH_MIN);
+        if is_full && !self.bump(cx, None, too_busy()) {
+            return applicant.refuse(cx, too_busy());
+        }
+        if pause.until > cx.now {
+            cx.out.count("retries_paused");
+        } else if !self.limit.has_room(1.0) {
+            cx.out.count("begins_delayed");
+        }
+        self.enqueue(pause.until.clamp(cx.now, applicant.pause_ends_by()), applicant);
+    }
+
+    /// Refuses the oldest of the backlog, of one session or of any, to make way for a newcomer. False if
+    /// there is none.
+    pub fn bump(&mut self, cx: &mut Context, session: Option<SessionId>, abort: Abort) -> bool {
+        let is_it = |(place, it): (&(Time, u64), &Applicant)| {
+            let is_backlog = it.pause.was_refused || cx.now.since(place.0) >= FRESH;
+            (is_backlog && session.is_none_or(|only| only == it.session)).then_some(*place)
+        };
+        let oldest = self.queue.iter().find_map(is_it).and_then(|it| self.queue.remove(&it));
+        oldest.map(|applicant| applicant.refuse(cx, abort)).is_some()
+    }
+
+    /// Another host has answered a call of a transaction that has met no lock wait.
+    pub fn handle_return(&mut self, took: Duration) {
+        self.limit.note_call(took);
+    }
+
+    /// A transaction that was born here has ended.
+    pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
+        self.limit.note_end(txn);
+        abort.inspect(|abort| self.retries.note_abort(now, age, abort));
+    }
+
+    pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.queue.retain(|_, applicant| applicant.session != session);
+    }
+
+    /// Begins the next transaction that may.
+    pub fn poll(&mut self, cx: &mut Context, txns: &mut Manager) -> Option<(TxnId, Begin)> {
+        while txns.roots() < cx.config.transactions_max
+            && let Some(place) = self.next(cx.now)
+        {
+            let mut applicant = self.queue.remove(&place)?;
+            let Applicant { session, begin, since, pause } = applicant;
+            if cx.now < applicant.pause_ends_by()
+                && pause.lost_host.is_some_and(|it| is_away(cx, it))
+            {
+                let due = self.retries.again(cx.now).min(applicant.pause_ends_by());
+                self.enqueue(due, applicant);
+            } else if pause.was_refused {
+                applicant.pause = Pause::default();
+                self.enqueue(Time(cx.now.0.saturating_sub(FRESH.as_micros() as u64)), applicant);
+            } else if let Some(txn) = txns.begin(cx, session, begin, since) {
+                self.is_backlogs_turn &= cx.now.since(place.0) < FRESH;
+                self.limit.note_begin(txn);
+                return Some((txn, begin));
+            }
+        }
+        None
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        if self.limit.tick(cx.now, cx.strain.is_high(), cx.peers.lull()) {
+            self.is_backlogs_turn = true;
+            let expired =
+                self.queue.extract_if(.., |_, it| cx.now.since(it.since) >= it.wait_max());
+            for (_, applicant) in expired.collect::<Vec<_>>() {
+                let abort = match applicant.wait_max() == applicant.timeout() {
+                    true => {
+                        Abort::new(Reason::Timeout, "its deadline passed before it could begin")
+                    }
+                    false => too_busy(),
+                };
+                applicant.refuse(cx, abort);
+            }
+        }
+        let next_due = self.queue.range((cx.now, u64::MAX)..).next().map(|(&(due, _), _)| due);
+        let next_look = (!self.queue.is_empty()).then(|| cx.now + EPOCH / 2);
+        self.wake_at = next_due.into_iter().chain(next_look).min();
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    fn enqueue(&mut self, due: Time, applicant: Applicant) {
+        self.arrivals += 1;
+        self.queue.insert((due, self.arrivals), applicant);
+    }
+
+    /// The place of the one whose turn it is, if the limit has room for that one.
+    fn next(&self, now: Time) -> Option<(Time, u64)> {
+        let mut due = self.queue.range(..=(now, u64::MAX)).map(|(&place, _)| place);
+        let oldest = due.next().filter(|_| self.limit.has_room(1.0))?;
+        let is_fresh = |(due, _): &(Time, u64)| now.since(*due) < FRESH;
+        if is_fresh(&oldest) || self.is_backlogs_turn {
+            return Some(oldest);
+        }
+        due.next_back().filter(is_fresh).or(self.limit.has_room(BACKLOG_SHARE).then_some(oldest))
+    }
+}
+
+impl Applicant {
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.begin.timeout_ms.into())
+    }
+
+    /// Half of its time. One that has very little says nothing about the load by running out of it.
+    fn wait_max(&self) -> Duration {
+        self.timeout().min((self.timeout() / 2).max(2 * FRESH))
+    }
+
+    fn pause_ends_by(&self) -> Time {
+        self.since + PAUSE_MAX.min(self.timeout() / 4)
+    }
+
+    fn refuse(self, cx: &mut Context, abort: Abort) {
+        cx.out.count("begins_refused");
+        let (tag, outcome) = (self.begin.tag, Outcome::Aborted.into());
+        cx.notify(self.session, Finished { tag, outcome, abort: Some(abort) });
+    }
+}
+
+fn is_away(cx: &mut Context, host: HostId) -> bool {
+    match host == cx.config.host {
+        true => cx.replicas.standing() != Standing::Open,
+        false => host < cx.config.placement.hosts() && cx.peers.is_down(cx.now, host),
+    }
+}
+
+fn too_busy() -> Abort {
+    Abort::new(Reason::Overload, "the hosts are too busy")
+}

@@ -1,0 +1,261 @@
+//! The rule against lock thrashing: **blockers go first, and a blocker that is stuck yields.**
+//!
+//! Waiters hold locks of their own. So where locks are busy each wait causes more than one other, and
+//! a stall of a moment would last for ever. Only those who wait while others wait for them spread it.
+//!
+//! 1. A transaction is a *blocker* once a server has reported a wait for one of its locks. The mark
+//!    rides on its calls and returns, and lock tables serve marked calls first.
+//! 2. A blocker that stands still, waiting for a lock or for a silent host, is aborted as `conflict`.
+//!    Its root decides that, once the detector has cleared it of being in a cycle. A host that it holds
+//!    up decides for itself if its superior is silent.
+//! 3. An owner without tries to spare would lose its work. Its blocker waits longer, and yields only
+//!    if it blocks a busy lock. So a convoy or a chain loses nobody.
+//!
+//! Clearing takes short queues, which lock tables keep by turning away those who have tries to spare.
+//! If too few have, their blockers cannot be cleared. Their host then marks new work as well.
+//!
+//! None of this bears on safety. Every abort is an ordinary one, which `txn` may also decline.
+
+mod marks;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::{
+    Abort, HostId, Marks, Reason, TxnId,
+    deadlock::{Report, Standing, change::Kind},
+    local::Begin,
+    peer::Blocking,
+};
+
+pub(crate) use self::marks::MarkTable;
+use crate::{SessionId, Time, context::Context, deadlock::Detector, peers::Health, txn::Table};
+
+/// Most blockers are gone before they have been looked at twice, and cost no message.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// How long a blocker may stand still. One whose owner cannot yield has twice as long.
+const STUCK_AFTER: Duration = Duration::from_millis(50);
+/// Long work is not thrown away for a short wait: it may stand still for this share of its age.
+const AGE_SHARE: f64 = 0.25;
+/// An older retry has had its chances, and lock tables prefer fresh work to it.
+const BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// For so long after such a blocker could not be cleared, new transactions are marked.
+const THRASHING_TIME: Duration = Duration::from_secs(1);
+/// A clearance that takes longer is dropped, since a cycle could have formed and stood meanwhile.
+const CLEARANCE_TIME_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Contention {
+    blockers: BTreeMap<TxnId, Blocker>,
+    thrashing_until: Time,
+    look_at: Time,
+}
+
+#[derive(Default)]
+struct Blocker {
+    /// When this host gave it a mark that its root may not know.
+    untold_since: Option<Time>,
+    /// When the clearance that is under way began.
+    clearing_since: Option<Time>,
+    /// Its last progress. Until it makes more, it needs no look before `rests_until`.
+    still_since: Time,
+    rests_until: Time,
+}
+
+enum Verdict {
+    Stays,
+    Yields(Abort),
+    /// It is stuck in a cycle, or behind too many to rule one out.
+    Entangled,
+}
+
+impl Contention {
+    pub fn handle_begun(&mut self, cx: &mut Context, txn: TxnId, begin: Begin) {
+        let mut marks = Marks::empty();
+        marks.set(Marks::CAN_YIELD, begin.can_yield());
+        marks.set(Marks::THRASHING, cx.now < self.thrashing_until);
+        marks.set(Marks::RETRY, begin.age.is_some());
+        marks.set(
+            Marks::BACKLOG,
+            begin.age.is_some_and(|age| cx.now.since(Time(age)) >= BACKLOG_AGE),
+        );
+        self.mark(cx, txn, marks);
+    }
+
+    /// Adds to the marks of a transaction that has a branch here, or is about to.
+    pub fn mark(&mut self, cx: &mut Context, txn: TxnId, marks: Marks) {
+        if !marks.is_empty() && cx.marks.add(txn, marks).contains(Marks::BLOCKER) {
+            self.blockers.entry(txn).or_default();
+        }
+    }
+
+    /// A server reports the claims on a lock once somebody has waited for it for a while.
+    pub fn handle_report(
+        &mut self,
+        cx: &mut Context,
+        txns: &Table,
+        session: SessionId,
+        report: &Report,
+    ) {
+        let Some(server) = cx.servers.of(session) else { return };
+        for change in &report.changes {
+            let Some(Kind::Put(claim)) = &change.kind else { continue };
+            let marks = match claim.standing() {
+                Standing::Holding if claim.is_busy() => Marks::BLOCKER | Marks::BLOCKS_BUSY_LOCK,
+                Standing::Holding => Marks::BLOCKER,
+                Standing::Upgrading | Standing::Queued => Marks::WAITED,
+            };
+            if !cx.marks.get(claim.txn).contains(marks) && txns.has_joined(claim.txn, server) {
+                self.mark(cx, claim.txn, marks);
+                if let Some(blocker) = self.blockers.get_mut(&claim.txn)
+                    && marks != Marks::WAITED
+                {
+                    blocker.untold_since.get_or_insert(cx.now);
+                }
+            }
+        }
+    }
+
+    pub fn handle_ended(&mut self, cx: &mut Context, detector: &mut Detector, txn: TxnId) {
+        cx.marks.remove(txn);
+        if self.blockers.remove(&txn).is_some_and(|blocker| blocker.clearing_since.is_some()) {
+            detector.end_clearance(txn);
+        }
+    }
+
+    /// Returns the blockers that must yield now.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        txns: &Table,
+        detector: &mut Detector,
+    ) -> Vec<(TxnId, Abort)> {
+        if cx.now < self.look_at || self.blockers.is_empty() {
+            return Vec::new();
+        }
+        self.look_at = cx.now + LOOK_INTERVAL;
+        let mut yielding = Vec::new();
+        for (&txn, blocker) in &mut self.blockers {
+            blocker.tell_root(cx, txn);
+            match blocker.look(cx, txns, detector, txn) {
+                Verdict::Stays => {}
+                Verdict::Yields(abort) => {
+                    cx.out.count("blockers_yielded");
+                    blocker.rests_until = cx.now + STUCK_AFTER;
+                    yielding.push((txn, abort));
+                }
+                Verdict::Entangled => {
+                    cx.out.count("clearances_failed");
+                    if !cx.marks.get(txn).contains(Marks::CAN_YIELD) {
+                        self.thrashing_until = cx.now + THRASHING_TIME;
+                    }
+                }
+            }
+        }
+        yielding
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        (!self.blockers.is_empty()).then_some(self.look_at)
+    }
+}
+
+impl Blocker {
+    fn tell_root(&mut self, cx: &mut Context, txn: TxnId) {
+        let is_due = self.untold_since.take_if(|since| cx.now.since(*since) >= LOOK_INTERVAL);
+        if is_due.is_some() && txn.birth != cx.config.host {
+            cx.out.count("roots_told_of_blocking");
+            cx.send(txn.birth, Blocking { txn, marks: cx.marks.of(txn) });
+        }
+    }
+
+    fn look(
+        &mut self,
+        cx: &mut Context,
+        txns: &Table,
+        detector: &mut Detector,
+        txn: TxnId,
+    ) -> Verdict {
+        let Some((since, patience)) = patience(cx, txns, txn) else { return Verdict::Stays };
+        if std::mem::replace(&mut self.still_since, since) != since {
+            self.rests_until = cx.now;
+            self.stop_clearing(detector, txn);
+        }
+        let still = cx.now.since(since);
+        if cx.now < self.rests_until || still < patience / 2 {
+            return Verdict::Stays;
+        }
+        // Pings begin early, so that a silent host is known for one when patience ends.
+        let awaited = txns.superior(txn).map_or_else(|| txns.awaited(txn), |above| vec![above]);
+        let silent = silent_among(cx, &awaited, since);
+        match silent.first() {
+            _ if still < patience => Verdict::Stays,
+            _ if txns.is_active(txn) => self.clear(cx, detector, txn),
+            // A transaction that is cut in two, or has asked to commit, is in no cycle that could be confirmed.
+            Some(&host) => yield_to_silence(host),
+            None => Verdict::Stays,
+        }
+    }
+
+    /// Yields if the detector finds it waiting, and in no cycle among the hosts that answer.
+    fn clear(&mut self, cx: &mut Context, detector: &mut Detector, txn: TxnId) -> Verdict {
+        let Some(began) = self.clearing_since else {
+            self.clearing_since = Some(cx.now);
+            detector.begin_clearance(txn, &mut cx.out);
+            return Verdict::Stays;
+        };
+        let verdict = match detector.clearance(txn) {
+            None => Verdict::Entangled,
+            Some(_) if cx.now.since(began) >= CLEARANCE_TIME_MAX => Verdict::Stays,
+            Some(found) => {
+                let unanswered = found.unanswered();
+                if silent_among(cx, &unanswered, self.still_since).len() < unanswered.len() {
+                    return Verdict::Stays;
+                }
+                match found.unanswered_callee() {
+                    Some(host) => yield_to_silence(host),
+                    None if found.is_waiting() => {
+                        let detail = "it waited for a lock, and held others up";
+                        Verdict::Yields(Abort::new(Reason::Conflict, detail))
+                    }
+                    None => Verdict::Stays,
+                }
+            }
+        };
+        // Whatever keeps it from yielding may last, so it is asked about ever less often.
+        self.rests_until = cx.now + cx.now.since(self.still_since) / 2;
+        self.stop_clearing(detector, txn);
+        verdict
+    }
+
+    fn stop_clearing(&mut self, detector: &mut Detector, txn: TxnId) {
+        if self.clearing_since.take().is_some() {
+            detector.end_clearance(txn);
+        }
+    }
+}
+
+/// Since when a blocker has stood still, and for how long it may. None if it never yields.
+fn patience(cx: &Context, txns: &Table, txn: TxnId) -> Option<(Time, Duration)> {
+    let marks = cx.marks.get(txn);
+    let least = match marks.contains(Marks::CAN_YIELD) {
+        true => STUCK_AFTER,
+        false if marks.contains(Marks::BLOCKS_BUSY_LOCK) => 2 * STUCK_AFTER,
+        false => return None,
+    };
+    let (since, age) = (txns.still_since(txn)?, txns.age(txn)?);
+    // An age is by the root's clock. A retry with tries to spare has lost its earlier work already.
+    let is_at_stake =
+        txn.birth == cx.config.host && !marks.contains(Marks::CAN_YIELD | Marks::RETRY);
+    let worked = if is_at_stake { since.since(Time(age)) } else { Duration::ZERO };
+    Some((since, least.max(worked.mul_f64(AGE_SHARE))))
+}
+
+fn silent_among(cx: &mut Context, hosts: &[HostId], since: Time) -> Vec<HostId> {
+    let is_silent = |&host: &HostId| cx.peers.watch(cx.now, host, since) >= Health::Quiet;
+    hosts.iter().copied().filter(is_silent).collect()
+}
+
+fn yield_to_silence(host: HostId) -> Verdict {
+    let detail = format!("it waited for host {host}, which was silent, and held others up");
+    Verdict::Yields(Abort { lost_host: Some(host), ..Abort::new(Reason::Conflict, detail) })
+}

@@ -1,0 +1,151 @@
+//! Shows that a transaction is in no cycle, so that it may be aborted for another reason.
+//!
+//! A search may skip whatever is costly, since a sweep will come. A clearance skips nothing: it follows
+//! every claim that its origin waits for, and every claim that those wait for. If it cannot, because a
+//! queue or the graph is too large, it fails. So a cycle that had been reported when it began, and still
+//! stands, is either found or lies beyond a question that has no answer.
+
+use std::sync::Arc;
+
+use amalgam_wire::{
+    HostId, TxnId,
+    deadlock::{Queue, QueueId, Seek, Sighting},
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{budget::Purpose, graph, knot::Knot, post::Post, routes::direct};
+
+/// Whoever is further from the source of a jam fails to be cleared, and is freed when those nearer yield.
+const QUESTIONS_MAX: usize = 64;
+
+/// What has been found out about one transaction so far.
+pub struct Clearance {
+    id: u64,
+    origin: TxnId,
+    asked: FxHashSet<(HostId, TxnId)>,
+    unanswered: FxHashSet<(HostId, TxnId)>,
+    active: FxHashSet<TxnId>,
+    queues: FxHashMap<QueueId, Arc<Queue>>,
+    /// Somebody whom the origin waits for has a wait in which the origin is ahead.
+    has_come_round: bool,
+    has_failed: bool,
+}
+
+impl Clearance {
+    /// The hosts whose answers are missing, each once. Once there is none, the origin is in no cycle.
+    pub fn unanswered(&self) -> Vec<HostId> {
+        let mut hosts: Vec<_> = self.unanswered.iter().map(|&(host, _)| host).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
+    /// One of those, to which the origin itself has a call outstanding.
+    pub fn unanswered_callee(&self) -> Option<HostId> {
+        self.unanswered.iter().filter(|(_, txn)| *txn == self.origin).map(|&(host, _)| host).min()
+    }
+
+    /// Whether the origin waits for a lock.
+    pub fn is_waiting(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
+    fn ask(&mut self, host: HostId, txn: TxnId, post: &mut Post) {
+        if self.has_failed || !self.asked.insert((host, txn)) {
+            return;
+        }
+        self.has_failed = self.asked.len() > QUESTIONS_MAX || !post.budget.spend(Purpose::Continue);
+        if !self.has_failed {
+            self.unanswered.insert((host, txn));
+            post.send(
+                direct(host),
+                self.id,
+                Seek { txn, sweep: false, origin: None, whole: Some(true) },
+            );
+        }
+    }
+
+    /// Returns the knot that the origin is in, if this shows one.
+    fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) -> Option<Knot> {
+        let txn = seen.txn;
+        if !self.unanswered.remove(&(from, txn)) {
+            return None;
+        }
+        self.active.extend(seen.active.then_some(txn));
+        if !self.active.contains(&txn) {
+            return None;
+        }
+        self.has_failed |= seen.is_partial();
+        seen.callees.into_iter().for_each(|host| self.ask(host, txn, post));
+        for excerpt in seen.excerpts {
+            for other in excerpt.claims.iter().map(|claim| claim.txn).filter(|&it| it != txn) {
+                self.has_come_round |= other == self.origin;
+                self.ask(other.birth, other, post);
+            }
+            // A pool's only holder may be the waiter itself.
+            self.has_come_round |= excerpt.pool;
+            match self.queues.get_mut(&excerpt.id) {
+                Some(known) => Arc::make_mut(known).claims.extend(excerpt.claims),
+                None => _ = self.queues.insert(excerpt.id, Arc::new(excerpt)),
+            }
+        }
+        let queues: Vec<_> = self.queues.values().filter(|_| self.has_come_round).collect();
+        let mut knots = graph::knots(&queues, |txn| self.active.contains(&txn));
+        let knot = knots.find(|knot| knot.contains(self.origin));
+        self.has_failed |= knot.is_some();
+        knot
+    }
+}
+
+/// Those that are under way for transactions of this host.
+#[derive(Default)]
+pub(super) struct Clearances {
+    running: FxHashMap<TxnId, Clearance>,
+    origins: FxHashMap<u64, TxnId>,
+}
+
+impl Clearances {
+    pub fn begin(&mut self, id: u64, origin: TxnId, post: &mut Post) {
+        let (asked, unanswered, active, queues) = Default::default();
+        let (has_come_round, has_failed) = (false, false);
+        let mut clearance =
+            Clearance { id, origin, asked, unanswered, active, queues, has_come_round, has_failed };
+        clearance.ask(origin.birth, origin, post);
+        self.end(origin);
+        if !clearance.has_failed {
+            self.origins.insert(id, origin);
+            self.running.insert(origin, clearance);
+        }
+    }
+
+    pub fn get(&self, origin: TxnId) -> Option<&Clearance> {
+        self.running.get(&origin)
+    }
+
+    pub fn end(&mut self, origin: TxnId) {
+        if let Some(clearance) = self.running.remove(&origin) {
+            self.origins.remove(&clearance.id);
+        }
+    }
+
+    pub fn has(&self, id: u64) -> bool {
+        self.origins.contains_key(&id)
+    }
+
+    /// Returns the knot that the clearance has found its origin in.
+    pub fn handle_sighting(
+        &mut self,
+        id: u64,
+        from: HostId,
+        seen: Sighting,
+        post: &mut Post,
+    ) -> Option<Knot> {
+        let origin = *self.origins.get(&id)?;
+        let clearance = self.running.get_mut(&origin)?;
+        let knot = clearance.handle_sighting(from, seen, post);
+        if clearance.has_failed {
+            self.end(origin);
+        }
+        knot
+    }
+}

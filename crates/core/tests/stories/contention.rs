@@ -1,0 +1,255 @@
+//! Which blockers yield, and under what name.
+
+use amalgam_wire::{
+    Marks, Outcome, Reason, TxnId, Vote,
+    deadlock::{
+        Change, Checked, Claim, Open, Report, Standing, ToDetector, change,
+        from_detector::Kind::Check, letter,
+    },
+    local::{Begin, Notice},
+    peer::Message,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+/// An owner, and its transaction.
+type Party = (Process, TxnId);
+
+fn begin(stage: &mut Stage, host: u32, can_yield: bool) -> Party {
+    let owner = stage.owner(host);
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: Some(can_yield) });
+    (owner, hears!(stage, owner, Begun).txn)
+}
+
+/// One lock, at a server of its own.
+struct Lock {
+    server: Process,
+    claims: u64,
+    is_busy: bool,
+}
+
+impl Lock {
+    fn held_by(stage: &mut Stage, host: u32, (owner, txn): Party) -> Self {
+        let server = stage.server(host, "s");
+        stage.call(txn, &[owner, server]);
+        Self { server, claims: 0, is_busy: false }
+    }
+
+    fn report(&self, stage: &mut Stage, change: impl Into<change::Kind>) {
+        let changes = vec![Change { queue: 1, kind: Some(change.into()) }];
+        stage.ask(self.server, ToDetector { kind: Some(Report { table: 0, changes }.into()) });
+    }
+
+    fn claim(&mut self, stage: &mut Stage, txn: TxnId, standing: Standing) {
+        self.claims += 1;
+        let (id, standing) = (self.claims, standing.into());
+        let is_busy = Some(self.is_busy);
+        self.report(
+            stage,
+            Claim { id, txn, exclusive: true, standing, is_busy, ..Claim::default() },
+        );
+    }
+
+    fn block(&mut self, stage: &mut Stage, holder: TxnId, (owner, txn): Party) {
+        stage.send_call(owner, None, txn, self.server);
+        hears!(stage, self.server, Invoke);
+        if self.claims == 0 {
+            self.report(stage, Open::default());
+            self.claim(stage, holder, Standing::Holding);
+        }
+        self.claim(stage, txn, Standing::Queued);
+    }
+
+    /// Says yes to whatever the detector has asked.
+    fn confirm(&self, stage: &mut Stage) {
+        while let Some(notice) = stage.next(self.server) {
+            if let Notice::Deadlock(notice) = notice
+                && let Some(Check(check)) = notice.kind
+            {
+                let checked = Checked { id: check.id, stands: true };
+                stage.ask(self.server, ToDetector { kind: Some(checked.into()) });
+            }
+        }
+    }
+}
+
+/// A blocker of host 0, for whose lock on host 4 one of host 1 waits.
+fn blocker(stage: &mut Stage, can_yield: bool, is_busy: bool) -> (Party, Party, Lock) {
+    let (blocker, waiter) = (begin(stage, 0, can_yield), begin(stage, 1, false));
+    let mut lock = Lock::held_by(stage, 4, blocker);
+    lock.is_busy = is_busy;
+    lock.block(stage, blocker.1, waiter);
+    (blocker, waiter, lock)
+}
+
+/// It waits on host 5 for an idle transaction of host 2.
+fn stick(stage: &mut Stage, party: Party) {
+    let idler = begin(stage, 2, false);
+    Lock::held_by(stage, 5, idler).block(stage, idler.1, party);
+}
+
+fn assert_yields_between(stage: &mut Stage, owner: Process, after_ms: u64, by_ms: u64) {
+    stage.pass_ms(after_ms);
+    assert_eq!(stage.next(owner), None);
+    stage.pass_ms(by_ms - after_ms);
+    assert_eq!(stage.returned(owner), Err(Reason::Conflict));
+}
+
+#[test]
+fn a_blocker_marks_its_calls() {
+    let mut stage = Stage::new(8);
+    let ((owner, txn), _, _) = blocker(&mut stage, false, false);
+    let next = stage.server(5, "s");
+    stage.pass_ms(15);
+    stage.send_call(owner, None, txn, next);
+    assert_eq!(Marks::from(hears!(stage, next, Invoke).marks), Marks::BLOCKER);
+}
+
+#[test]
+fn a_stuck_blocker_yields_and_later_if_it_has_no_tries_to_spare() {
+    for (can_yield, ms) in [(true, 50), (false, 100)] {
+        let mut stage = Stage::new(8);
+        let (blocker, (waiter, _), lock) = blocker(&mut stage, can_yield, !can_yield);
+        stick(&mut stage, blocker);
+        assert_yields_between(&mut stage, blocker.0, ms - 1, ms + 15);
+        assert!(!stage.ended(lock.server));
+        assert_eq!(stage.next(waiter), None);
+    }
+}
+
+#[test]
+fn long_work_is_not_thrown_away_for_a_short_wait() {
+    let mut stage = Stage::new(8);
+    let (blocker, ..) = blocker(&mut stage, true, true);
+    stage.pass_ms(4000);
+    stick(&mut stage, blocker);
+    assert_yields_between(&mut stage, blocker.0, 990, 1020);
+}
+
+#[test]
+fn a_chain_without_tries_to_spare_loses_nobody() {
+    let mut stage = Stage::new(8);
+    let (blocker, ..) = blocker(&mut stage, false, false);
+    stick(&mut stage, blocker);
+    stage.pass_ms(5000);
+    assert_eq!(stage.next(blocker.0), None);
+}
+
+#[test]
+fn new_work_is_marked_while_a_blocker_without_tries_to_spare_cannot_be_cleared() {
+    for can_yield in [true, false] {
+        let mut stage = Stage::new(8);
+        let (stuck, ..) = blocker(&mut stage, can_yield, true);
+        let idler = begin(&mut stage, 2, false);
+        let mut lock = Lock::held_by(&mut stage, 5, idler);
+        for _ in 0..100 {
+            let ahead = begin(&mut stage, 3, false);
+            lock.block(&mut stage, idler.1, ahead);
+        }
+        lock.block(&mut stage, idler.1, stuck);
+        stage.pass_ms(200);
+        let ((owner, txn), server) = (begin(&mut stage, 0, false), stage.server(6, "s"));
+        stage.send_call(owner, None, txn, server);
+        let marks = Marks::from(hears!(stage, server, Invoke).marks);
+        assert_eq!(marks.contains(Marks::THRASHING), !can_yield);
+    }
+}
+
+#[test]
+fn a_convoy_loses_neither_its_waiters_nor_a_holder_whose_server_is_slow() {
+    let mut stage = Stage::new(8);
+    let ((owner, txn), _, mut lock) = blocker(&mut stage, true, true);
+    let (slow, waiter) = (stage.server(5, "s"), begin(&mut stage, 2, true));
+    lock.block(&mut stage, txn, waiter);
+    stage.send_call(owner, None, txn, slow);
+    stage.pass_ms(5000);
+    assert_eq!([stage.next(owner), stage.next(waiter.0)], [None, None]);
+    assert!(stage.counter(0, "clearances") < 15);
+}
+
+/// Only a clearance gets anywhere, so the cycle stands until the blocker has been stuck for long enough.
+#[test]
+fn a_stuck_blocker_in_a_cycle_ends_as_a_deadlock_however_long_the_queue() {
+    for between in [0, 10, 100] {
+        let mut stage = Stage::new(8);
+        stage.lose(|_, _, message| {
+            let is_search = |it: &_| matches!(it, Some(letter::Kind::Seek(seek)) if !seek.whole());
+            matches!(message, Message::Deadlock(it) if it.letters.iter().any(|it| is_search(&it.kind)))
+        });
+        let (blocker, idler) = (begin(&mut stage, 0, true), begin(&mut stage, 2, false));
+        let mut first = Lock::held_by(&mut stage, 4, blocker);
+        let mut second = Lock::held_by(&mut stage, 5, idler);
+        let other = begin(&mut stage, 1, false);
+        // The other member is deep in the blocker's queue, and waits for the blocker too.
+        for place in 0..=between {
+            let party = if place == between / 2 { other } else { begin(&mut stage, 3, false) };
+            second.block(&mut stage, idler.1, party);
+        }
+        second.block(&mut stage, idler.1, blocker);
+        first.block(&mut stage, blocker.1, other);
+        stage.pass_ms(1000);
+        assert_eq!(stage.next(blocker.0), None, "nobody has confirmed the cycle yet");
+
+        stage.heal();
+        let heard = (0..300).find_map(|_| {
+            [&first, &second].into_iter().for_each(|lock| lock.confirm(&mut stage));
+            stage.pass_ms(10);
+            [blocker, other].into_iter().find_map(|(owner, _)| stage.next(owner))
+        });
+        assert!(format!("{heard:?}").contains("reason: Deadlock"), "{between}: {heard:?}");
+    }
+}
+
+#[test]
+fn a_blocker_does_not_yield_while_a_host_that_is_up_owes_its_answer() {
+    let mut stage = Stage::new(8);
+    let (blocker, ..) = blocker(&mut stage, true, true);
+    stick(&mut stage, blocker);
+    stage.lose(|from, _, message| from == 2 && matches!(message, Message::Deadlock(_)));
+    stage.pass_ms(1000);
+    assert_eq!(stage.next(blocker.0), None);
+    stage.heal();
+    assert_yields_between(&mut stage, blocker.0, 0, 1000);
+}
+
+#[test]
+fn only_a_blocker_gives_up_on_a_short_stall() {
+    for is_in_the_way in [false, true] {
+        let mut stage = Stage::new(8);
+        let (owner, txn) = match is_in_the_way {
+            true => blocker(&mut stage, true, false).0,
+            false => begin(&mut stage, 0, true),
+        };
+        let [middle, leaf] = [5, 6].map(|host| stage.server(host, "s"));
+        stage.call(txn, &[owner, leaf]);
+        stage.lose(|_, to, _| to == 6);
+        stage.send_call(owner, None, txn, middle);
+        let call = hears!(stage, middle, Invoke).call;
+        stage.send_call(middle, Some(call), txn, leaf);
+        stage.pass_ms(200);
+        if is_in_the_way {
+            assert_eq!(stage.returned(owner), Err(Reason::Conflict));
+        } else {
+            stage.deliver_lost();
+            hears!(stage, leaf, Invoke);
+            assert_eq!(stage.next(owner), None);
+        }
+    }
+}
+
+#[test]
+fn a_blocker_that_has_voted_does_not_let_go_alone_when_its_root_falls_silent() {
+    let mut stage = Stage::new(8);
+    let ((owner, txn), _, lock) = blocker(&mut stage, true, true);
+    stage.commit(owner, txn);
+    stage.lose(|from, to, message| {
+        to == 4 && (from == 0 || !matches!(message, Message::Replica(_)))
+    });
+    stage.vote(lock.server, Vote::Volatile);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.pass_ms(5000);
+    assert!(stage.counter(4, "blockers_yielded") > 0);
+    while let Some(notice) = stage.next(lock.server) {
+        assert!(!matches!(notice, Notice::End(end) if end.txn == txn), "it has not heard");
+    }
+}

@@ -1,0 +1,285 @@
+//! Who may begin on host 0, and when: the limit, its queue, and the pauses of retries.
+
+use std::{cell::Cell, rc::Rc};
+
+use amalgam_core::Input;
+use amalgam_wire::{
+    Abort, Outcome, Reason, Vote,
+    local::{Begin, Cancel, Notice, Reply},
+    peer::Message,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+const CROWD: u64 = 100;
+
+fn crowd_in(stage: &mut Stage, owner: Process, timeout_ms: u32) {
+    (0..CROWD)
+        .for_each(|tag| stage.ask(owner, Begin { tag, timeout_ms, age: None, can_yield: None }));
+}
+
+/// The tags of those that have begun since the last look, and how many were refused.
+fn answers(stage: &mut Stage, owner: Process) -> (Vec<u64>, usize) {
+    let (mut begun, mut refused) = (Vec::new(), 0);
+    while let Some(notice) = stage.next(owner) {
+        match notice {
+            Notice::Begun(it) => begun.push(it.tag),
+            Notice::Finished(it) => {
+                assert_eq!(it.abort.unwrap().reason(), Reason::Overload);
+                refused += 1;
+            }
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    (begun, refused)
+}
+
+/// For some rounds, so many transactions at once each make 16 calls, whose time depends on how many began.
+fn work(
+    stage: &mut Stage,
+    [owner, server]: [Process; 2],
+    rounds: u32,
+    at_once: u32,
+    call_ms: fn(u64) -> u64,
+) {
+    for _ in 0..rounds {
+        let begin = Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None };
+        let mut txns = Vec::new();
+        (0..at_once).for_each(|_| stage.ask(owner, begin));
+        while let Some(Notice::Begun(begun)) = stage.next(owner) {
+            txns.push(begun.txn);
+        }
+        for &txn in &txns {
+            (0..16).for_each(|_| stage.send_call(owner, None, txn, server));
+        }
+        let calls: Vec<_> =
+            (0..16 * txns.len()).map(|_| hears!(stage, server, Invoke).call).collect();
+        stage.pass_ms(call_ms(txns.len() as u64));
+        calls.into_iter().for_each(|call| stage.reply(server, call));
+        // Those that had to wait begin as these end.
+        while let Some(txn) = txns.pop() {
+            stage.ask(owner, Cancel { txn });
+            while let Some(notice) = stage.next(owner) {
+                txns.extend(if let Notice::Begun(it) = notice { Some(it.txn) } else { None });
+            }
+        }
+        while stage.next(server).is_some() {}
+        stage.pass_ms(10);
+    }
+}
+
+/// Calls have taken 1 ms with few under way. Then they take this long, with so many.
+fn after_load(at_once: u32, call_ms: fn(u64) -> u64, is_hot: bool) -> (Stage, Process) {
+    let mut stage = Stage::new(4);
+    let [owner, server] = [stage.owner(0), stage.server(3, "s")];
+    work(&mut stage, [owner, server], 10, 1, |_| 1);
+    stage.contended.extend(is_hot.then_some(server));
+    work(&mut stage, [owner, server], 30, at_once, call_ms);
+    (stage, owner)
+}
+
+fn let_in((mut stage, owner): (Stage, Process)) -> u64 {
+    crowd_in(&mut stage, owner, 10_000);
+    answers(&mut stage, owner).0.len() as u64
+}
+
+#[test]
+fn a_crowd_waits_only_if_calls_are_slow_with_many_under_way_and_not_for_locks() {
+    assert!(let_in(after_load(40, |running| running, false)) < 40);
+    assert_eq!(let_in(after_load(40, |_| 2, false)), CROWD, "they are about as quick as ever");
+    assert_eq!(let_in(after_load(4, |_| 10, false)), CROWD, "holding back would cure nothing");
+    assert_eq!(let_in(after_load(40, |running| running, true)), CROWD, "they waited for a lock");
+}
+
+/// Host 0 has had to wait so long for each of its last turns.
+fn after_stalls(stalls_ms: &[u64]) -> (Stage, Process) {
+    let mut stage = Stage::new(4);
+    let owner = stage.owner(0);
+    stage.begin(owner);
+    stage.pass_ms(200);
+    stalls_ms.iter().for_each(|&ms| stage.starve_ms(0, ms));
+    (stage, owner)
+}
+
+#[test]
+fn one_stall_delays_nobody() {
+    assert_eq!(let_in(after_stalls(&[5, 5, 2000, 60, 5])), CROWD);
+}
+
+#[test]
+fn late_timers_make_a_crowd_wait_and_idle_transactions_do_not_keep_it_out() {
+    let (mut stage, owner) = after_stalls(&[25; 20]);
+    crowd_in(&mut stage, owner, 10_000);
+    assert_eq!(answers(&mut stage, owner), ((0..8).collect(), 0));
+    stage.pass_ms(2000);
+    let (begun, refused) = answers(&mut stage, owner);
+    assert_eq!((begun.len() as u64, refused), (CROWD - 8, 0));
+    assert!(begun.is_sorted(), "a backlog is served in order");
+}
+
+#[test]
+fn who_has_waited_for_half_of_its_time_is_refused() {
+    let (mut stage, owner) = after_stalls(&[25; 20]);
+    crowd_in(&mut stage, owner, 400);
+    stage.pass_ms(190);
+    let (early, refused) = answers(&mut stage, owner);
+    assert_eq!(refused, 0);
+    stage.pass_ms(100);
+    let (late, refused) = answers(&mut stage, owner);
+    assert!(refused > 0 && (early.len() + late.len() + refused) as u64 == CROWD);
+}
+
+#[test]
+fn the_newest_passes_a_backlog_and_yet_the_backlog_does_not_starve() {
+    let mut stage = Stage::with(4, |config| config.transactions_max = 1);
+    let (owner, newcomer) = (stage.owner(0), stage.owner(0));
+    let mut running = (newcomer, stage.begin(newcomer));
+    crowd_in(&mut stage, owner, 10_000);
+    stage.pass_ms(200);
+    let mut backlog = Vec::new();
+    for tag in 0..100 {
+        stage.ask(newcomer, Begin { tag, timeout_ms: 10_000, age: None, can_yield: None });
+        stage.ask(running.0, Cancel { txn: running.1 });
+        running = match stage.next(owner) {
+            Some(Notice::Begun(begun)) => {
+                backlog.push(begun.tag);
+                (owner, begun.txn)
+            }
+            _ => {
+                let begun = hears!(stage, newcomer, Begun);
+                assert_eq!(begun.tag, tag);
+                (newcomer, begun.txn)
+            }
+        };
+        stage.pass_ms(10);
+    }
+    assert!((15..=25).contains(&backlog.len()) && backlog.is_sorted(), "{backlog:?}");
+    assert_eq!(backlog[0], 0);
+}
+
+#[test]
+fn a_backlog_that_fills_the_queue_makes_way_for_a_newcomer() {
+    let mut stage = Stage::with(4, |config| config.transactions_max = 1);
+    let owner = stage.owner(0);
+    stage.begin(owner);
+    let begin = |tag| Begin { tag, timeout_ms: 10_000, age: None, can_yield: None };
+    (0..256).for_each(|tag| stage.ask(owner, begin(tag)));
+    stage.pass_ms(200);
+    stage.ask(owner, begin(256));
+    assert_eq!(hears!(stage, owner, Finished).tag, 0);
+    assert_eq!(stage.next(owner), None);
+}
+
+/// A crowd is aborted so, at this age, and asks again at once.
+fn retry_after(stage: &mut Stage, abort: Abort, age_ms: u64) -> Process {
+    let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+    crowd_in(stage, owner, 10_000);
+    let first: Vec<_> = (0..CROWD).map(|_| hears!(stage, owner, Begun)).collect();
+    stage.pass_ms(age_ms);
+    for begun in first {
+        stage.send_call(owner, None, begun.txn, server);
+        let call = hears!(stage, server, Invoke).call;
+        stage.ask(server, Reply { call, result: abort.clone().into(), ..Reply::default() });
+        assert!(!stage.ended(server));
+        stage.ask(owner, Cancel { txn: begun.txn });
+        let (tag, age) = (begun.tag, Some(begun.age));
+        stage.ask(owner, Begin { tag, timeout_ms: 10_000, age, can_yield: None });
+    }
+    owner
+}
+
+/// How many have begun after so much longer. None is refused.
+fn begun_within(stage: &mut Stage, owner: Process, ms: u64) -> u64 {
+    stage.pass_ms(ms);
+    let notices = std::iter::from_fn(|| stage.next(owner));
+    let is_begun = |notice: &Notice| match notice {
+        Notice::Finished(refusal) => panic!("{refusal:?}"),
+        other => matches!(other, Notice::Begun(_)),
+    };
+    notices.filter(is_begun).count() as u64
+}
+
+#[test]
+fn a_retry_pauses_for_up_to_its_age_and_a_second_at_most_and_holds_up_no_first_try() {
+    for (age_ms, longest_ms) in [(80, 81), (5000, 1000)] {
+        let mut stage = Stage::new(4);
+        let owner = retry_after(&mut stage, Abort::new(Reason::Conflict, ""), age_ms);
+        let fresh = stage.owner(0);
+        stage.begin(fresh);
+        let early = begun_within(&mut stage, owner, longest_ms / 2);
+        assert!((30..70).contains(&early), "{early} of {CROWD}");
+        assert_eq!(early + begun_within(&mut stage, owner, longest_ms / 2 + 1), CROWD);
+    }
+}
+
+#[test]
+fn a_retry_waits_for_a_lost_host_until_it_is_back_or_a_second_has_passed() {
+    for is_back in [false, true] {
+        let mut stage = Stage::new(8);
+        stage.lose(|_, to, _| to == 5);
+        stage.input(0, Input::LinkLost(5));
+        let owner = retry_after(&mut stage, Abort::lost(5, ""), 0);
+        assert_eq!(begun_within(&mut stage, owner, 400), 0);
+        if is_back {
+            stage.heal();
+        }
+        let early = begun_within(&mut stage, owner, 550);
+        assert_eq!(early, if is_back { CROWD } else { 0 });
+        assert_eq!(early + begun_within(&mut stage, owner, 51), CROWD);
+    }
+}
+
+/// All hosts have long had a turn only so often, while a call from host 0 waits at host 4.
+fn far_behind(turn_ms: u64) -> (Stage, Process, Process) {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(4, "s"));
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 100_000, age: None, can_yield: None });
+    let txn = hears!(stage, owner, Begun).txn;
+    stage.send_call(owner, None, txn, server);
+    hears!(stage, server, Invoke);
+    stage.crawl_ms(20_000, turn_ms);
+    (stage, owner, server)
+}
+
+#[test]
+fn hosts_that_are_far_behind_ask_little_about_each_other() {
+    let (mut stage, ..) = far_behind(200);
+    let sent = Rc::new(Cell::new(0));
+    let count = sent.clone();
+    stage.lose(move |_, _, _| {
+        count.set(count.get() + 1);
+        false
+    });
+    stage.crawl_ms(10_000, 200);
+    // Each of the two may ping once a second, and the callee may inquire as often.
+    assert!(sent.get() <= 2 * 3 * 10, "{} messages", sent.get());
+}
+
+#[test]
+fn a_host_that_is_far_behind_lets_few_begin_until_it_has_caught_up() {
+    let (mut stage, owner, _) = far_behind(200);
+    crowd_in(&mut stage, owner, 60_000);
+    stage.crawl_ms(4000, 200);
+    let (begun, _) = answers(&mut stage, owner);
+    assert!((2..=8).contains(&begun.len()), "{} began", begun.len());
+    stage.pass_ms(2000);
+    assert_eq!((begun.len() + answers(&mut stage, owner).0.len()) as u64, CROWD);
+}
+
+#[test]
+fn hosts_that_are_far_behind_still_get_over_a_lost_birth_host_in_five_seconds() {
+    for phase_ms in (0..1000).step_by(200) {
+        let (mut stage, owner, waiting) = far_behind(200);
+        stage.crawl_ms(phase_ms, 200);
+        let voter = stage.server(4, "voter");
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, voter]);
+        stage.commit(owner, txn);
+        stage.lose(|_, _, message| matches!(message, Message::Commit(_)));
+        stage.vote(voter, Vote::Recoverable);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        stage.crash(0);
+        stage.crawl_ms(5000, 200);
+        assert!(stage.ended(voter) && !stage.ended(waiting));
+    }
+}

@@ -1,0 +1,35 @@
+//! What the hosts know of a transaction's part in contention for locks.
+
+bitflags::bitflags! {
+    /// The `marks` of a call, a return or an invocation. A mark stays until the transaction ends.
+    /// None affects what may commit.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Marks: u32 {
+        /// Somebody has waited for one of its locks.
+        const BLOCKER = 1;
+        /// Its owner has tries to spare.
+        const CAN_YIELD = 2;
+        /// It is a retry that has been failing for long, and must not keep fresh work out.
+        const BACKLOG = 4;
+        /// Its birth host sees lock thrashing that its blockers cannot end by yielding.
+        const THRASHING = 8;
+        /// It is a retry.
+        const RETRY = 16;
+        /// One of the locks that it blocks keeps changing hands.
+        const BLOCKS_BUSY_LOCK = 32;
+        /// It has had to wait for a lock.
+        const WAITED = 64;
+    }
+}
+
+impl From<Option<u32>> for Marks {
+    fn from(field: Option<u32>) -> Self {
+        Self::from_bits_truncate(field.unwrap_or_default())
+    }
+}
+
+impl From<Marks> for Option<u32> {
+    fn from(marks: Marks) -> Self {
+        (!marks.is_empty()).then_some(marks.bits())
+    }
+}
