@@ -103,7 +103,9 @@ class Mirror:
     def edges(self) -> set[tuple[int, int]]:
         edges = set()
         for claims in self.queues.values():
-            queue = sorted(claims.values(), key=lambda claim: (claim.standing, claim.turn, claim.id))
+            queue = sorted(
+                claims.values(), key=lambda claim: (claim.standing, claim.turn, claim.id)
+            )
             for ahead, claim in itertools.combinations(queue, 2):
                 if ahead.txn != claim.txn and (ahead.exclusive or claim.exclusive):
                     assert claim.standing != deadlock.STANDING_HOLDING, "two hold in conflict"
@@ -175,7 +177,9 @@ async def test_blockers_are_served_first_and_then_the_oldest() -> None:
 async def test_whoever_has_tries_to_spare_joins_only_a_short_queue() -> None:
     link = cast(Link, Mirror())
     locks = Locks(link)
-    calls = [Call(link, TxnId(0, 1, n), n, 1, False, marks) for n, marks in enumerate([2] * 5 + [0])]
+    calls = [
+        Call(link, TxnId(0, 1, n), n, 1, False, marks) for n, marks in enumerate([2] * 5 + [0])
+    ]
     tasks = [asyncio.create_task(locks.acquire(call, b"key", exclusive=True)) for call in calls]
     await asyncio.sleep(0)
     assert [task.done() for task in tasks] == [True, False, False, False, True, False]

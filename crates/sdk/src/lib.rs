@@ -36,7 +36,7 @@ pub use bytes::Bytes;
 pub use self::{
     caller::Caller,
     error::{Error, Result},
-    owner::{DAEMON_WAIT_MAX, Host, Transaction},
+    owner::{DAEMON_WAIT_MAX, Host, RETRIES_QUEUED_MAX, Transaction},
     server::Door,
     token::{RECEIPT_HEADER, TOKEN_HEADER},
 };

@@ -16,8 +16,8 @@ use crate::Time;
 
 /// The limit changes once in an epoch. A transaction is young until the end of the next one.
 pub(super) const EPOCH: Duration = Duration::from_millis(50);
-/// Calls queue for processors if their median is this much above the usual.
-const DELAY_MAX: Duration = Duration::from_millis(4);
+/// Calls queue for processors if their median is this much above twice the usual.
+const DELAY_MAX: Duration = Duration::from_millis(1);
 /// In a quiet epoch a few calls say nothing, so they are kept until there are so many.
 const CALLS_MIN: usize = 16;
 const FEW: usize = 8;
@@ -86,7 +86,7 @@ impl Limit {
         let median = *self.calls.select_nth_unstable(middle).1;
         self.calls.clear();
         let usual = self.usual_call.filter(|&usual| self.peak > FEW && usual < median);
-        median > *self.usual_call.insert(usual.unwrap_or(median)) + DELAY_MAX
+        median > 2 * *self.usual_call.insert(usual.unwrap_or(median)) + DELAY_MAX
     }
 
     fn running(&self) -> usize {

@@ -3,8 +3,9 @@
 //! Every request to begin passes one queue, where it holds nothing and so delays nobody. It leaves
 //! when it is due, which for a retry is after a pause (see [`retries`]), and the [`limit`] has room.
 //!
-//! A short queue is served in order. Whoever has been due for long, or was refused before, is *backlog*,
-//! and gets only spare room, oldest first. While there is a backlog the newest of the others goes first.
+//! A short queue is served in order. Whoever has been due for long, or was refused before, or finds the
+//! budget for retries spent, is *backlog*, and gets only spare room and budget, oldest first.
+//! While there is a backlog the newest of the others goes first.
 //! So most owners see the usual latency, and all new ones do as soon as an overload ends. One of the
 //! backlog begins in each epoch in any case, so none starves.
 
@@ -74,7 +75,7 @@ impl Admission {
     /// there is none.
     pub fn bump(&mut self, cx: &mut Context, session: Option<SessionId>, abort: Abort) -> bool {
         let is_it = |(place, it): (&(Time, u64), &Applicant)| {
-            let is_backlog = it.pause.was_refused || cx.now.since(place.0) >= FRESH;
+            let is_backlog = it.pause.was_refused || is_backlog(cx.now, *place);
             (is_backlog && session.is_none_or(|only| only == it.session)).then_some(*place)
         };
         let oldest = self.queue.iter().find_map(is_it).and_then(|it| self.queue.remove(&it));
@@ -89,7 +90,7 @@ impl Admission {
     /// A transaction that was born here has ended.
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.limit.note_end(txn);
-        abort.inspect(|abort| self.retries.note_abort(now, age, abort));
+        self.retries.note_end(now, txn, age, abort);
     }
 
     pub fn handle_disconnected(&mut self, session: SessionId) {
@@ -101,19 +102,26 @@ impl Admission {
         while txns.roots() < cx.config.transactions_max
             && let Some(place) = self.next(cx.now)
         {
-            let mut applicant = self.queue.remove(&place)?;
+            let applicant = self.queue.remove(&place)?;
             let Applicant { session, begin, since, pause } = applicant;
-            if cx.now < applicant.pause_ends_by()
-                && pause.lost_host.is_some_and(|it| is_away(cx, it))
-            {
+            let is_doomed = pause.lost_host.is_some_and(|host| is_away(cx, host));
+            let is_backlog = is_backlog(cx.now, place);
+            // One that will fail at once costs little, and must not use up the budget of the others.
+            let must_pay = pause.needs_budget && !is_doomed;
+            if is_doomed && cx.now < applicant.pause_ends_by() {
                 let due = self.retries.again(cx.now).min(applicant.pause_ends_by());
                 self.enqueue(due, applicant);
-            } else if pause.was_refused {
-                applicant.pause = Pause::default();
+            } else if must_pay
+                && !is_backlog
+                && (pause.was_refused || !self.retries.can_afford(false))
+            {
                 self.enqueue(Time(cx.now.0.saturating_sub(FRESH.as_micros() as u64)), applicant);
             } else if let Some(txn) = txns.begin(cx, session, begin, since) {
-                self.is_backlogs_turn &= cx.now.since(place.0) < FRESH;
+                self.is_backlogs_turn &= !is_backlog;
                 self.limit.note_begin(txn);
+                if must_pay {
+                    self.retries.pay_for(txn);
+                }
                 return Some((txn, begin));
             }
         }
@@ -157,11 +165,12 @@ impl Admission {
     fn next(&self, now: Time) -> Option<(Time, u64)> {
         let mut due = self.queue.range(..=(now, u64::MAX)).map(|(&place, _)| place);
         let oldest = due.next().filter(|_| self.limit.has_room(1.0))?;
-        let is_fresh = |(due, _): &(Time, u64)| now.since(*due) < FRESH;
+        let is_fresh = |&place: &(Time, u64)| !is_backlog(now, place);
         if is_fresh(&oldest) || self.is_backlogs_turn {
             return Some(oldest);
         }
-        due.next_back().filter(is_fresh).or(self.limit.has_room(BACKLOG_SHARE).then_some(oldest))
+        let is_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
+        due.next_back().filter(is_fresh).or(is_spare.then_some(oldest))
     }
 }
 
@@ -184,6 +193,11 @@ impl Applicant {
         let (tag, outcome) = (self.begin.tag, Outcome::Aborted.into());
         cx.notify(self.session, Finished { tag, outcome, abort: Some(abort) });
     }
+}
+
+/// In the first moment after a clock's zero, there is no earlier time to put the backlog at.
+fn is_backlog(now: Time, (due, _): (Time, u64)) -> bool {
+    now.since(due) >= FRESH || due == Time(0)
 }
 
 fn is_away(cx: &mut Context, host: HostId) -> bool {

@@ -1,19 +1,27 @@
 //! When a retry may begin. Its pause is random, so that those who failed together part ways, and it
 //! counts from the abort, so that an owner's own pause is not added to it.
+//!
+//! A try that fails has used processors and locks almost like one that commits, so a crowd of retries
+//! could keep each other failing for ever. They therefore have a *budget*, which commits pay into.
 
 use std::time::Duration;
 
-use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason};
+use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason, TxnId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Time;
 
-/// A pause lasts for up to the transaction's age, and so grows with each try, but only to this.
+/// A pause lasts for up to so many times the transaction's age, and so grows with each try.
+const AGES: u32 = 3;
 pub(super) const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// However young the transaction is, it takes so long for a queue to move, and for a failure to pass.
-const QUEUE_TIME: Duration = Duration::from_millis(10);
+const QUEUE_TIME: Duration = Duration::from_millis(30);
 const TROUBLE_TIME: Duration = Duration::from_millis(250);
+/// A retry costs one, which it gets back if it commits. Every commit earns this much.
+const EARNED_BY_COMMIT: f64 = 0.25;
+/// The backlog leaves half of it to fresh retries.
+const BUDGET_MAX: f64 = 16.0;
 /// Nobody says when an owner gives up, so the older half is forgotten whenever there are so many.
 const REMEMBERED_MAX: usize = 1 << 16;
 
@@ -24,42 +32,70 @@ pub(super) struct Pause {
     pub lost_host: Option<HostId>,
     /// There has been no room for it so far, so this one joins the backlog.
     pub was_refused: bool,
+    pub needs_budget: bool,
 }
 
 pub(super) struct Retries {
     random: SmallRng,
     /// By age, which is how a retry is known. The newer half comes first.
     pauses: [FxHashMap<u64, Pause>; 2],
+    budget: f64,
+    /// The retries under way that it has paid for.
+    paid: FxHashSet<TxnId>,
 }
 
 impl Retries {
     pub fn new(seed: u64) -> Self {
-        Self { random: SmallRng::seed_from_u64(seed), pauses: Default::default() }
+        let (pauses, paid) = Default::default();
+        Self { random: SmallRng::seed_from_u64(seed), pauses, budget: BUDGET_MAX, paid }
     }
 
-    pub fn note_abort(&mut self, now: Time, age: u64, abort: &Abort) {
+    pub fn can_afford(&self, is_backlog: bool) -> bool {
+        self.budget >= if is_backlog { BUDGET_MAX / 2.0 } else { 1.0 }
+    }
+
+    pub fn pay_for(&mut self, txn: TxnId) {
+        self.budget = (self.budget - 1.0).max(0.0);
+        self.paid.insert(txn);
+    }
+
+    pub fn note_end(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
+        let paid = f64::from(self.paid.remove(&txn));
+        match abort {
+            Some(abort) if abort.reason() != Reason::Requested => self.note_abort(now, age, abort),
+            _ => self.budget = BUDGET_MAX.min(self.budget + paid + EARNED_BY_COMMIT),
+        }
+    }
+
+    fn note_abort(&mut self, now: Time, age: u64, abort: &Abort) {
         let least = match abort.reason() {
             Reason::Failure => TROUBLE_TIME,
             Reason::Conflict | Reason::Overload => QUEUE_TIME,
             // What stopped a victim or a late one is over, and the others are not tried again.
             Reason::Deadlock | Reason::Timeout | Reason::Requested | Reason::Vetoed => return,
         };
-        let longest = now.since(Time(age)).clamp(least, PAUSE_MAX);
+        let longest = (AGES * now.since(Time(age))).clamp(least, PAUSE_MAX);
         let until = now + self.random.random_range(Duration::ZERO..=longest);
         if 2 * self.pauses[0].len() >= REMEMBERED_MAX {
             self.pauses[1] = std::mem::take(&mut self.pauses[0]);
         }
-        let was_refused = abort.reason() == Reason::Overload && longest == PAUSE_MAX;
-        self.pauses[0].insert(age, Pause { until, lost_host: abort.lost_host, was_refused });
+        let was_refused = abort.reason() == Reason::Overload && now.since(Time(age)) >= PAUSE_MAX;
+        self.pauses[0].insert(
+            age,
+            Pause { until, lost_host: abort.lost_host, was_refused, needs_budget: true },
+        );
     }
 
     /// The pause of a try that asks to begin on host `here`.
     pub fn take(&mut self, now: Time, here: HostId, age: Option<u64>) -> Pause {
         match age {
             None => Pause::default(),
-            Some(NEVER_BEGUN) => {
-                Pause { until: self.again(now), lost_host: Some(here), was_refused: true }
-            }
+            Some(NEVER_BEGUN) => Pause {
+                until: self.again(now),
+                lost_host: Some(here),
+                was_refused: true,
+                needs_budget: true,
+            },
             Some(age) => self.pauses.iter_mut().find_map(|it| it.remove(&age)).unwrap_or_default(),
         }
     }

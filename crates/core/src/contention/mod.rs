@@ -39,7 +39,7 @@ const AGE_SHARE: f64 = 0.25;
 /// An older retry has had its chances, and lock tables prefer fresh work to it.
 const BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// For so long after such a blocker could not be cleared, new transactions are marked.
-const THRASHING_TIME: Duration = Duration::from_secs(1);
+const THRASHING_TIME: Duration = Duration::from_secs(2);
 /// A clearance that takes longer is dropped, since a cycle could have formed and stood meanwhile.
 const CLEARANCE_TIME_MAX: Duration = Duration::from_millis(100);
 
@@ -64,7 +64,7 @@ struct Blocker {
 enum Verdict {
     Stays,
     Yields(Abort),
-    /// It is stuck in a cycle, or behind too many to rule one out.
+    /// It is stuck in a cycle, or one cannot be ruled out in time.
     Entangled,
 }
 
@@ -205,7 +205,7 @@ impl Blocker {
         };
         let verdict = match detector.clearance(txn) {
             None => Verdict::Entangled,
-            Some(_) if cx.now.since(began) >= CLEARANCE_TIME_MAX => Verdict::Stays,
+            Some(_) if cx.now.since(began) >= CLEARANCE_TIME_MAX => Verdict::Entangled,
             Some(found) => {
                 let unanswered = found.unanswered();
                 if silent_among(cx, &unanswered, self.still_since).len() < unanswered.len() {

@@ -188,20 +188,28 @@ fn retry_after(stage: &mut Stage, abort: Abort, age_ms: u64) -> Process {
     owner
 }
 
-/// How many have begun after so much longer. None is refused.
+/// How many begin in this time, if each is over at once. None is refused.
 fn begun_within(stage: &mut Stage, owner: Process, ms: u64) -> u64 {
-    stage.pass_ms(ms);
-    let notices = std::iter::from_fn(|| stage.next(owner));
-    let is_begun = |notice: &Notice| match notice {
-        Notice::Finished(refusal) => panic!("{refusal:?}"),
-        other => matches!(other, Notice::Begun(_)),
-    };
-    notices.filter(is_begun).count() as u64
+    let mut begun = 0;
+    for _ in 0..ms {
+        stage.pass_ms(1);
+        while let Some(notice) = stage.next(owner) {
+            match notice {
+                Notice::Begun(it) => {
+                    begun += 1;
+                    stage.ask(owner, Cancel { txn: it.txn });
+                }
+                Notice::Finished(refusal) => panic!("{refusal:?}"),
+                _ => {}
+            }
+        }
+    }
+    begun
 }
 
 #[test]
-fn a_retry_pauses_for_up_to_its_age_and_a_second_at_most_and_holds_up_no_first_try() {
-    for (age_ms, longest_ms) in [(80, 81), (5000, 1000)] {
+fn a_retry_pauses_for_up_to_thrice_its_age_and_a_second_at_most_and_holds_up_no_first_try() {
+    for (age_ms, longest_ms) in [(80, 241), (5000, 1000)] {
         let mut stage = Stage::new(4);
         let owner = retry_after(&mut stage, Abort::new(Reason::Conflict, ""), age_ms);
         let fresh = stage.owner(0);

@@ -11,11 +11,11 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, NEVER_BEGUN, Outcome, TxnId,
+    Abort, HostId, NEVER_BEGUN, Outcome, Reason, TxnId,
     local::{AskOutcome, AskStatus, Notice, Status, Welcome},
 };
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, Semaphore},
     time::{Instant, sleep, timeout},
 };
 
@@ -32,6 +32,9 @@ use crate::{
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a retry waits for a daemon that is away.
 pub const DAEMON_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A connection has at most so many retries in its daemon's queue, which is half of what that takes
+/// from one. More would be refused, come back at once, and keep fresh work out.
+pub const RETRIES_QUEUED_MAX: usize = 1536;
 const REDIAL_PAUSE: Duration = Duration::from_millis(10);
 
 /// This machine's host, as an owner sees it. Clones share one connection, which carries any number
@@ -54,6 +57,7 @@ struct Connection {
     link: Mutex<Link>,
     /// Of the retries that wait for the daemon, only one dials.
     dialling: Mutex<()>,
+    retry_places: Semaphore,
 }
 
 impl Host {
@@ -67,6 +71,7 @@ impl Host {
                 welcome,
                 link: Mutex::new(link),
                 dialling: Mutex::new(()),
+                retry_places: Semaphore::new(RETRIES_QUEUED_MAX),
             }),
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
@@ -164,6 +169,8 @@ impl Host {
         let Some(age) = age else { return self.begin_now(None).await };
         let since = Instant::now();
         self.await_daemon().await;
+        let place = timeout(self.timeout / 2, self.connection.retry_places.acquire()).await;
+        let _place = place.map_err(|_| Abort::new(Reason::Overload, "too many wait to begin"))?;
         let waited = Duration::from_millis(since.elapsed().as_millis() as u64);
         let host = self.with_timeout(self.timeout.saturating_sub(waited));
         let mut txn = host.begin_now(Some(age)).await?;

@@ -3,11 +3,11 @@
 use std::{
     cell::RefCell,
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BinaryHeap, VecDeque},
     rc::Rc,
 };
 
-use amalgam::DAEMON_WAIT_MAX;
+use amalgam::{DAEMON_WAIT_MAX, RETRIES_QUEUED_MAX};
 use amalgam_core::Time;
 use amalgam_lab::trace::{End, Transaction};
 use amalgam_wire::{
@@ -92,6 +92,9 @@ pub struct Owner {
     plan: Rc<Plan>,
     place: Rc<RefCell<Birthplace>>,
     tries: BTreeMap<u32, Try>,
+    /// As in the SDK, only so many retries ask to begin at once.
+    retries: VecDeque<usize>,
+    retries_asking: usize,
     last_try: u32,
     alarm: Option<Time>,
 }
@@ -104,14 +107,25 @@ struct Try {
 
 impl Owner {
     pub fn new(plan: Rc<Plan>, place: Rc<RefCell<Birthplace>>) -> Self {
-        Self { plan, place, tries: BTreeMap::new(), last_try: 0, alarm: None }
+        let (tries, retries) = Default::default();
+        Self { plan, place, tries, retries, retries_asking: 0, last_try: 0, alarm: None }
     }
 
     fn begin_due(&mut self, cx: &mut Context) {
         let mut place = self.place.borrow_mut();
-        while let Some((_, index)) = place.pop_due(cx.now) {
+        loop {
+            let due = place.pop_due(cx.now).map(|(_, index)| index);
+            if let Some(index) = due.filter(|&it| place.entries[it].age.is_some()) {
+                self.retries.push_back(index);
+                continue;
+            }
+            let has_place = self.retries_asking < RETRIES_QUEUED_MAX;
+            let Some(index) = due.or_else(|| self.retries.pop_front_if(|_| has_place)) else {
+                break;
+            };
             let Entry { retries, timeout_ms, age, ref story, .. } = place.entries[index];
             let can_yield = Some(Transaction::can_yield(retries, story.aborts.len() as u32));
+            self.retries_asking += usize::from(age.is_some());
             self.last_try += 1;
             self.tries.insert(self.last_try, Try { index, walk: None, is_committing: false });
             cx.send(Begin { tag: Walk::tag(self.last_try, 0), timeout_ms, age, can_yield });
@@ -138,6 +152,8 @@ impl Owner {
 
     fn end(&mut self, tag: u64, ending: Result<Ending, Reason>, cx: &mut Context) {
         let Some(it) = self.tries.remove(&Walk::number_in(tag)) else { return };
+        let was_asking = it.walk.is_none() && self.place.borrow().entries[it.index].age.is_some();
+        self.retries_asking -= usize::from(was_asking);
         if let Some(walk) = it.walk.filter(|_| !it.is_committing) {
             cx.send(Cancel { txn: walk.txn });
         }
@@ -173,7 +189,7 @@ impl Actor for Owner {
                 let number = Walk::number_in(begun.tag);
                 let it = self.tries.get_mut(&number).expect("it asked to begin");
                 let entry = &mut self.place.borrow_mut().entries[it.index];
-                entry.age = Some(begun.age);
+                self.retries_asking -= usize::from(entry.age.replace(begun.age).is_some());
                 let walk = it.walk.insert(Walk::new(number, begun.txn, None));
                 walk.start(&self.plan, entry.steps, cx);
             }
@@ -200,6 +216,10 @@ impl Actor for Owner {
 
     fn disconnected(&mut self, cx: &mut Context) {
         self.alarm = None;
+        for index in self.retries.drain(..) {
+            self.place.borrow_mut().abort(cx.now, index, Reason::Failure);
+        }
+        self.retries_asking = 0;
         for it in std::mem::take(&mut self.tries).into_values() {
             match it.is_committing {
                 true => self.place.borrow_mut().end(cx.now, it.index, Ending::Unknown),
