@@ -22,10 +22,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     Abort, HostId, Marks, Reason, TxnId,
-    deadlock::{Report, Standing, change::Kind},
+    deadlock::{Change, Report, Standing, change::Kind},
     local::Begin,
     peer::Blocking,
 };
+use rustc_hash::FxHashSet;
 
 pub(crate) use self::marks::MarkTable;
 use crate::{SessionId, Time, context::Context, deadlock::Detector, peers::Health, txn::Table};
@@ -97,12 +98,19 @@ impl Contention {
         report: &Report,
     ) {
         let Some(server) = cx.servers.of(session) else { return };
-        for change in &report.changes {
-            let Some(Kind::Put(claim)) = &change.kind else { continue };
+        // A holder blocks nobody if the wait that follows is its own, or the queue then closes.
+        let (mut waiting, mut closed) = (FxHashSet::default(), FxHashSet::<&u64>::default());
+        for Change { queue, kind } in report.changes.iter().rev() {
+            closed.extend(matches!(kind, Some(Kind::Close(_))).then_some(queue));
+            let Some(Kind::Put(claim)) = kind else { continue };
             let marks = match claim.standing() {
+                Standing::Upgrading | Standing::Queued => {
+                    waiting.insert((queue, claim.txn));
+                    Marks::WAITED
+                }
+                _ if closed.contains(queue) || waiting.contains(&(queue, claim.txn)) => continue,
                 Standing::Holding if claim.is_busy() => Marks::BLOCKER | Marks::BLOCKS_BUSY_LOCK,
                 Standing::Holding => Marks::BLOCKER,
-                Standing::Upgrading | Standing::Queued => Marks::WAITED,
             };
             if !cx.marks.get(claim.txn).contains(marks) && txns.has_joined(claim.txn, server) {
                 self.mark(cx, claim.txn, marks);

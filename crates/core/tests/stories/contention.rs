@@ -106,6 +106,27 @@ fn a_blocker_marks_its_calls() {
 }
 
 #[test]
+fn a_reader_that_waits_to_upgrade_is_no_blocker() {
+    let mut stage = Stage::new(8);
+    let ((owner, txn), other) = (begin(&mut stage, 0, true), begin(&mut stage, 1, false));
+    let Lock { server, .. } = Lock::held_by(&mut stage, 4, other);
+    stage.send_call(owner, None, txn, server);
+    let claims = [
+        (1, txn, Standing::Holding),
+        (2, other.1, Standing::Holding),
+        (3, txn, Standing::Upgrading),
+    ];
+    let put = |(id, txn, standing): (u64, TxnId, Standing)| {
+        Claim { id, txn, exclusive: id == 3, standing: standing.into(), ..Claim::default() }.into()
+    };
+    let kinds = [Open::default().into()].into_iter().chain(claims.map(put));
+    let changes = kinds.map(|kind| Change { queue: 1, kind: Some(kind) }).collect();
+    stage.ask(server, ToDetector { kind: Some(Report { table: 0, changes }.into()) });
+    stage.pass_ms(1000);
+    assert_eq!(stage.next(owner), None);
+}
+
+#[test]
 fn a_stuck_blocker_yields_and_later_if_it_has_no_tries_to_spare() {
     for (can_yield, ms) in [(true, 50), (false, 100)] {
         let mut stage = Stage::new(8);

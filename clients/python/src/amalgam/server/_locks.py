@@ -15,6 +15,7 @@ from ._call import Call
 #: A shorter wait costs no message.
 _REPORT_AFTER_S = 0.002
 _KEY_BYTES_MAX = 256
+_CHANGES_MAX = 4096
 #: A blocker counts as this much older than it is. So it goes first, and nobody is passed for ever.
 _HEAD_START_US = 10_000_000
 #: Whoever has tries to spare does not queue behind so many.
@@ -75,6 +76,7 @@ class Locks:
         self._locks: dict[bytes, _Lock] = {}
         self._claims: dict[int, _Claim] = {}
         self._by_txn: dict[TxnId, dict[_Lock, list[_Claim]]] = {}
+        self._changes: list[deadlock.Change] = []
 
     async def acquire(self, call: Call, key: bytes, *, exclusive: bool) -> None:
         """Waits for a lock, which the call's transaction then has until it ends."""
@@ -204,5 +206,13 @@ class Locks:
 
     def _report(self, lock: _Lock, **kind: Any) -> None:
         if lock.queue is not None:
-            report = deadlock.Report(table=0, changes=[deadlock.Change(queue=lock.queue, **kind)])
+            if not self._changes:
+                asyncio.get_running_loop().call_soon(self._send_changes)
+            self._changes.append(deadlock.Change(queue=lock.queue, **kind))
+
+    def _send_changes(self) -> None:
+        """Together, so that the daemon sees whom a holder really blocks."""
+        changes, self._changes = self._changes, []
+        for start in range(0, len(changes), _CHANGES_MAX):
+            report = deadlock.Report(table=0, changes=changes[start : start + _CHANGES_MAX])
             self._link.send(deadlock.ToDetector(report=report))
