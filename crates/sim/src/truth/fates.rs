@@ -144,20 +144,17 @@ impl Truth {
         self.witness(txn, false, Witness::Owner);
         self.judge_victim(&abort.cycle);
         let attempt = &self.attempts[&txn];
-        let may_have_missed = |missed: &dyn Fn(HostId) -> bool| {
+        let may_have_missed_a_host =
             self.healthy_since.is_none_or(|since| attempt.begun_at < since)
-                || self.outcast.is_some_and(|it| missed(it) && (it == txn.birth || needs(it)))
-        };
+                || self.outcast.is_some_and(|host| host == txn.birth || needs(host));
         let honest = match abort.reason() {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && !attempt.commit_asked,
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
             Reason::Conflict => {
                 let (has_waited, has_blocked) = self.waits.has_waited_and_blocked(txn);
-                let was_stuck = match abort.lost_host {
-                    Some(silent) => may_have_missed(&|host| host == silent),
-                    None => has_waited,
-                };
+                let was_stuck =
+                    if abort.lost_host.is_some() { may_have_missed_a_host } else { has_waited };
                 let is_in_cycle = attempt.was_doomed_in_cycle || self.is_in_standing_cycle(txn);
                 has_blocked
                     && was_stuck
@@ -165,7 +162,7 @@ impl Truth {
                     && self.may_have_passed(attempt.begun_at, STUCK_MIN)
             }
             Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
-            Reason::Failure => may_have_missed(&|_| true),
+            Reason::Failure => may_have_missed_a_host,
             Reason::Timeout => {
                 self.may_have_passed(attempt.begun_at, attempt.timeout)
                     || attempt
