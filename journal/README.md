@@ -122,6 +122,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [All features together](all-together.md) | What were the four unexplained seeds? | Two bugs in the system, and two in the simulator |
 | [Real faults](fault-injection.md) | How are cuts and power losses made without root? | With a socket option, and a journal of unsynced writes |
 | [The driver](driver.md) | How do we measure without getting in the way? | All owners live in one recorder, which no fault touches |
+| [Real machines](real-machines.md) | How do we measure on many machines, and see their jam on one? | In turn with the bare pattern; and with a delay line and stolen slices |
 | [The checker](history-checker.md) | How are 18 million attempts checked in a minute? | Each write says what it replaced, so the order need not be searched for |
 | [The audit](audit.md) | What does a check by outsiders add? | Two faults that our own judges had missed, and a second opinion on every test that was changed |
 | [The audit's runs](audit-runs.md) | What did each run show? | All of them, the failures too |

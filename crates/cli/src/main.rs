@@ -73,7 +73,7 @@ enum Command {
     /// Run a trace on a new local cluster, with its faults, and record the history
     Replay(replay::Args),
     /// Measure the standard mix on a new local cluster, and check every answer
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
     /// Measure only the packets and forces that the standard mix needs: what the machines allow
     Bare(bare::Args),
     /// Run the same traffic on Amalgam and on PostgreSQL with two-phase commit, and print ratios
@@ -135,7 +135,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Reload(args) => admin::reload(args),
         Command::Retire(args) => admin::retire(args),
         Command::Replay(args) => replay::run(args),
-        Command::Bench(args) => bench::run(args),
+        Command::Bench(args) => bench::run(*args),
         Command::Bare(args) => bare::run(args),
         Command::Compare(args) => compare::run(args),
         Command::Chaos(args) => chaos::run(args),

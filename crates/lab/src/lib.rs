@@ -2,7 +2,8 @@
 //!
 //! 1. A [`trace`] says what to send and when. It comes from a file, or from a [`workload`] and a
 //!    [`chaos`] schedule.
-//! 2. [`replay`] runs it on a local [`cluster`] whose services hold [`cells`], and applies its [`faults`].
+//! 2. [`replay`] runs it on a local [`cluster`] whose services hold [`cells`], and applies its [`faults`]
+//!    and the [`conditions`] of real machines.
 //! 3. What was sent and heard is a [`history`], which [`check`] judges and [`report`] measures.
 //!
 //! [`bench`](mod@bench) and [`takeover`] are two uses of that. For comparison, [`peer`] runs the
@@ -15,6 +16,7 @@ pub mod cells;
 pub mod chaos;
 pub mod check;
 pub mod cluster;
+pub mod conditions;
 pub mod cpu;
 pub mod faults;
 pub mod history;

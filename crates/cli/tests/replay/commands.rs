@@ -67,6 +67,40 @@ fn bench_reports_on_the_trace_that_it_can_also_write() {
     assert!(fs::read_to_string(directory.path().join("page.html")).unwrap().contains("<svg"));
 }
 
+const SMALL_BENCH: &str =
+    "bench --json --hosts 4 --services 3 --rate 50 --seconds 3 --hottest-rate 1";
+
+fn latency_us(printed: &str, percentile: &str) -> u64 {
+    serde_json::from_str::<Value>(printed).unwrap()["latency"][percentile].as_u64().unwrap()
+}
+
+#[test]
+fn a_slow_network_delays_the_calls_and_the_commit() {
+    let unshare = |args: &[&str]| Command::new("unshare").arg("-r").args(args).output().unwrap();
+    if !unshare(&["-n", "ip", "tuntap", "add", "mode", "tun"]).status.success() {
+        return eprintln!("skipped: this machine allows no namespace with a TUN device");
+    }
+    let bench = [env!("CARGO_BIN_EXE_amalgam")].into_iter().chain(SMALL_BENCH.split(' '));
+    let printed = succeeded(unshare(&bench.chain(["--round-trip-ms", "40"]).collect::<Vec<_>>()));
+    assert!(latency_us(&printed, "p50_us") >= 80_000, "{printed}");
+}
+
+#[test]
+fn hosts_that_lose_slices_are_slow_and_have_no_fault() {
+    let directory = tempfile::tempdir().unwrap();
+    let args = format!("{SMALL_BENCH} --steal 0-3:80/200 --history h");
+    let printed = succeeded(amalgam(directory.path(), &args).output().unwrap());
+    assert!(latency_us(&printed, "p50_us") >= 50_000, "{printed}");
+    assert!(History::load(&[directory.path().join("h")]).unwrap().faults.is_empty());
+}
+
+#[test]
+fn every_shape_of_traffic_keeps_the_promises() {
+    let directory = tempfile::tempdir().unwrap();
+    let args = format!("{SMALL_BENCH} --serial --depth 4 --hot-keys-move 1 --bursts 3:200ms/1s");
+    succeeded(amalgam(directory.path(), &args).output().unwrap());
+}
+
 #[test]
 fn a_short_chaos_keeps_every_promise() {
     let directory = tempfile::tempdir().unwrap();

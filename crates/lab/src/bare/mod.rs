@@ -23,7 +23,10 @@ use disk::Disk;
 use host::{Host, Plan};
 use nix::sys::socket::{setsockopt, sockopt};
 
-use crate::workload::Workload;
+use crate::{
+    conditions::{SlowNetwork, Spread},
+    workload::Workload,
+};
 
 /// With the birth host they are a majority of four replicas.
 const GUARDIANS: usize = 2;
@@ -39,6 +42,9 @@ pub struct Options {
     /// A directory on the disk to measure
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     pub data: PathBuf,
+    /// Delay all packets, as for `bench`
+    #[arg(long, value_name = "P50[,P99]", conflicts_with = "machines")]
+    pub round_trip_ms: Option<Spread>,
     /// Names or IP addresses of machines that all run this, with as many hosts each
     #[arg(long, value_delimiter = ',', requires = "start_at")]
     pub machines: Vec<String>,
@@ -65,6 +71,7 @@ pub struct Played {
 /// Plays this machine's share of `workload`.
 pub fn play(workload: &Workload, options: &Options) -> Result<Vec<Played>> {
     let hosts = usize::from(workload.hosts);
+    let _network = options.round_trip_ms.map(SlowNetwork::enter).transpose()?;
     let (sockets, addresses) = bind(hosts, options)?;
     // Guardians are on the next machines, if there are any.
     let stride = if options.machines.len() > GUARDIANS { sockets.len() } else { 1 };

@@ -14,7 +14,14 @@ fn every_transaction_of_the_mix_is_played_to_its_end() {
     let workload = Workload::new(4, 3, 200.0, 0.5, 1);
     let directory = tempfile::tempdir().unwrap();
     let data = directory.path().to_owned();
-    let options = Options { data, machines: Vec::new(), machine: 0, port: 0, start_at: None };
+    let options = Options {
+        data,
+        round_trip_ms: None,
+        machines: Vec::new(),
+        machine: 0,
+        port: 0,
+        start_at: None,
+    };
     let played = play(&workload, &options).unwrap();
     assert_eq!(played.len(), workload.transactions().count());
     assert!(played.iter().all(|it| it.latency_us != NEVER));

@@ -48,6 +48,7 @@ pub use stage::new_directory_in;
 use tokio::runtime::{self, Runtime};
 
 use crate::{
+    conditions::{Slices, SlowNetwork},
     history::{Attempt, FaultKind, Header},
     trace::{FaultLine, Trace, Transaction},
 };
@@ -89,6 +90,10 @@ pub fn replay(
 ) -> Result<Summary> {
     let shared = options.share.as_ref().is_some_and(|it| it.0.len() < trace.header.hosts.into());
     ensure!(!shared || options.start_at.is_some(), "a share of the hosts needs --start-at");
+    for &host in options.steal.iter().flat_map(Slices::hosts) {
+        ensure!(host < trace.header.hosts.into(), "there is no host {host} to steal from");
+    }
+    let _network = options.round_trip_ms.map(SlowNetwork::enter).transpose()?;
     let mut stage = Stage::start(&trace.header, &trace.faults, options)?;
     if options.note_groups {
         trace.header.replica_groups = Some(stage.replica_groups.clone());
@@ -180,6 +185,9 @@ impl Driver<'_> {
             drop(report);
             let saboteur = scope.spawn(|| saboteur::sabotage(run, stage, options, &trace.faults));
             let meter = scope.spawn(|| measure(run, stage, options, &trace.faults));
+            for (slices, cluster) in options.steal.iter().zip(stage.cluster.iter().cycle()) {
+                scope.spawn(|| slices.take_from(cluster, || run.load_ended.get().is_none()));
+            }
             scope.spawn(|| watch(run, stage, &loads_ended));
             run.or_stop(self.record(run, attempts, &mut recorder, sink));
             (saboteur.join().unwrap_or_default(), meter.join().unwrap_or_default())

@@ -2,7 +2,10 @@
 
 use std::{path::PathBuf, str::FromStr};
 
-use crate::trace::parse_hosts;
+use crate::{
+    conditions::{Slices, Spread},
+    trace::parse_hosts,
+};
 
 /// The default is a new cluster on this machine alone, with default settings.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -22,6 +25,16 @@ pub struct Options {
     /// Threads for the owners [default: by the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
+
+    /// Delay all packets, so that a round trip has about this median and p99, such as 2,10. It needs
+    /// root or `unshare -r`
+    #[arg(long, value_name = "P50[,P99]", conflicts_with = "cluster", help_heading = REAL)]
+    pub round_trip_ms: Option<Spread>,
+    /// These hosts together keep losing so much of their time, in slices with this median and p99
+    /// in ms, such as 0-3:30/3,50. Give it once for each slow machine
+    #[arg(long, value_name = "HOSTS:PERCENT/P50[,P99]", help_heading = REAL)]
+    #[arg(conflicts_with_all = ["hosts_only", "owners_only", "attach"])]
+    pub steal: Vec<Slices>,
 
     /// Use the fresh cluster that `amalgam init` made in this directory
     #[arg(long, value_name = "DIR", help_heading = SEVERAL)]
@@ -62,6 +75,7 @@ pub struct Options {
     pub progress: bool,
 }
 
+const REAL: &str = "As on real machines";
 const SEVERAL: &str = "Several machines";
 
 /// Some of a cluster's hosts, in order.

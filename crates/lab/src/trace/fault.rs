@@ -84,7 +84,8 @@ fn split_optional(text: &str, separator: char) -> (&str, Option<&str>) {
     text.split_once(separator).map_or((text, None), |(first, second)| (first, Some(second)))
 }
 
-fn parse_us(text: &str) -> Result<u64, String> {
+/// Reads a time such as `2.5s`, `40ms` or `100us`.
+pub fn parse_us(text: &str) -> Result<u64, String> {
     [("us", 1.0), ("ms", 1e3), ("s", 1e6)]
         .iter()
         .find_map(|(unit, us)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * us))

@@ -9,7 +9,7 @@ mod stream;
 
 use std::io::{self, BufRead, Write};
 
-pub use fault::{FaultLine, parse_hosts};
+pub use fault::{FaultLine, parse_hosts, parse_us};
 pub use file::{Event, Reader, TraceError};
 use serde::{Deserialize, Serialize};
 pub use step::{Op, Step, ops};

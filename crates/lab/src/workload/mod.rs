@@ -3,6 +3,7 @@
 //! Each host has a random stream of its own for the transactions born there, so a machine makes its
 //! share of a large run without making the rest, and the shares add up to the very same trace.
 
+mod bursts;
 mod convoys;
 mod keys;
 mod shape;
@@ -12,6 +13,7 @@ use std::{
     collections::{BinaryHeap, VecDeque},
 };
 
+pub use bursts::Bursts;
 pub(crate) use convoys::Part;
 use keys::Keys;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -49,6 +51,18 @@ pub struct Workload {
     /// Take locks one at a time and in one order, so that no deadlock can form
     #[arg(long)]
     pub ordered: bool,
+    /// Make the calls one after another, in no agreed order
+    #[arg(long)]
+    pub serial: bool,
+    /// Nest all calls, in chains of so many; with 8 a transaction is one chain
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    pub depth: Option<u8>,
+    /// Every so many seconds other keys become hot, the hottest on the next host
+    #[arg(long, value_name = "SECONDS", value_parser = positive)]
+    pub hot_keys_move: Option<f64>,
+    /// FACTOR:FOR/EVERY, such as 3:200ms/2s: each period ends with a burst at so many times the rate
+    #[arg(long)]
+    pub bursts: Option<Bursts>,
     /// The payload that each update stores
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1 << 26))]
     pub payload_bytes: u32,
@@ -85,6 +99,10 @@ impl Workload {
             ramp: 0,
             hottest_rate: 50.0,
             ordered: false,
+            serial: false,
+            depth: None,
+            hot_keys_move: None,
+            bursts: None,
             payload_bytes: 0,
             retries: 16,
             waits: 0,
@@ -114,6 +132,7 @@ impl Workload {
             rng: SmallRng::seed_from_u64(self.seed.rotate_left(32) ^ u64::from(host)),
             gap_us_mean: 1e6 / (self.rate * keys.share_of(host)),
             ramp_us: f64::from(self.ramp) * 1e6,
+            bursts: self.bursts,
             at_us: 0.0,
             born: 0,
         };
@@ -155,15 +174,20 @@ struct Birthplace {
     rng: SmallRng,
     gap_us_mean: f64,
     ramp_us: f64,
+    bursts: Option<Bursts>,
     at_us: f64,
     born: u64,
 }
 
 impl Birthplace {
+    /// Draws arrivals at the highest rate, and drops some wherever the rate is lower.
     fn advance(&mut self) -> u64 {
+        let gap_us_mean = self.gap_us_mean / self.bursts.map_or(1.0, Bursts::factor);
         loop {
-            self.at_us -= self.gap_us_mean * (1.0 - self.rng.random::<f64>()).ln();
-            if self.at_us >= self.ramp_us || self.rng.random_bool(self.at_us / self.ramp_us) {
+            self.at_us -= gap_us_mean * (1.0 - self.rng.random::<f64>()).ln();
+            let ramp = if self.at_us < self.ramp_us { self.at_us / self.ramp_us } else { 1.0 };
+            let kept = ramp * self.bursts.map_or(1.0, |it| it.share_of_peak(self.at_us as u64));
+            if kept >= 1.0 || self.rng.random_bool(kept) {
                 return self.at_us as u64;
             }
         }
@@ -183,7 +207,7 @@ impl Iterator for Transactions {
         }
         let place = &mut self.birthplaces[index];
         let id = place.born * u64::from(self.workload.hosts) + u64::from(place.host);
-        let steps = shape::draw(&self.workload, &self.keys, place.host, &mut place.rng);
+        let steps = shape::draw(&self.workload, &self.keys, place.host, at_us, &mut place.rng);
         place.born += 1;
         *earliest = Reverse((place.advance(), index));
         let retries = self.workload.retries;

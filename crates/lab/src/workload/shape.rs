@@ -22,20 +22,35 @@ const SIZES: [(usize, [usize; 4]); 6] = [
     (8, [2, 3, 4, 5]),
 ];
 
-pub fn draw(workload: &Workload, keys: &Keys, birth: u16, rng: &mut SmallRng) -> Vec<Step> {
-    let mut ops = draw_ops(workload, keys, birth, rng);
+pub fn draw(
+    workload: &Workload,
+    keys: &Keys,
+    birth: u16,
+    at_us: u64,
+    rng: &mut SmallRng,
+) -> Vec<Step> {
+    let moves = workload.hot_keys_move.map_or(0, |seconds| (at_us as f64 / 1e6 / seconds) as u64);
+    let mut ops = draw_ops(workload, keys, birth, moves, rng);
     match workload.ordered {
         true => ops.sort_by_key(|op| (op.host, op.service)),
         false => ops.shuffle(rng),
     }
-    if ops.len() > 1 && rng.random_bool(NESTED_SHARE) {
+    if let Some(depth) = workload.depth {
+        ops = ops.chunks(depth.into()).map(chain).collect();
+    } else if ops.len() > 1 && rng.random_bool(NESTED_SHARE) {
         let caller = rng.random_range(0..ops.len() - 1);
         let callee = ops.remove(caller + 1);
         ops[caller].then.push(Step::Op(callee));
     }
     let calls = ops.into_iter().map(Step::Op).collect();
     // Calls that run at once take their locks in no order, whatever order they are sent in.
-    if workload.ordered { calls } else { in_stages(calls, rng) }
+    if workload.ordered || workload.serial { calls } else { in_stages(calls, rng) }
+}
+
+/// The first of some operations, whose service makes the second, and so on.
+fn chain(ops: &[Op]) -> Op {
+    let then = if ops.len() > 1 { vec![Step::Op(chain(&ops[1..]))] } else { Vec::new() };
+    Op { then, ..ops[0].clone() }
 }
 
 /// The host of each server that a transaction touches. A small cluster gives what it has.
@@ -80,12 +95,26 @@ pub fn draw_cells(
     cells
 }
 
-fn draw_ops(workload: &Workload, keys: &Keys, birth: u16, rng: &mut SmallRng) -> Vec<Op> {
-    let cells = draw_cells(workload, keys, birth, rng);
+/// With each move of the hot keys, every host takes the place of the one before it, with new keys.
+fn draw_ops(
+    workload: &Workload,
+    keys: &Keys,
+    birth: u16,
+    moves: u64,
+    rng: &mut SmallRng,
+) -> Vec<Op> {
+    let hosts = u64::from(workload.hosts);
+    let shifted = |host: u16, by: u64| ((u64::from(host) + by) % hosts) as u16;
+    let cells = draw_cells(workload, keys, shifted(birth, hosts - moves % hosts), rng);
     let op = |(host, service, rank)| {
+        let key = if moves == 0 {
+            format_compact!("k{rank}")
+        } else {
+            format_compact!("k{rank}.{moves}")
+        };
         let delta = rng.random_bool(UPDATE_SHARE).then(|| rng.random_range(-9..=9));
         let bytes = if delta.is_some() { workload.payload_bytes } else { 0 };
-        Op { host, service, key: format_compact!("k{rank}"), delta, bytes, then: Vec::new() }
+        Op { host: shifted(host, moves), service, key, delta, bytes, then: Vec::new() }
     };
     cells.into_iter().map(op).collect()
 }

@@ -89,6 +89,58 @@ fn ordered_locks_are_taken_one_at_a_time_in_one_order() {
 }
 
 #[test]
+fn serial_calls_come_one_at_a_time_in_any_order() {
+    let workload = Workload { serial: true, ..Workload::new(8, 6, 500.0, 1.0, 4) };
+    let all: Vec<_> = workload.transactions().map(|it| it.steps).collect();
+    assert!(all.iter().flatten().all(|step| matches!(step, Step::Op(_))));
+    assert!(!all.iter().all(|steps| ops(steps).map(|op| op.host).is_sorted()));
+}
+
+#[test]
+fn deep_trees_are_chains_of_their_depth() {
+    for depth in [1, 3, 8] {
+        let workload = Workload { depth: Some(depth), ..Workload::new(8, 6, 500.0, 1.0, 4) };
+        for Transaction { steps, .. } in workload.transactions() {
+            let longest = ops(&steps).map(|op| 1 + ops(&op.then).count()).max().unwrap();
+            assert_eq!(longest, ops(&steps).count().min(depth.into()));
+            assert!(ops(&steps).all(|op| op.then.len() <= 1));
+        }
+    }
+}
+
+#[test]
+fn a_burst_ends_each_period() {
+    let bursts = Some("3:250ms/1s".parse().unwrap());
+    let mut counts = [0.0; 4];
+    for transaction in (Workload { bursts, ..Workload::new(8, 6, 4000.0, 4.0, 1) }).transactions() {
+        counts[transaction.at_us as usize / 250_000 % 4] += 1.0;
+    }
+    for (count, expected) in counts.into_iter().zip([4000.0, 4000.0, 4000.0, 12_000.0]) {
+        assert_near(count, expected, 0.05);
+    }
+    assert!(["3", "0.5:1s/2s", "3:2s/2s", "3:1/2"].iter().all(|it| it.parse::<Bursts>().is_err()));
+}
+
+#[test]
+fn the_hottest_key_moves_from_host_to_host_and_keeps_its_rate() {
+    let standard = Workload::new(8, 6, 2000.0, 15.0, 2);
+    let workload = Workload { hot_keys_move: Some(5.0), hottest_rate: 200.0, ..standard };
+    let mut periods = vec![HashMap::<_, u32>::new(); 3];
+    for Transaction { at_us, from, steps, .. } in workload.transactions() {
+        assert!(ops(&steps).any(|op| op.host == from));
+        for op in ops(&steps).filter(|op| op.delta.is_some()) {
+            *periods[at_us as usize / 5_000_000].entry((op.host, op.key.clone())).or_default() += 1;
+        }
+    }
+    for (period, updates) in periods.iter().enumerate() {
+        let (hottest, &count) = updates.iter().max_by_key(|&(_, count)| count).unwrap();
+        assert_eq!(usize::from(hottest.0), period);
+        assert_eq!(periods.iter().filter(|it| it.contains_key(hottest)).count(), 1);
+        assert_near(f64::from(count) / 5.0, 200.0, 0.25);
+    }
+}
+
+#[test]
 fn even_the_smallest_clusters_get_a_valid_trace() {
     for (hosts, services) in [(1, 1), (1, 4), (2, 1), (9, 1)] {
         let faults = ["pause@700ms:0", "kill@200ms+1s:0"].map(|text| text.parse().unwrap()).into();
