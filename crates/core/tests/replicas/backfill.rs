@@ -93,9 +93,9 @@ fn a_replica_that_takes_a_later_ledger_keeps_the_records_that_it_was_counted_for
     // Hosts 0, 1 and 2 store these, and host 1 never hears that they are committed.
     world.force(10);
     world.weather.cuts.clear();
-    world.cut_off(1);
+    world.kill(world.runs[1]);
     world.outrun_laggards();
-    world.weather.cuts.clear();
+    world.start(1);
     world.pass(ms(1000));
     assert_eq!(world.count("snapshots_installed"), 2);
 
