@@ -53,13 +53,13 @@ The simulator found one bug in the first version (seed 173). An apprentice held,
 what is committed.
 
 ## Measured
-From the start of the guardian's daemon to the decision, with eight real hosts on one machine. One run each, of a development build, at a load of about 60 on 32 cores:
-`AMALGAM_MEGABYTES=1024 cargo test --test daemon large_state -- --ignored --nocapture`.
+From the start of the guardian's daemon to the decision, with eight real hosts on one busy machine. One run each, of a development build:
+`AMALGAM_MEGABYTES=4096 cargo test --test daemon large_state -- --ignored --nocapture`.
 
-| 1 GB of state | before | after |
-| --- | --- | --- |
-| the guardian missed all of it | 12 s for half as much | 0.28 s |
-| its disk is empty | 22 s | 0.35 s |
+| the guardian | before | after, 1 GB | after, 4 GB |
+| --- | --- | --- | --- |
+| missed all of it | 12 s with 512 MB | 0.28 s | 0.29 s |
+| has an empty disk | 22 s with 1 GB | 0.35 s | 0.38 s |
 
-**Not measured:** 4 GB, for lack of disk space. **Not solved:** a daemon reads its whole log before it listens, so a guardian that restarts with
-gigabytes on its own disk is away for that long. The same command measures that too.
+**Not solved:** a daemon reads its whole log before it listens, so a guardian that restarts with gigabytes on its own disk is away for that long.
+The same command measures that last, but our disk ran short before it got there.

@@ -82,7 +82,7 @@ fn a_guardian_with_much_to_copy_helps_to_decide_first() {
 }
 
 #[test]
-#[ignore = "a measurement, which needs about six times AMALGAM_MEGABYTES of disk"]
+#[ignore = "a measurement, which needs over eight times AMALGAM_MEGABYTES of disk"]
 fn the_time_to_decide_with_a_large_state() {
     let size = std::env::var("AMALGAM_MEGABYTES").map_or(4096, |it| it.parse().unwrap());
     println!("it missed all: {:?}", time_to_decide(Fault::Kill, [0, size], None));
