@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Config, Placement};
+use amalgam_core::{Config, Placement, Site, State, copysets};
 
 use crate::{
     actors::Service,
@@ -147,9 +147,24 @@ fn unsettle(dice: &mut Dice, config: &mut Config, weather: &mut Weather) {
     config.placement = Placement::of(sites);
 }
 
+/// Hosts in these failure domains, as `amalgam init` places them.
+pub fn in_copysets(domains: impl Iterator<Item = u32>, replicas: u32) -> Placement {
+    let site = |domain| Site { guardians: Vec::new(), domain, edge: false, state: State::Active };
+    let sites = Vec::from_iter(domains.map(site));
+    let planned = copysets::plan(&sites, replicas as usize).expect("there are enough domains");
+    let sites = sites.into_iter().zip(planned).map(|(site, guardians)| Site { guardians, ..site });
+    Placement::of(sites.collect())
+}
+
 fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
-    let replicas = dice.pick(&[1, 3, 3, 4, 4, 4, 4, 4, 4, 4]);
-    let mut config = Config::new(0, Placement::ring(hosts, replicas));
+    // A cluster of five that draws six has groups of five.
+    let replicas = dice.pick(&[1, 3, 3, 4, 4, 4, 4, 4, 4, 4, 6, 6, 6]).min(hosts);
+    // In a ring the groups overlap in many ways, as they do after changes to a fleet.
+    let placement = match dice.chance(300) {
+        true => in_copysets(0..hosts, replicas),
+        false => Placement::ring(hosts, replicas),
+    };
+    let mut config = Config::new(0, placement);
     config.segment_bytes = dice.pick(&[2 << 10, 2 << 10, 4 << 10, 4 << 10, 8 << 10, 64 << 10]);
     if hosts < 8 && dice.chance(5) {
         config.segment_bytes = BULKY_SEGMENT_BYTES;

@@ -14,6 +14,11 @@ use crate::{
 const DECISION_TIME_MAX: Duration = ms(5000);
 pub const LOOK_INTERVAL: Duration = ms(100);
 
+/// How many sound replicas of a group it takes to meet every majority.
+pub fn gate_quorum(replicas: usize) -> usize {
+    replicas.div_ceil(2)
+}
+
 impl World {
     /// Runs until nobody has anything left to do or to hold.
     pub fn expect_rest(&mut self, within: Duration) {
@@ -125,23 +130,24 @@ impl World {
     /// Whether `host` is in touch with a majority of a group, and they with each other.
     fn reaches_majority(&self, host: HostId, ward: HostId) -> bool {
         let group = self.members(ward);
-        // In a group of three, the gate needs the word of both others.
+        // With an odd number of replicas, the gate needs the word of more than a majority.
         let is_sound = |host| self.machine_of(host).soundness == Soundness::Sound;
         let may_vote = |&replica: &HostId| {
             let daemon = self.machine_of(replica).daemon.as_ref();
-            group.len() != 3
-                || group.iter().all(|&other| self.are_in_touch(replica, other) && is_sound(other))
+            let heard = group.iter().filter(|&&it| self.are_in_touch(replica, it) && is_sound(it));
+            group.len() == 1
+                || group.len().is_multiple_of(2)
+                || heard.count() > gate_quorum(group.len())
                 || daemon.is_some_and(|daemon| daemon.host.replicas().has_passed_gates())
         };
         let near = group.iter().copied().filter(|&replica| self.are_in_touch(host, replica));
         let near = near.filter(may_vote).filter(|&it| !self.awaits_rebuilding(it, ward));
         let near: Vec<_> = near.collect();
-        let is_clique_without = |left_out: Option<HostId>| {
-            let rest = || near.iter().copied().filter(move |&replica| Some(replica) != left_out);
-            rest().count() > group.len() / 2
-                && rest().all(|one| rest().all(|other| self.are_in_touch(one, other)))
-        };
-        is_clique_without(None) || near.iter().any(|&replica| is_clique_without(Some(replica)))
+        (0..1_u32 << near.len()).any(|subset| {
+            let some = || (0..).zip(&near).filter(move |(bit, _)| subset >> bit & 1 == 1);
+            some().count() > group.len() / 2
+                && some().all(|(_, &one)| some().all(|(_, &other)| self.are_in_touch(one, other)))
+        })
     }
 
     /// Whether a replica has lost its disk, and can hear neither all the others nor enough that have
@@ -160,7 +166,7 @@ impl World {
         standing(replica) == Some(Standing::Rebuilding)
             && self.machine_of(replica).soundness != Soundness::Sound
             && others().any(|other| !self.are_in_touch(replica, other))
-            && others().filter(vouches).count() < group.len().div_ceil(2)
+            && others().filter(vouches).count() < gate_quorum(group.len())
     }
 
     fn are_in_touch(&self, one: HostId, other: HostId) -> bool {

@@ -1,20 +1,97 @@
-//! The standard mix, with round trips so long that its hottest keys are at their limit.
+//! Questions of latency and cost, answered in simulated time.
 
 use std::time::Duration;
 
-use amalgam_lab::workload::Workload;
-use amalgam_sim::load::{Conditions, Ending, play};
+use amalgam_lab::{
+    trace::{Trace, Transaction},
+    workload::Workload,
+};
+use amalgam_sim::load::{Conditions, Ending, Story, play};
 
+/// The standard mix, with round trips so long that its hottest keys are at their limit.
 #[test]
 fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
     let trace = Workload { waits: 1000, ..Workload::new(12, 3, 1200.0, 6.0, 1) }.trace().collect();
     let ms = Duration::from_millis;
-    let conditions =
-        Conditions { round_trip: ms(3), tail: ms(20), fsync: ms(1), cpu: ms(0), drain: ms(15_000) };
+    let conditions = Conditions {
+        replicas: 4,
+        round_trip: ms(3),
+        tail: ms(20),
+        fsync: ms(1),
+        cpu: ms(0),
+        drain: ms(15_000),
+    };
     let (stories, _) = play(&trace, conditions, 1);
     let refused = stories.iter().filter(|story| !story.aborts.is_empty()).count();
     assert!(refused > 100, "the keys are not at their limit");
     for (transaction, story) in trace.transactions.iter().zip(stories) {
         assert!(matches!(story.end, Some((_, Ending::Done))), "{}: {story:?}", transaction.id);
+    }
+}
+
+/// The commit times in microseconds, sorted, and the packets of one commit. Host 0 commits a
+/// transaction of its own every 4 ms, while its guardians are paused from and for these times.
+fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (Vec<u64>, f64) {
+    const COMMITS: u64 = 5000;
+    let transaction = |id: u64| {
+        let step = format!(r#"{{"op":"add","host":0,"service":0,"key":"{id}","delta":1}}"#);
+        (id * 4000, format!(r#"{{"id":{id},"at_us":{},"from":0,"steps":[{step}]}}"#, id * 4000))
+    };
+    let pause = |(host, at_ms, for_ms): (u16, u64, u64)| {
+        let (at, lasts) = (at_ms * 1000, for_ms * 1000);
+        (at, format!(r#"{{"fault":"pause","at_us":{at},"hosts":[{host}],"for_us":{lasts}}}"#))
+    };
+    let mut lines =
+        Vec::from_iter((0..COMMITS).map(transaction).chain(pauses.into_iter().map(pause)));
+    lines.sort();
+    let services = r#"[{"name":"stock","state":"recoverable"}]"#;
+    let header =
+        format!(r#"{{"trace":1,"name":"forces","hosts":{replicas},"services":{services}}}"#);
+    let text = lines.into_iter().fold(header, |text, (_, line)| text + "\n" + &line);
+    let trace = Trace::read(text.as_bytes()).unwrap();
+
+    let ms = Duration::from_millis;
+    let conditions = Conditions {
+        replicas,
+        round_trip: ms(1),
+        tail: ms(0),
+        fsync: ms(1),
+        cpu: ms(0),
+        drain: ms(1000),
+    };
+    let (stories, counters) = play(&trace, conditions, 1);
+    let time = |(transaction, story): (&Transaction, Story)| match story.end {
+        Some((at_us, Ending::Done)) => at_us - transaction.at_us,
+        _ => panic!("{}: {story:?}", transaction.id),
+    };
+    let mut times = Vec::from_iter(trace.transactions.iter().zip(stories).map(time));
+    times.sort_unstable();
+    (times, counters["sim_packets"] as f64 / COMMITS as f64)
+}
+
+#[test]
+fn a_force_on_six_replicas_costs_two_packets_more_than_on_four() {
+    let [four, six] = [4, 6].map(|replicas| forces(replicas, []).1);
+    println!("packets: {four:.2} and {six:.2}");
+    assert!(four < 4.3 && six < four + 2.3);
+}
+
+#[test]
+fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() {
+    for (replicas, slow) in [(4, 1..=1), (4, 2..=2), (4, 3..=3), (6, 1..=2), (6, 4..=5)] {
+        for (period_ms, for_ms) in [(2003, 500), (61, 20), (13, 4)] {
+            let pauses = slow.clone().flat_map(|host| {
+                let starts = (500 + 7 * u64::from(host)..20_000).step_by(period_ms);
+                starts.map(move |at_ms| (host, at_ms, for_ms))
+            });
+            let (times, packets) = forces(replicas, pauses);
+            let delayed = times.iter().filter(|&&time| time > times[times.len() / 2] + 600).count();
+            let (p99, slowest) = (times[times.len() * 99 / 100], times[times.len() - 1]);
+            println!(
+                "{replicas} replicas, {slow:?} pause for {for_ms} ms in {period_ms}: {delayed} commits \
+                 delayed, p99 {p99} us, at most {slowest} us, {packets:.2} packets"
+            );
+            assert!(delayed <= 4 * slow.len() && slowest < 3 * times[times.len() / 2]);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{fs::File, io::BufReader, path::PathBuf, process::ExitCode, time::Duration};
 
+use amalgam_daemon::setup::REPLICAS_DEFAULT;
 use amalgam_lab::{
     history::FaultKind,
     trace::{Trace, Transaction, ops},
@@ -19,6 +20,9 @@ pub struct Args {
     trace: Option<PathBuf>,
     #[command(flatten)]
     workload: Workload,
+    /// How many replicas each log has
+    #[arg(long, default_value_t = REPLICAS_DEFAULT, value_parser = clap::value_parser!(u32).range(1..))]
+    replicas: u32,
     /// Between two hosts, without the tail
     #[arg(long, default_value_t = 1.5)]
     round_trip_ms: f64,
@@ -57,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
     let conditions = Conditions {
+        replicas: args.replicas,
         round_trip: ms(args.round_trip_ms)?,
         tail: ms(args.tail_ms)?,
         fsync: ms(args.fsync_ms)?,

@@ -9,6 +9,7 @@ use super::{Action, Kind};
 use crate::{
     actors::Role,
     dice::ms,
+    progress::gate_quorum,
     truth::require,
     world::{Event, MachineId, Soundness, World, trace},
 };
@@ -168,12 +169,12 @@ impl World {
     }
 
     /// A newcomer that lost its copy looks well until it hears of its seat, so another disk may be
-    /// spoilt before it is rebuilt. Those are two at once, and the gate needs two that are left.
+    /// spoilt before it is rebuilt. Those are two at once, and the gate needs enough that are left.
     fn count_losses(&mut self, roster: &Roster, spoilt: &BTreeSet<HostId>) {
         let (lost, others): (Vec<HostId>, Vec<_>) =
             roster.members.iter().partition(|host| spoilt.contains(host));
         let left = others.iter().filter(|&&host| !self.is_removed(host)).count();
-        if lost.len() > 1 && left < 2 {
+        if lost.len() > 1 && left < gate_quorum(roster.members.len()) {
             self.count("sim_moves_with_two_lost_disks", 1);
             self.nemesis.fleet.crippled.insert(roster.group, roster.epoch);
         }
@@ -238,7 +239,10 @@ impl World {
             self.wipe(self.current[host as usize]);
         }
         let mut stalled: Vec<_> = self.hosts().collect();
-        stalled.retain(|&ward| lost.iter().all(|host| self.members(ward).contains(host)));
+        stalled.retain(|&ward| {
+            let members = self.members(ward);
+            members.iter().filter(|host| !lost.contains(host)).count() < gate_quorum(members.len())
+        });
         for _ in 0..10 {
             self.run_until(self.now() + ms(200));
             stalled.retain(|&ward| {
@@ -305,7 +309,7 @@ impl World {
         self.agenda.after(ms(SPREAD_MS), Event::Fault(Action::Employ(host)));
     }
 
-    /// It is like a death for good, which only a sound group of four bears, and only one.
+    /// It is like a death for good, which only a sound group of four or more bears, and only one.
     fn remove_host(&mut self, host: HostId, until: Time) {
         let is_sound =
             |host| self.machine_of(host).soundness == Soundness::Sound && self.has_opened(host);

@@ -9,7 +9,7 @@ mod server;
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use amalgam::store::Durability;
-use amalgam_core::{Config, Input, Placement, Time};
+use amalgam_core::{Config, Input, Time};
 use amalgam_lab::{
     history::{Fault, FaultKind},
     trace::Trace,
@@ -24,7 +24,7 @@ use self::{
 use crate::{
     actors::{Actor, Role, Starter},
     dice::{Dice, ms, us},
-    mix::{Mix, Speeds, Weather, Workload},
+    mix::{Mix, Speeds, Weather, Workload, in_copysets},
     world::{Counters, Cut, Manner, World},
 };
 
@@ -34,6 +34,8 @@ const START: Time = Time(3_000_000);
 /// The machines that a trace is played on.
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
+    /// Of each log.
+    pub replicas: u32,
     /// Between two hosts, without the tail.
     pub round_trip: Duration,
     /// One round trip in a hundred takes this much longer, one in ten a tenth of it, and so on.
@@ -114,11 +116,11 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
     (stories, counters)
 }
 
-/// Guardians are far apart, so that neighbouring hosts can stand for one machine.
-fn mix(hosts: u32, Conditions { round_trip, tail, fsync, cpu, .. }: Conditions) -> Mix {
-    let stride = ((hosts - 1) / 4).max(1);
-    let guardians = |host| (1..hosts.min(4)).map(|step| (host + step * stride) % hosts).collect();
-    let mut config = Config::new(0, Placement::new((0..hosts).map(guardians).collect()));
+/// Neighbouring hosts can stand for one machine, since they share a failure domain.
+fn mix(hosts: u32, Conditions { replicas, round_trip, tail, fsync, cpu, .. }: Conditions) -> Mix {
+    let replicas = replicas.min(hosts);
+    let domain = |host| host / (hosts / replicas);
+    let mut config = Config::new(0, in_copysets((0..hosts).map(domain), replicas));
     config.segment_bytes = 1 << 20;
     let (latency, jitter) = (round_trip * 2 / 5, round_trip / 10);
     let speeds = Speeds { latency, jitter, tail, socket: us(40), fsync, turn: us(40), cpu };

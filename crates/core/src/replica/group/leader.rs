@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{Appended, InCharge, Poll, Polled};
+use amalgam_wire::replica::{Append, Appended, Body, InCharge, Poll, Polled};
 
 use super::{
     Group, RETRY, backoff,
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Time,
-    replica::{LINGER, Seat, Turn},
+    replica::{LINGER, Seat, Turn, WARD},
 };
 
 /// After this many retries in vain, 200 ms, a follower gets nothing but retries.
@@ -29,7 +29,7 @@ pub struct Leader {
     /// By seat; the leader's own is unused.
     followers: Vec<Follower>,
     pub answers: Answers,
-    pub thrift: Thrift,
+    thrift: Thrift,
     pub moving: Option<Move>,
 }
 
@@ -59,7 +59,7 @@ impl Leader {
             round: 0,
             followers: vec![Follower::default(); seats],
             answers: Answers::default(),
-            thrift: Thrift::default(),
+            thrift: Thrift::new(seats),
             moving: None,
         }
     }
@@ -73,7 +73,7 @@ impl Leader {
         self.followers
             .iter()
             .filter_map(|follower| follower.retry_at.or(follower.update_at))
-            .chain(self.thrift.wake_at())
+            .chain(self.thrift.hedge_at())
             .chain(self.moving.as_ref().map(Move::wake_at))
             .min()
     }
@@ -104,17 +104,20 @@ impl Group {
         rounds().filter(is_confirmed).max().unwrap_or(0)
     }
 
-    pub(super) fn asked(&self) -> Progress {
+    fn asked(&self) -> Progress {
         let round = self.leader.as_ref().map_or(0, |leader| leader.round);
         Progress { index: self.node.last().index, round }
     }
 
-    pub(super) fn reached_by(&self, seat: Seat) -> Progress {
-        let round = self.leader.as_ref().map_or(0, |leader| leader.followers[seat].round);
+    fn reached_by(&self, seat: Seat) -> Progress {
+        let round = match &self.leader {
+            Some(leader) if seat != self.seat => leader.followers[seat].round,
+            _ => self.asked().round,
+        };
         Progress { index: self.node.matched(seat), round }
     }
 
-    pub(super) fn reached_by_majority(&self) -> Progress {
+    fn reached_by_majority(&self) -> Progress {
         Progress { index: self.node.committed(), round: self.confirmed_round() }
     }
 
@@ -135,7 +138,8 @@ impl Group {
 
     pub(super) fn tick_leader(&mut self, turn: &mut Turn) {
         for seat in self.others() {
-            if self.reached_by(seat).covers(self.asked_of(seat)) {
+            let asked = self.leader.as_ref().and_then(|leader| leader.thrift.asked_of(seat));
+            if self.reached_by(seat).covers(asked.unwrap_or(self.asked())) {
                 self.update_if_due(seat, turn);
             } else {
                 self.retry_if_due(seat, turn);
@@ -264,5 +268,51 @@ impl Group {
                 self.send(seat, InCharge {}, turn);
             }
         }
+    }
+}
+
+/// What a leader sends to its followers passes through its [`Thrift`].
+impl Group {
+    pub(super) fn send_thriftily(&mut self, to: Seat, body: Body, turn: &mut Turn) {
+        let asked = self.asked();
+        let Some(thrift) = self.thrift() else { return self.send(to, body, turn) };
+        thrift.submit(to, body, asked, turn.disk.limits.chunk_bytes);
+        self.drain_thrift(turn);
+    }
+
+    /// False if nothing was held back from this guardian.
+    pub(super) fn send_gathered(&mut self, to: Seat, turn: &mut Turn) -> bool {
+        let asked = self.asked();
+        let has_sent = self.thrift().is_some_and(|thrift| thrift.send_batch(to, asked));
+        self.drain_thrift(turn);
+        has_sent
+    }
+
+    pub(super) fn tick_thrift(&mut self, turn: &mut Turn) {
+        let asked = self.asked();
+        for seat in 0..self.seats() {
+            let reached = self.reached_by(seat);
+            let Some(thrift) = self.thrift() else { return };
+            thrift.observe_replica(turn.now, seat, asked, reached);
+        }
+        let reached = self.reached_by_majority();
+        if self.thrift().is_some_and(|thrift| thrift.observe_majority(turn.now, asked, reached)) {
+            turn.out.count("hedges");
+        }
+        self.drain_thrift(turn);
+    }
+
+    fn drain_thrift(&mut self, turn: &mut Turn) {
+        while let Some((to, mut body)) = self.thrift().and_then(Thrift::poll_message) {
+            if let Body::Append(Append { commit, .. }) = &mut body {
+                *commit = self.node.committed();
+            }
+            self.send(to, body, turn);
+        }
+    }
+
+    /// A guardian that leads has one entry to commit, and needs everybody for it.
+    fn thrift(&mut self) -> Option<&mut Thrift> {
+        self.leader.as_mut().filter(|_| self.seat == WARD).map(|leader| &mut leader.thrift)
     }
 }

@@ -1,57 +1,51 @@
-//! A majority is enough, so a ward lets its slowest guardian *rest*: what is meant for that one
-//! gathers, and then costs one packet and one fsync instead of many.
+//! Thrifty replication (Moraru and others, 2013): the leader sends promptly only to as many followers
+//! as it needs for a majority.
 //!
-//! If an answer is late, the rest ends at once, and all guardians race. The loser rests next. To the
-//! protocol this is only a slow link, so nothing here bears on safety.
+//! The other guardians *rest*. Their entries are batched, and a batch costs one packet and one fsync.
+//! Those who rest are the slowest, by a moving average of each replica's answer times, and the choice
+//! is made again after every force. A resting guardian is timed only once for each batch, so its stalls
+//! are remembered for long.
+//!
+//! If the majority is late all the same, the leader *hedges*: it sends the batches at once, and nobody
+//! rests until the force is over. Then whoever still owes an answer rests first.
+//!
+//! To Raft a resting guardian is only a slow link, so nothing here bears on safety.
 
-use std::time::Duration;
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use amalgam_wire::replica::{Append, Body, Poll};
 
-use super::Group;
 use crate::{
     Time,
     hedge::Hedge,
-    replica::{Seat, Turn, WARD, consensus::end_of},
+    replica::{Seat, WARD, consensus::end_of},
 };
 
-/// How many entries gather for a guardian that rests. This and the next are counts, not times, so that
-/// a force costs the same on a quiet host as on a busy one.
-const GATHERED_MAX: usize = 32;
-
-/// For how many forces or polls a rest lasts at most, since the others may have become slower meanwhile.
-const REST: u64 = 256;
+/// This is a count and not a time, so that a force costs the same on a quiet host as on a busy one.
+const BATCH_ENTRIES_MAX: usize = 32;
 
 /// An answer is late after this long, however slow the last ones were. A guardian that doubts the
 /// ward, or a call that is held, may be waiting for it.
-const LATE: Duration = Duration::from_millis(25);
+const HEDGE_DELAY_MAX: Duration = Duration::from_millis(25);
 
-/// Nobody rests until so many answers have shown what "late" means.
-const TRAINING: u64 = 16;
+/// Nobody rests until so many forces or polls have shown what is late.
+const WARM_UP: u64 = 16;
 
-#[derive(Default)]
-pub struct Thrift {
-    goals_met: u64,
-    rest: Option<Rest>,
-    /// The oldest force or poll that a majority has yet to answer, and when it was sent.
-    goal: Option<(Progress, Time)>,
-    hedge: Hedge,
-}
+/// One answer makes up this fraction of a replica's average.
+const SMOOTHING: u32 = 16;
 
-struct Rest {
-    seat: Seat,
-    until_goal: u64,
-    /// How far it has been asked to get. The remainder has gathered.
-    asked: Progress,
-    append: Option<Append>,
-    append_bytes: usize,
-    poll: Option<Poll>,
-}
+/// A change of who rests costs a packet and an fsync. So another must be slower by this fraction.
+const HYSTERESIS: u32 = 4;
 
-/// In entries, and in rounds of polls.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// A longer wait counts as this long, so that an outage does not make a replica look slow for minutes.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// How far a replica has got, or is asked to get.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
+    /// In the log.
     pub index: u64,
+    /// In rounds of polls.
     pub round: u64,
 }
 
@@ -61,33 +55,162 @@ impl Progress {
     }
 }
 
+pub struct Thrift {
+    /// By seat. The ward's own disk is timed too: while that is among the slowest, one fewer rests.
+    replicas: Vec<Replica>,
+    majority: Stopwatch,
+    hedge: Hedge,
+    /// How often a majority has answered.
+    answers: u64,
+    outbox: VecDeque<(Seat, Body)>,
+}
+
+#[derive(Default)]
+struct Replica {
+    stopwatch: Stopwatch,
+    answer_time: Duration,
+    /// While it rests.
+    batch: Option<Batch>,
+}
+
+/// What is held back from a resting guardian.
+#[derive(Default)]
+struct Batch {
+    /// It was sent everything up to here.
+    after: Progress,
+    append: Option<Append>,
+    append_bytes: usize,
+    poll: Option<Poll>,
+}
+
+/// Times one request at a time, as TCP does.
+#[derive(Default)]
+struct Stopwatch {
+    goal: Progress,
+    started_at: Option<Time>,
+}
+
 impl Thrift {
-    pub fn wake_at(&self) -> Option<Time> {
-        self.rest.as_ref().and(self.hedge_at())
+    pub fn new(seats: usize) -> Self {
+        Self {
+            replicas: (0..seats).map(|_| Replica::default()).collect(),
+            majority: Stopwatch::default(),
+            hedge: Hedge::default(),
+            answers: 0,
+            outbox: VecDeque::new(),
+        }
     }
 
-    /// What has gathered was meant for an earlier incarnation.
+    /// How far a resting guardian has been asked to get. None for one that is sent everything.
+    pub fn asked_of(&self, seat: Seat) -> Option<Progress> {
+        self.replicas[seat].batch.as_ref().map(|batch| batch.after)
+    }
+
+    /// Takes a message for a follower. It comes out of [`Self::poll_message`] now, or with a batch.
+    pub fn submit(&mut self, to: Seat, body: Body, asked: Progress, bytes_max: usize) {
+        match (&mut self.replicas[to].batch, body) {
+            (Some(batch), Body::Poll(poll)) => batch.poll = Some(poll),
+            (Some(batch), Body::Append(append)) => {
+                // Only new entries can wait. Any other append repairs the guardian's log.
+                let repairs = append.entries.is_empty() || append.after.index < batch.after.index;
+                self.outbox.extend(batch.add(append).map(|earlier| (to, earlier.into())));
+                if repairs || batch.is_full(bytes_max) {
+                    self.send_batch(to, asked);
+                }
+            }
+            (_, body) => self.outbox.push_back((to, body)),
+        }
+    }
+
+    /// Sends what is held back from a guardian, who rests on. False if that was nothing.
+    pub fn send_batch(&mut self, to: Seat, asked: Progress) -> bool {
+        let Some(batch) = &mut self.replicas[to].batch else { return false };
+        let Batch { append, poll, .. } = std::mem::replace(batch, Batch::after(asked));
+        let is_empty = append.is_none() && poll.is_none();
+        let bodies = append.map(Body::from).into_iter().chain(poll.map(Body::from));
+        self.outbox.extend(bodies.map(|body| (to, body)));
+        !is_empty
+    }
+
+    pub fn poll_message(&mut self) -> Option<(Seat, Body)> {
+        self.outbox.pop_front()
+    }
+
+    /// The seat has a new incarnation, and the batch was meant for the old one.
     pub fn forget(&mut self, seat: Seat) {
-        self.rest.take_if(|rest| rest.seat == seat);
+        self.replicas[seat] = Replica::default();
     }
 
-    fn hedge_at(&self) -> Option<Time> {
-        self.goal.map(|(_, since)| since + self.hedge.delay().min(LATE))
+    /// Times one replica's answers. `asked` is how far the leader itself has got.
+    pub fn observe_replica(&mut self, now: Time, seat: Seat, asked: Progress, reached: Progress) {
+        let asked = self.asked_of(seat).unwrap_or(asked);
+        let Replica { stopwatch, answer_time, .. } = &mut self.replicas[seat];
+        if let Some(took) = stopwatch.observe(now, asked, reached) {
+            *answer_time = (*answer_time * (SMOOTHING - 1) + took.min(ANSWER_TIME_MAX)) / SMOOTHING;
+        }
+    }
+
+    /// Chooses who rests once the majority has answered, and hedges if it is late. True if it hedges.
+    pub fn observe_majority(&mut self, now: Time, asked: Progress, reached: Progress) -> bool {
+        if let Some(took) = self.majority.observe(now, asked, reached) {
+            self.hedge.note(took);
+            self.answers += 1;
+            if self.answers > WARM_UP {
+                self.rest_the_slowest(now, asked);
+            }
+        }
+        let hedges = self.hedge_at().is_some_and(|due| due <= now);
+        if hedges {
+            (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
+        }
+        hedges
+    }
+
+    /// None while nobody rests, or nothing is awaited.
+    pub fn hedge_at(&self) -> Option<Time> {
+        let anybody_rests = self.replicas.iter().any(|replica| replica.batch.is_some());
+        self.majority.started_at.filter(|_| anybody_rests).map(|at| at + self.hedge_delay())
+    }
+
+    fn hedge_delay(&self) -> Duration {
+        self.hedge.delay().min(HEDGE_DELAY_MAX)
+    }
+
+    fn rest_the_slowest(&mut self, now: Time, asked: Progress) {
+        let seats = self.replicas.len();
+        let spare = seats - (seats / 2 + 1);
+        let mut slowest_first = Vec::from_iter(0..seats);
+        slowest_first.sort_by_key(|&seat| Reverse(self.slowness(now, seat)));
+        for (rank, seat) in slowest_first.into_iter().enumerate() {
+            if rank < spare && seat != WARD {
+                self.replicas[seat].batch.get_or_insert_with(|| Batch::after(asked));
+            } else {
+                self.wake(seat, asked);
+            }
+        }
+    }
+
+    /// A replica that is late at this moment is slower than any average shows.
+    fn slowness(&self, now: Time, seat: Seat) -> impl Ord + use<> {
+        let Replica { stopwatch, answer_time, batch } = &self.replicas[seat];
+        let waited = stopwatch.started_at.map(|at| now.since(at));
+        let handicap = if batch.is_some() { *answer_time / HYSTERESIS } else { Duration::ZERO };
+        (waited.filter(|&waited| waited >= self.hedge_delay()), *answer_time + handicap, seat)
+    }
+
+    fn wake(&mut self, seat: Seat, asked: Progress) {
+        self.send_batch(seat, asked);
+        self.replicas[seat].batch = None;
     }
 }
 
-impl Rest {
-    fn new(seat: Seat, until_goal: u64, asked: Progress) -> Self {
-        Self { seat, until_goal, asked, append: None, append_bytes: 0, poll: None }
-    }
-
-    fn is_full(&self, bytes_max: usize) -> bool {
-        self.append_bytes >= bytes_max
-            || self.append.as_ref().is_some_and(|append| append.entries.len() >= GATHERED_MAX)
+impl Batch {
+    fn after(after: Progress) -> Self {
+        Self { after, ..Self::default() }
     }
 
     /// Returns an earlier append that the new one does not continue.
-    fn gather(&mut self, append: Append) -> Option<Append> {
+    fn add(&mut self, append: Append) -> Option<Append> {
         self.append_bytes += append.entries.iter().map(|entry| entry.batch.len()).sum::<usize>();
         match &mut self.append {
             Some(earlier) if end_of(earlier) == append.after => {
@@ -97,93 +220,21 @@ impl Rest {
             other => other.replace(append),
         }
     }
+
+    fn is_full(&self, bytes_max: usize) -> bool {
+        self.append_bytes >= bytes_max
+            || self.append.as_ref().is_some_and(|append| append.entries.len() >= BATCH_ENTRIES_MAX)
+    }
 }
 
-impl Group {
-    /// Sends what a follower must answer, now or when its rest allows.
-    pub(super) fn send_thriftily(&mut self, to: Seat, body: Body, turn: &mut Turn) {
-        let Some(rest) = self.rest_of(to) else { return self.send(to, body, turn) };
-        // Only new entries can wait. Any other append repairs its log.
-        let repairs = matches!(&body, Body::Append(it)
-            if it.entries.is_empty() || it.after.index < rest.asked.index);
-        let urgent = match body {
-            Body::Append(append) => rest.gather(append).map(Body::from),
-            Body::Poll(poll) => return rest.poll = Some(poll),
-            other => Some(other),
-        };
-        let is_due = repairs || rest.is_full(turn.disk.limits.chunk_bytes);
-        if let Some(body) = urgent {
-            self.send(to, body, turn);
+impl Stopwatch {
+    /// Returns how long the request took, if it is answered now, and starts on the newest one.
+    fn observe(&mut self, now: Time, asked: Progress, reached: Progress) -> Option<Duration> {
+        if self.started_at.is_none() && asked != self.goal {
+            *self = Self { goal: asked, started_at: Some(now) };
         }
-        if is_due {
-            self.send_gathered(to, turn);
-        }
-    }
-
-    pub(super) fn asked_of(&mut self, seat: Seat) -> Progress {
-        let asked = self.asked();
-        self.rest_of(seat).map_or(asked, |rest| rest.asked)
-    }
-
-    pub(super) fn tick_thrift(&mut self, turn: &mut Turn) {
-        let (now, asked, reached) = (turn.now, self.asked(), self.reached_by_majority());
-        let Some(thrift) = self.thrift() else { return };
-        let met = thrift.goal.take_if(|(goal, _)| reached.covers(*goal));
-        if let Some((_, since)) = met {
-            thrift.hedge.note(now.since(since));
-            thrift.goals_met += 1;
-        }
-        let is_new_goal = thrift.goal.is_none() && !reached.covers(asked);
-        if is_new_goal {
-            thrift.goal = Some((asked, now));
-        }
-        let is_late = thrift.hedge_at().is_some_and(|due| due <= now);
-        match (&thrift.rest, met) {
-            (None, Some((goal, _))) if thrift.goals_met > TRAINING => self.rest_the_loser(goal),
-            (Some(rest), _) if is_late || (is_new_goal && rest.until_goal <= thrift.goals_met) => {
-                turn.out.add("hedges", is_late.into());
-                let seat = rest.seat;
-                self.end_rest(seat, turn);
-            }
-            _ => {}
-        }
-    }
-
-    fn end_rest(&mut self, seat: Seat, turn: &mut Turn) {
-        self.send_gathered(seat, turn);
-        if let Some(thrift) = self.thrift() {
-            thrift.rest = None;
-        }
-    }
-
-    /// If the ward's own disk lost the race, every guardian is needed and none rests.
-    fn rest_the_loser(&mut self, goal: Progress) {
-        let behind = self.others().filter(|&seat| !self.reached_by(seat).covers(goal));
-        let loser = behind.min_by_key(|&seat| self.reached_by(seat));
-        let asked = self.asked();
-        if let (Some(seat), Some(thrift)) = (loser, self.thrift()) {
-            thrift.rest = Some(Rest::new(seat, thrift.goals_met + REST, asked));
-        }
-    }
-
-    /// False if nothing had gathered for this guardian.
-    pub(super) fn send_gathered(&mut self, seat: Seat, turn: &mut Turn) -> bool {
-        let (asked, commit) = (self.asked(), self.node.committed());
-        let Some(rest) = self.rest_of(seat) else { return false };
-        (rest.append_bytes, rest.asked) = (0, asked);
-        let append = rest.append.take().map(|append| Append { commit, ..append }.into());
-        let gathered = [append, rest.poll.take().map(Body::from)];
-        let any = gathered.iter().any(Option::is_some);
-        gathered.into_iter().flatten().for_each(|body| self.send(seat, body, turn));
-        any
-    }
-
-    /// A guardian that leads has one entry to commit, and needs everybody for it.
-    fn thrift(&mut self) -> Option<&mut Thrift> {
-        self.leader.as_mut().filter(|_| self.seat == WARD).map(|leader| &mut leader.thrift)
-    }
-
-    fn rest_of(&mut self, seat: Seat) -> Option<&mut Rest> {
-        self.thrift()?.rest.as_mut().filter(|rest| rest.seat == seat)
+        let started_at = self.started_at.take_if(|_| reached.covers(self.goal))?;
+        *self = Self { goal: asked, started_at: (!reached.covers(asked)).then_some(now) };
+        Some(now.since(started_at))
     }
 }
