@@ -52,6 +52,7 @@ We did not reach 60,000 a second at 25 ms.
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |
 | [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
 | [Who rests](thrift.md) | Which guardians get a force late? | The slowest on average, and as many as a majority can spare. So six replicas cost two packets more than four |
+| [Reopening](reopening.md) | Can two replicas of four go on without loss? | Yes: they meet every majority, so both together can hold an election and commit a handover |
 | [The ledger and cleaning](ledger-and-cleaning.md) | What is Raft's state machine, with 1 GB of state? | A small ledger of which records matter. They stay where they are |
 | [Ledger first, records later](backfill.md) | May a replica vote before it has copied 4 GB? | Yes, if nobody gives up a record that it was counted for |
 | [The store](store.md) | How does a service do without recovery code? | Redo only, with checkpoints that stop nothing |

@@ -76,6 +76,7 @@
 | A flood of calls held up the guardians' answers on the same link, so a healthy host had no majority and aborted calls as `failure` | `a_paused_store_keeps_its_data_…`, on two busy cores | pings and the replicas' messages go ahead (`links/queue.rs`) |
 | With 21 transactions that each waited for the same 1,024 locks, listing a sweep's leads stopped the daemon for over 30 s | `a_store_outlasts_a_crowd_of_waiters`, on two busy cores | each transaction is followed once |
 | A guardian that was behind, or empty, fetched every record before it voted. With its ward dead, a decision took 22 s after 1 GB | an independent check; now the simulator's straggler, `replicas::backfill` and `daemon/catching_up.rs` | [the ledger first, the records later](backfill.md) |
+| A host that had missed a reopening and kept its seat stopped as "replaced" when it returned | the simulator; then `stories::reopening` | [its new replica takes over the incarnation](reopening.md#what-went-wrong) |
 
 ## Open
 **A flooded host can be taken for silent.** The audit's `one_client_floods` loses nothing, but breaks `no_false_alarm` on a very busy machine, and has not

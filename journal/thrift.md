@@ -28,7 +28,7 @@ The slow guardians are one of three, or two of five, in each position. A commit 
 So a slow guardian delays about one commit, by one hedge, and is not asked promptly again. The gain is small, because the hedge already
 hid most of the harm. If more guardians are unsteady than can rest, each stall of one that is awake still costs a hedge.
 
-The standard mix with two-phase commit, `amalgam sim-load --hosts 24 --services 3 --rate 1200 --seconds 6 --replicas N`, one seed:
+The standard mix, before the coordinator log, `amalgam sim-load --hosts 24 --services 3 --rate 1200 --seconds 6 --replicas N`, one seed:
 
 | for a transaction | four, before | four | six, before | six |
 | --- | --- | --- | --- | --- |

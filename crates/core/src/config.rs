@@ -2,12 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, replica::Roster};
 
 /// The cluster's map. It only grows, and hosts may hold different versions of it.
 #[derive(Clone, Debug)]
 pub struct Placement {
     sites: Arc<[Site]>,
+    rosters: Arc<[Roster]>,
 }
 
 /// What the map says of one host.
@@ -37,7 +38,18 @@ pub enum State {
 impl Placement {
     /// From the sites, in order of host.
     pub fn of(sites: Vec<Site>) -> Self {
-        Self { sites: sites.into() }
+        Self { sites: sites.into(), rosters: Arc::default() }
+    }
+
+    /// The same, with the rosters by which groups were [reopened](crate::replica::reopening). No
+    /// majority holds those, so the map keeps them, and a host that loses its log still knows them.
+    pub fn with_rosters(self, rosters: Vec<Roster>) -> Self {
+        Self { rosters: rosters.into(), ..self }
+    }
+
+    /// Those rosters.
+    pub fn rosters(&self) -> &[Roster] {
+        &self.rosters
     }
 
     /// From the guardians of each host, in order of host. Each is a failure domain of its own.

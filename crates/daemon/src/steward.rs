@@ -130,6 +130,7 @@ impl Steward {
                 host.move_guardian(now, it.group, it.from, Some(it.to)).map_err(Error::msg)?;
                 tracing::info!(it.group, it.from, it.to, "the operator moves a guardian");
             }
+            Some(Action::Reopening(order)) => host.handle_reopening(now, order),
             Some(Action::Refound(it)) => {
                 return host.refound(now, it.group, it.members).map(Some).map_err(Error::msg);
             }
@@ -157,6 +158,7 @@ impl Steward {
 fn replicas(host: &Host) -> Vec<Replica> {
     let reports = host.replicas().reports().into_iter().filter(|report| !report.is_apprentice);
     let replica = |report: amalgam_core::replica::Report| Replica {
+        state: host.replicas().state(report.roster.group),
         group: report.roster.group,
         epoch: report.roster.epoch,
         members: report.roster.members,

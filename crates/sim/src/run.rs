@@ -9,6 +9,7 @@
 //!    host becomes an *outcast* while owners work, and nobody who does not need it may notice.
 //!    In some, two disks of one group are *restored* or emptied at once.
 //!    In others a *straggler* with much to copy is needed for a majority, and decisions are owed in time.
+//!    In some, half of a group goes missing and the operator *reopens* it.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
 
@@ -35,6 +36,7 @@ const RECOVERY_TIME_MAX: Duration = ms(5000);
 const GRUDGE: Duration = ms(1000);
 const RUSHES: Permille = 40;
 const LAST_RESORTS: Permille = 150;
+const REOPENINGS: Permille = 400;
 const OUTCASTS: Permille = 200;
 const OUTCAST_SPELLS: u32 = 2;
 const RESTORES: Permille = 150;
@@ -120,6 +122,12 @@ impl World {
         if self.mix.weather.changes_fleet && is_whole && self.dice.chance(LAST_RESORTS) {
             self.announce("last resort");
             self.lose_a_majority();
+            self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+            self.run_until(self.now() + GRUDGE);
+        } else if self.mix.weather.changes_fleet && is_whole && self.dice.chance(REOPENINGS) {
+            self.announce("reopening");
+            self.truth.healthy_since = None;
+            self.lose_half_of_a_group();
             self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
             self.run_until(self.now() + GRUDGE);
         }

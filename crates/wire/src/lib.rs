@@ -67,7 +67,7 @@ generated!(
 );
 generated!(
     /// Between the replicas of one host's log.
-    pub replica: group_message::Body, frame::Content
+    pub replica: group_message::Body, frame::Content, reopening_order::Step
 );
 generated!(
     /// Waits, and the search for cycles among them.

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use amalgam_core::replica::reopening::survivors_needed;
 use amalgam_wire::{HostId, inspect::Replica};
 use serde::Serialize;
 
@@ -17,6 +18,8 @@ pub struct Group {
     pub members: Vec<Member>,
     /// How many more replicas it can lose; below zero it has lost its majority.
     pub spare: i64,
+    /// It has no majority, but those that answer are enough for `amalgam fleet reopen`.
+    pub can_reopen: bool,
 }
 
 #[derive(Serialize)]
@@ -64,7 +67,11 @@ impl Group {
         let sound = members.iter().filter(|member| member.trouble.is_none()).count();
         let spare = sound as i64 - (members.len() / 2 + 1) as i64;
         let leader = best.leads.then_some(host);
-        Some(Self { group: best.group, term: best.term, leader, members, spare })
+        let answering = Vec::from_iter(best.members.iter().filter_map(|host| replicas.get(host)));
+        let can_reopen = spare < 0
+            && answering.len() == survivors_needed(members.len())
+            && answering.iter().all(|it| it.epoch == best.epoch && !it.rebuilding());
+        Some(Self { group: best.group, term: best.term, leader, members, spare, can_reopen })
     }
 
     pub fn troubled(&self) -> impl Iterator<Item = (HostId, &'static str)> {

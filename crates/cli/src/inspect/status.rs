@@ -190,6 +190,14 @@ impl<'a> Status<'a> {
         if risky.len() > rows_max {
             writeln!(out, "and {} more", risky.len() - rows_max)?;
         }
+        if risky.iter().any(|group| group.can_reopen) {
+            let groups = text::hosts(risky.iter().filter(|it| it.can_reopen).map(|it| it.group));
+            writeln!(
+                out,
+                "If the missing hosts stay down, `amalgam fleet reopen` gives the groups of {groups} \
+                 a majority again, without loss."
+            )?;
+        }
         Ok(())
     }
 

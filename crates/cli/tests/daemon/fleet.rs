@@ -27,7 +27,7 @@ pub fn fleet(directory: &Path, args: &str) -> Value {
 }
 
 #[track_caller]
-fn refused(directory: &Path, args: &str, why: &str) {
+pub fn refused(directory: &Path, args: &str, why: &str) {
     let (succeeded, said) = try_fleet(directory, args);
     assert!(!succeeded, "fleet {args}: {said}");
     assert_says(said, why);

@@ -11,6 +11,7 @@ mod fleet;
 mod floods;
 mod greed;
 mod oversize;
+mod reopen;
 mod seeing;
 mod telemetry;
 mod upheaval;

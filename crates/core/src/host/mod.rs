@@ -4,7 +4,7 @@ mod route;
 mod status;
 mod view;
 
-use amalgam_wire::{Abort, HostId, local::Call};
+use amalgam_wire::{Abort, HostId, local::Call, replica::ReopeningOrder};
 use rustc_hash::FxHashSet;
 
 pub use self::route::Input;
@@ -111,6 +111,11 @@ impl Host {
         to: Option<HostId>,
     ) -> Result<(), String> {
         self.cx.replicas.move_guardian(now, group, from, to, &mut self.cx.out)
+    }
+
+    /// One step of a [reopening](crate::replica::reopening).
+    pub fn handle_reopening(&mut self, now: Time, order: ReopeningOrder) {
+        self.cx.replicas.handle_reopening(now, order, &mut self.cx.out);
     }
 
     /// The last resort: see [`Replicas::refound`].

@@ -4,7 +4,7 @@
 //! false, and anybody may pass it on. A host also keeps the rosters that leave it out, so that a
 //! late message cannot make it start a replica again in a group that it has left.
 
-use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, hash::BuildHasher, time::Duration};
 
 use amalgam_wire::{
     HostId,
@@ -32,12 +32,12 @@ pub struct Directory {
 
 /// Whether a group could have committed this.
 pub fn is_sensible(roster: &Roster) -> bool {
-    let Roster { members, incarnations, after, tickets, .. } = roster;
+    let Roster { members, incarnations, after, tickets, survivors, .. } = roster;
     let is_repeated = |(seat, host)| members[..seat].contains(host);
     let numbers = [roster.epoch, after.term, after.index];
     members.len() <= SEATS_MAX
         && incarnations.len() == members.len()
-        && tickets.len() <= SEATS_MAX
+        && tickets.len().max(survivors.len()) <= SEATS_MAX
         && !members.iter().enumerate().any(is_repeated)
         && !members.iter().skip(1).any(|&host| host == roster.group)
         && numbers.iter().chain(incarnations).all(|&number| number < NUMBER_MAX)
@@ -82,6 +82,14 @@ impl Directory {
     /// Equal on hosts that know the same.
     pub fn digest(&self) -> u64 {
         FxBuildHasher.hash_one(Vec::from_iter(self.changed().map(|it| (it.group, it.epoch))))
+    }
+
+    /// The rosters that the map holds and that it has yet to learn, the latest first.
+    pub fn news_in_map(&self) -> Vec<Roster> {
+        let mut news = self.map.rosters().to_vec();
+        news.retain(|roster| roster.epoch > self.epoch(roster.group));
+        news.sort_by_key(|roster| Reverse(roster.epoch));
+        news
     }
 
     /// True if it is news.

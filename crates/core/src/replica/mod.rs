@@ -18,6 +18,7 @@ mod inspect;
 mod lease;
 mod operator;
 mod parts;
+pub mod reopening;
 mod rosters;
 mod store;
 mod turn;
@@ -104,6 +105,7 @@ impl Replicas {
         seed: u64,
     ) -> Result<Self, Fatal> {
         let (disk, directory, stores) = store::recover(config, storage)?;
+        let reopened = directory.news_in_map();
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
             groups: stores.into_iter().map(|store| Group::new(store, &disk, now)).collect(),
@@ -120,7 +122,7 @@ impl Replicas {
                 disk,
                 rng,
                 directory,
-                handed_over: Vec::new(),
+                handed_over: reopened,
                 events: VecDeque::new(),
                 answer_time: Duration::ZERO,
             },

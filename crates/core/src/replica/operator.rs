@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use amalgam_wire::{
     HostId,
-    replica::{Position, Roster},
+    replica::{Position, ReopeningOrder, ReplicaState, Roster},
 };
 
 use super::{OWN, Replicas, Standing, WARD, directory::is_sensible, find, group::Group};
@@ -50,6 +50,8 @@ impl Replicas {
     /// Takes a later version of the cluster's map.
     pub fn handle_map(&mut self, now: Time, map: Placement, out: &mut Outbox) {
         self.shared.directory.map = map;
+        self.shared.handed_over.extend(self.shared.directory.news_in_map());
+        self.follow_rosters(now, out);
         let turn = &mut self.shared.turn(now, out);
         self.groups.iter_mut().for_each(|group| group.handle_map(turn));
     }
@@ -66,6 +68,20 @@ impl Replicas {
         let group =
             find(&mut self.groups, group).ok_or("this host has no replica of that group")?;
         group.move_seat(from, to, &mut self.shared.turn(now, out))
+    }
+
+    /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.
+    pub fn state(&self, group: HostId) -> Option<ReplicaState> {
+        let group = self.groups.iter().find(|it| it.store.group == group && !it.is_apprentice())?;
+        Some(group.state(&self.shared.disk))
+    }
+
+    /// Takes one step of a reopening, if it still can. [`Self::state`] shows whether it has.
+    pub fn handle_reopening(&mut self, now: Time, order: ReopeningOrder, out: &mut Outbox) {
+        if let Some(group) = find(&mut self.groups, order.group) {
+            group.handle_reopening(order, &mut self.shared.turn(now, out));
+        }
+        self.writer.observe(&self.groups[OWN], &mut self.shared.turn(now, out));
     }
 
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,

@@ -173,37 +173,44 @@ impl Replicas {
         };
         let (old, incarnation) =
             (self.groups[at].roster(), self.groups[OWN].established_incarnation());
+        let has_survived = roster.founded == old.epoch + 1
+            && roster.survivors.contains(&self.shared.directory.host);
         if old.epoch >= roster.epoch {
         } else if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member {
             self.drop_replica(at);
             out.count("replicas_dropped");
-        } else if old.founded == roster.founded {
+        } else if old.founded == roster.founded || has_survived {
             self.groups[at].enter(roster.clone(), incarnation, &mut self.shared.turn(now, out));
         } else if at == OWN && self.writer.has_opened() {
             // Its servers may have built on records that are no more.
             out.push(Output::Stop(Fatal::Replaced));
         } else {
+            // The others may still know the void replica's incarnation, and would take it for a rival's.
+            let void = &self.groups[at];
+            let incarnation =
+                if void.is_apprentice() { incarnation } else { void.established_incarnation() };
             self.drop_replica(at);
-            self.create(now, roster.clone(), out);
+            self.create_as(now, roster.clone(), incarnation, out);
             self.groups[at..].rotate_right(1);
         }
     }
 
-    /// A member that has no replica may have had one, so it counts as a lost disk.
     fn create(&mut self, now: Time, roster: Roster, out: &mut Outbox) {
+        self.create_as(now, roster, self.groups[OWN].established_incarnation(), out);
+    }
+
+    /// A member that has no replica may have had one, so it counts as a lost disk.
+    fn create_as(&mut self, now: Time, roster: Roster, incarnation: Option<u64>, out: &mut Outbox) {
         let (host, turn) = (self.shared.directory.host, &mut self.shared.turn(now, out));
         let (is_member, is_own) = (roster.members.contains(&host), roster.group == host);
         let ticket = if is_member { 0 } else { turn.rng.random_range(1..u64::MAX) };
         let promises =
             Promises { rebuilding: is_member, ticket, ..Store::first_promises(host, roster) };
         let mut group = Group::new(Store::create(promises, turn.disk), turn.disk, now);
-        if is_member
-            && !is_own
-            && let Some(own) = self.groups[OWN].established_incarnation()
-        {
-            group.begin_with(own, turn);
+        if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
+            group.begin_with(incarnation, turn);
         }
         turn.out.count(if is_member { "replicas_made_late" } else { "apprentices" });
         self.groups.push(group);

@@ -13,6 +13,7 @@ mod offers;
 mod old_copies;
 mod overload;
 mod regroup;
+mod reopening;
 mod restarts;
 mod stage;
 mod survival;

@@ -12,6 +12,7 @@ use amalgam_wire::{
     Answer, HostId, Outcome, Reason, Style, TxnId, VERSION, Vote,
     local::{self, Notice, Request},
     peer::Message,
+    replica::Roster,
 };
 
 /// Takes a process's next notice, which must be of this kind.
@@ -174,6 +175,15 @@ impl Stage {
             self.boot(host);
         }
         self.settle();
+    }
+
+    /// The operator puts a roster into the map, which reaches only these hosts.
+    pub fn publish(&mut self, roster: Roster, hosts: &[HostId]) {
+        let map = self.configs[0].placement.clone().with_rosters(vec![roster]);
+        for &host in hosts {
+            self.configs[host as usize].placement = map.clone();
+            self.input(host, Input::Map(map.clone()));
+        }
     }
 
     pub fn host(&mut self, host: HostId) -> &mut Host {

@@ -109,7 +109,8 @@ impl Cluster {
                 State::Removed => amalgam_core::State::Removed,
             },
         });
-        Placement::of(sites.collect())
+        let rosters = self.reopenings().filter_map(|reopen| reopen.next.clone());
+        Placement::of(sites.collect()).with_rosters(rosters.collect())
     }
 
     fn ids(&self) -> FxHashMap<&str, HostId> {

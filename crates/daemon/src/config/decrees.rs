@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use amalgam_wire::fleet::{Admit, Decree, DecreeFrame, Decrees, Held, Signed, State};
+use amalgam_wire::fleet::{Admit, Decree, DecreeFrame, Decrees, Held, Reopen, Signed, State};
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use rustc_hash::FxHashSet;
@@ -60,6 +60,13 @@ impl Cluster {
 
     pub(crate) fn decrees(&self) -> impl DoubleEndedIterator<Item = &Decree> {
         self.decrees.iter().map(|entry| &entry.decree)
+    }
+
+    pub(crate) fn reopenings(&self) -> impl Iterator<Item = &Reopen> {
+        self.decrees().filter_map(|decree| match decree {
+            Decree::Reopen(reopen) => Some(reopen),
+            _ => None,
+        })
     }
 
     pub(crate) fn digest(&self) -> u64 {
@@ -162,7 +169,7 @@ impl Cluster {
                 Decree::Admit(admit) => admits.push(admit),
                 Decree::Restate(restate) => restates.push(restate),
                 Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
-                Decree::Bid(_) | Decree::Trust(_) | Decree::Retire(_) => {}
+                Decree::Bid(_) | Decree::Reopen(_) | Decree::Trust(_) | Decree::Retire(_) => {}
             }
         }
         // Of those that concern one host, the last counts.

@@ -72,7 +72,7 @@ impl Fleet {
         if let Some(stalled) = self.seats(host, own_too).find(|group| !group.has_majority()) {
             bail!(
                 "the log of host {} has no majority, and may need host {host} to get one again; \
-                 bring hosts back or replace them, and if that cannot be done see `amalgam fleet refound`",
+                 bring hosts back or replace them, and if that cannot be done see `amalgam fleet reopen`",
                 stalled.ward
             );
         }

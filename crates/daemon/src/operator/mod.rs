@@ -9,10 +9,11 @@ mod groups;
 mod hosts;
 mod line;
 mod numbering;
+mod reopening;
 mod survey;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     thread,
     time::{Duration, Instant},
 };
@@ -44,6 +45,8 @@ pub struct Fleet {
     credentials: Credentials,
     /// The last from each host that is not removed.
     replies: BTreeMap<HostId, Result<Reply>>,
+    /// They have not answered, and are not asked again.
+    given_up: BTreeSet<HostId>,
     deadline: Instant,
     narrate: Box<dyn Fn(&str) + Sync>,
 }
@@ -65,6 +68,7 @@ impl Fleet {
         let mut fleet = Self {
             credentials: line::credentials(&authority, cluster.authorities(&first_authority))?,
             replies: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),
             layout,
@@ -95,7 +99,8 @@ impl Fleet {
     fn canvass(&mut self) -> Result<()> {
         loop {
             let changes = self.cluster.changes();
-            let mut replies = self.tell(self.cluster.present().map(|host| (host, None)));
+            let asked = self.cluster.present().filter(|host| !self.given_up.contains(host));
+            let mut replies = self.tell(asked.map(|host| (host, None)));
             for reply in replies.values_mut() {
                 let Ok(Reply { answer, .. }) = reply else { continue };
                 match self.cluster.with(answer.decrees.clone(), &self.first_authority) {
@@ -103,6 +108,7 @@ impl Fleet {
                     Err(forged) => *reply = Err(forged),
                 }
             }
+            replies.extend(self.replies.extract_if(.., |host, _| self.given_up.contains(host)));
             self.replies = replies;
             if self.cluster.changes() == changes {
                 return Ok(());
@@ -169,6 +175,16 @@ impl Fleet {
             thread::sleep(POLL_PAUSE);
             self.canvass()?;
         }
+        Ok(())
+    }
+
+    /// Of two operators who each write a decree and read all back, one then sees the other's.
+    fn ensure_majority(&self) -> Result<()> {
+        let (answering, hosts) = (self.answering().count(), self.replies.len());
+        ensure!(
+            2 * answering > hosts,
+            "this needs most hosts to answer, and only {answering} of {hosts} do"
+        );
         Ok(())
     }
 

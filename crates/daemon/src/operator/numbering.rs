@@ -7,7 +7,7 @@
 use std::{thread, time::Duration};
 
 use amalgam_wire::fleet::{Admit, Bid, Decree};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::Fleet;
 use crate::clock;
@@ -46,15 +46,6 @@ impl Fleet {
         self.decree(bid.clone())?;
         self.ensure_majority()?;
         Ok(self.bids(bid.host).all(|other| other.ballot <= bid.ballot))
-    }
-
-    fn ensure_majority(&self) -> Result<()> {
-        let (answering, hosts) = (self.answering().count(), self.replies.len());
-        ensure!(
-            2 * answering > hosts,
-            "a new host needs most hosts to answer, and only {answering} of {hosts} do"
-        );
-        Ok(())
     }
 
     fn bids(&self, host: u32) -> impl Iterator<Item = &Bid> {

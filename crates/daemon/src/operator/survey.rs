@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
+use amalgam_core::replica::reopening::Reopening;
 use amalgam_wire::{
     HostId,
     fleet::{Replica, State},
@@ -101,7 +102,11 @@ impl Fleet {
         for group in groups.iter().filter(|group| group.sound != group.members) {
             let missing = group.members.iter().filter(|host| !group.sound.contains(host));
             let missing = list(&Vec::from_iter(missing.copied()));
-            let stalled = if group.has_majority() { "" } else { ", and has no majority" };
+            let stalled = match Reopening::begin(&self.states(group.ward), true) {
+                _ if group.has_majority() => "",
+                Ok(_) => ", and has no majority; see `amalgam fleet reopen`",
+                Err(_) => ", and has no majority",
+            };
             problems.push(format!(
                 "the log of host {} lacks its replica on {missing}{stalled}",
                 group.ward

@@ -11,7 +11,7 @@ use crate::{
     dice::ms,
     progress::gate_quorum,
     truth::require,
-    world::{Event, MachineId, Soundness, World, trace},
+    world::{Event, Machine, MachineId, Soundness, World, trace},
 };
 
 /// A map reaches every machine within this time.
@@ -266,8 +266,33 @@ impl World {
         self.nemesis.fleet.rosters.range((ward, 0)..=(ward, u64::MAX)).next_back().map(|(_, it)| it)
     }
 
+    /// The survivors of a group have agreed on it.
+    pub(super) fn publish_roster(&mut self, roster: Roster) {
+        self.judge_roster(&roster);
+        let map = self.mix.config.placement.clone();
+        if !map.rosters().contains(&roster) {
+            self.count("sim_groups_reopened", 1);
+            self.publish_map(map.clone().with_rosters([map.rosters(), &[roster]].concat()));
+        }
+    }
+
+    /// Its group was reopened without it, and it still runs on what it held before.
+    pub fn was_left_out(&self, id: MachineId) -> bool {
+        let Machine { host, daemon, .. } = &self.machines[id];
+        let own = daemon.as_ref().and_then(|it| it.host.replicas().state(*host));
+        own.zip(self.latest_roster(*host)).is_some_and(|(own, latest)| {
+            let is_left_out = !latest.survivors.is_empty() && !latest.survivors.contains(host);
+            is_left_out && own.roster.epoch < latest.founded
+        })
+    }
+
     fn publish(&mut self, sites: Vec<Site>) {
-        let old = std::mem::replace(&mut self.mix.config.placement, Placement::of(sites));
+        let rosters = self.mix.config.placement.rosters().to_vec();
+        self.publish_map(Placement::of(sites).with_rosters(rosters));
+    }
+
+    fn publish_map(&mut self, map: Placement) {
+        let old = std::mem::replace(&mut self.mix.config.placement, map);
         self.nemesis.fleet.old_maps.push(old);
         (0..self.machines.len()).for_each(|id| self.send_map(id));
     }

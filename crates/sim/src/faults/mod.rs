@@ -4,6 +4,7 @@ mod aim;
 mod disks;
 mod fleet;
 mod mirage;
+mod reopening;
 mod restore;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -160,9 +161,13 @@ impl World {
 
     /// One plain fault, which stands for just so long.
     pub fn strike_for(&mut self, id: MachineId, spell: Duration) {
-        self.nemesis.horizon = self.now() + spell;
         let kind = self.dice.pick(&Kind::STANDING);
         let kind = self.dice.pick(&[kind, Kind::Isolate]);
+        self.strike_with(kind, id, spell);
+    }
+
+    fn strike_with(&mut self, kind: Kind, id: MachineId, spell: Duration) {
+        self.nemesis.horizon = self.now() + spell;
         self.strike(kind, id);
     }
 

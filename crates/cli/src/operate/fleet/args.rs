@@ -89,6 +89,15 @@ pub(super) enum Command {
         #[arg(long, default_value_t = VALID_DAYS_DEFAULT, value_parser = clap::value_parser!(u32).range(1..=36_500))]
         days: u32,
     },
+    /// Give logs that have half of their replicas a majority again, or refuse if a commit might be lost
+    Reopen {
+        /// The hosts whose logs they are [default: all that have no majority]
+        hosts: Vec<HostId>,
+        /// You know that no surviving host was started from a backup or a snapshot. One that has
+        /// restarted cannot tell, and if it was, commits may be lost
+        #[arg(long)]
+        no_disk_was_restored: bool,
+    },
     /// The last resort for a log whose majority is gone for good. Commits may be lost
     Refound {
         /// The host whose log it is

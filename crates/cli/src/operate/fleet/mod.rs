@@ -5,6 +5,7 @@ mod table;
 
 use std::{process::ExitCode, time::Duration};
 
+use amalgam_core::replica::reopening::Refusal;
 use amalgam_daemon::{
     operator::{Fleet, Survey},
     setup::{Layout, Site},
@@ -117,6 +118,9 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             done(format!("Moved {moved}. The hosts guard each other in copysets."))
         }
         Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
+        Command::Reopen { hosts, no_disk_was_restored } => {
+            reopen(fleet, hosts, no_disk_was_restored)?
+        }
         Command::Refound { host, accept_data_loss } => refound(fleet, host, accept_data_loss)?,
     })
 }
@@ -189,6 +193,31 @@ fn rotate(fleet: &mut Fleet, hosts: &[HostId], authority: bool, days: u32) -> Re
     Ok(Effect { done: missed.is_empty(), message: lines.join("\n"), host: None })
 }
 
+fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Result<Effect> {
+    if wards.is_empty() {
+        wards = fleet.stalled();
+    }
+    let (mut open, mut lines) = (Vec::new(), Vec::new());
+    for &ward in &wards {
+        let Err(error) = fleet.reopen(ward, no_disk_is_old) else {
+            open.push(ward);
+            continue;
+        };
+        let advice = match error.downcast_ref() {
+            Some(Refusal::MayBeOld(_)) => " If you know that none was, say --no-disk-was-restored.",
+            Some(Refusal::TooFew { .. }) => {
+                " Bring a host back with its disk. If none can be, see `amalgam fleet refound`."
+            }
+            _ => "",
+        };
+        lines.push(format!("The log of host {ward} is not reopened: {error:#}.{advice}"));
+    }
+    fleet.wait_for_majorities(&open)?;
+    lines.extend(open.iter().map(|ward| format!("The log of host {ward} has a majority.")));
+    lines.extend(wards.is_empty().then(|| "Every log has a majority.".into()));
+    Ok(Effect { done: open == wards, message: lines.join("\n"), host: None })
+}
+
 fn refound(fleet: &mut Fleet, host: HostId, is_sure: bool) -> Result<Effect> {
     let (best, members) = fleet.plan_refounding(host)?;
     let members = list(&members);
@@ -198,7 +227,7 @@ fn refound(fleet: &mut Fleet, host: HostId, is_sure: bool) -> Result<Effect> {
              the members {members}.\nWhatever only the lost replicas held is lost. Transactions that \
              were told \"committed\" may vanish from host {host}, and stay on the other hosts that \
              took part.\nIf a lost host can come back, or `amalgam fleet replace` can rebuild it, \
-             do that instead.\nNothing was changed. To go ahead, say --accept-data-loss."
+             or `amalgam fleet reopen` is willing, do that instead.\nNothing was changed. To go ahead, say --accept-data-loss."
         )));
     }
     let lost = fleet.refound(host)?;

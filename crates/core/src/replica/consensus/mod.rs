@@ -100,6 +100,13 @@ impl Node {
         self.raft.become_follower(term, INVALID_ID);
     }
 
+    /// Unless it has voted in this term.
+    pub fn vote_for(&mut self, seat: Seat) {
+        if self.raft.vote == INVALID_ID {
+            self.raft.vote = id(seat);
+        }
+    }
+
     pub fn spend_vote(&mut self) {
         self.raft.vote = SPENT;
     }

@@ -274,8 +274,10 @@ impl Group {
         }
         // By removing a host, the operator has declared its disk lost.
         let is_removed = |host| turn.directory.map.state(host) == Some(State::Removed);
-        let is_silent =
-            |seat: Seat| gate.answers[seat].is_none() && !is_removed(self.roster().members[seat]);
+        let is_silent = |seat: Seat| {
+            let host = self.roster().members[seat];
+            gate.answers[seat].is_none() && !is_removed(host) && !self.has_just_left_out(host)
+        };
         // A founder of a group that has entries is an old disk, and may have misled an empty one.
         let has_false_founder = (self.store.promises.founding || gate.has_met_founder)
             && self.roster().epoch == 0

@@ -21,6 +21,7 @@ impl Group {
             caught_up: self.is_caught_up(disk),
             stall: self.stall(),
             backfilling: Some(self.has_passed_gate(disk) && !self.is_caught_up(disk)),
+            rebuilding: Some(self.store.promises.rebuilding),
             leads: self.leader.is_some(),
             followers: self.others().filter(|_| self.leader.is_some()).map(follower).collect(),
         }

@@ -10,7 +10,8 @@
 //! - [`rush`]: sparing nothing when others wait for a transaction's locks;
 //! - [`pull`] and [`holder`]: copying a better log from another replica;
 //! - [`backfill`]: fetching afterwards the records that such a copy only names;
-//! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host.
+//! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host;
+//! - [`survivor`]: doing that without a majority, at the operator's orders.
 
 mod apprentice;
 mod backfill;
@@ -27,6 +28,7 @@ mod pull;
 mod route;
 mod rush;
 mod succession;
+mod survivor;
 mod thrift;
 
 use std::time::Duration;
@@ -102,6 +104,8 @@ impl Group {
         let mut node =
             Node::new(seat, members.len(), store.applied, store.unapplied(), batch_bytes);
         node.stand_down(store.promises.term);
+        // Votes are not written down, and an earlier run may have cast this one.
+        node.spend_vote();
         Self {
             seat,
             node,

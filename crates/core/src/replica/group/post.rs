@@ -25,6 +25,7 @@ pub struct Post {
 }
 
 /// What may have to wait for the disk.
+#[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
 pub enum Word {
     ToReplica(HostId, GroupMessage),
     Stop(Fatal),

@@ -70,6 +70,7 @@ impl Group {
             after: self.store.applied,
             incarnations: vec![0; members.len()],
             tickets: Vec::new(),
+            survivors: Vec::new(),
             members,
             ..self.next_roster()
         };

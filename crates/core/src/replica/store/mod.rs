@@ -95,6 +95,11 @@ impl Store {
         entries.rfind(|entry| !entry.batch.is_empty()).is_some_and(handover::is_one)
     }
 
+    /// The roster in that handover.
+    pub fn handover(&self) -> Option<Roster> {
+        self.unapplied.iter().find_map(|(entry, _)| handover::decode(entry))
+    }
+
     /// The roster in the handover at which [`Self::apply`] has stopped.
     pub fn next_roster(&self) -> Option<Roster> {
         handover::decode(&self.unapplied.front()?.0)

@@ -1,0 +1,106 @@
+//! `amalgam fleet reopen`. Hosts 0 to 3 are a copyset, and so are hosts 4 to 7.
+
+use amalgam_lab::faults::Fault;
+use amalgam_wire::{HostId, Outcome};
+use anyhow::ensure;
+
+use crate::{
+    fixture::*,
+    fleet::{fleet, members, refused},
+};
+
+const ALL: [HostId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+fn status(cluster: &Fixture) -> String {
+    amalgam(cluster.directory(), &["status", "--dir", "host-7"]).1
+}
+
+fn await_status(cluster: &Fixture, part: &str) -> String {
+    eventually(|| {
+        let said = status(cluster);
+        ensure!(said.contains(part), "{said}");
+        Ok(said)
+    })
+}
+
+#[test]
+fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
+    let cluster = Fixture::rigged(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &ALL);
+    // Host 0, whose log would count if the best one did not, misses all that is born on host 2.
+    let dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let commits = Vec::from_iter((0..20).map(|_| cluster.deposit(2, &[1, 2, 5])));
+    let stay_down = cluster.apply(Fault::PowerLoss, &[2, 3]).unwrap();
+    cluster.heal(cluster.apply(Fault::PowerLoss, &[1, 4, 5, 6, 7]).unwrap()).unwrap();
+    cluster.heal(dead).unwrap();
+
+    await_status(&cluster, "`amalgam fleet reopen` gives the groups of hosts 0");
+    refused(directory, "show", "has no majority; see `amalgam fleet reopen`");
+    refused(directory, "reopen", "say --no-disk-was-restored");
+    let report = fleet(directory, "reopen --no-disk-was-restored");
+    assert!(members(&report, 0).iter().all(|host| ![2, 3].contains(host)));
+    assert_eq!(members(&report, 2)[..3], [2, 0, 1]);
+    for &txn in &commits {
+        assert_eq!(eventually(|| decided(cluster.probe(6).outcome(txn)?)), Outcome::Committed);
+    }
+    cluster.deposit(0, &[0, 1, 5]);
+    assert_eq!([0, 1, 5].map(|host| cluster.balance(host)), [2, 22, 22]);
+
+    cluster.heal(stay_down).unwrap();
+    fleet(directory, "show --wait");
+    assert_eq!([2, 3].map(|host| cluster.balance(host)), [21, 1]);
+}
+
+#[test]
+fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &ALL);
+    assert_says(&fleet(directory, "reopen")["message"], "Every log has a majority");
+    let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
+    fleet(directory, "reopen 0 1");
+    cluster.deposit(0, &[0, 1]);
+
+    cluster.heal(paused).unwrap();
+    let report = fleet(directory, "show --wait");
+    assert_eq!(report["hosts"][2]["guards"].to_string(), "[3]");
+    cluster.deposit(2, &ALL);
+    assert_eq!(ALL.map(|host| cluster.balance(host)), [3, 3, 2, 2, 2, 2, 2, 2]);
+    assert!(cluster.exits().is_empty());
+}
+
+#[test]
+fn it_refuses_if_a_survivor_has_lost_its_disk() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &ALL);
+    let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
+    cluster.heal(cluster.apply(Fault::Wipe, &[1]).unwrap()).unwrap();
+    let said = await_status(&cluster, "host 1 is at the gate");
+    assert!(!said.contains("reopen"), "{said}");
+    refused(directory, "reopen --no-disk-was-restored", "takes 2 sound replicas");
+
+    cluster.heal(dead).unwrap();
+    assert_eq!(fleet(directory, "show --wait")["changes"], 0);
+    assert_eq!(ALL.map(|host| cluster.balance(host)), [1; 8]);
+}
+
+#[test]
+fn the_other_half_is_never_reopened_once_one_half_has_begun() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &ALL);
+    let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
+    let (_, said) = amalgam(directory, &["fleet", "reopen", "0", "--dir", ".", "--timeout", "0"]);
+    assert_says(said, "gave up waiting");
+
+    let others = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
+    cluster.heal(dead).unwrap();
+    await_status(&cluster, "`amalgam fleet reopen`");
+    refused(directory, "reopen 0 --no-disk-was-restored", "was being reopened from hosts 0, 1");
+
+    cluster.heal(others).unwrap();
+    assert_eq!(members(&fleet(directory, "show --wait"), 0), [0, 1, 2, 3]);
+    assert_eq!(cluster.balance(0), 1);
+}

@@ -1,0 +1,84 @@
+//! A replica's part in a [reopening](crate::replica::reopening). The operator stands in for a
+//! candidate's messages, and each order is held to the rule that Raft has for that message.
+
+use amalgam_wire::{
+    HostId,
+    replica::{Append, Entry, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
+};
+use bytes::Bytes;
+
+use super::Group;
+use crate::replica::{
+    Turn, consensus::NUMBER_MAX, directory::is_sensible, disk::Disk, store::handover,
+};
+
+impl Group {
+    pub fn state(&self, disk: &Disk) -> ReplicaState {
+        let vote = (0..self.seats()).find(|&seat| self.node.has_voted_for(seat));
+        ReplicaState {
+            roster: self.roster().clone(),
+            term: self.node.term(),
+            vote: vote.map(|seat| self.roster().members[seat]),
+            last: self.node.last(),
+            handover: self.store.handover(),
+            rebuilding: self.store.promises.rebuilding,
+            at_gate: self.gate.is_some(),
+            lacks_records: self.store.lacks_records(),
+            on_disk: disk.is_durable(self.store.written),
+        }
+    }
+
+    pub fn handle_reopening(&mut self, order: ReopeningOrder, turn: &mut Turn) {
+        let ReopeningOrder { epoch, term, step: Some(step), .. } = order else { return };
+        let is_current =
+            epoch == self.roster().epoch && (self.node.term()..NUMBER_MAX).contains(&term);
+        if !is_current || self.is_apprentice() {
+            return;
+        }
+        if term > self.node.term() {
+            self.node.stand_down(term);
+            self.election.note_later_term(turn.now, self.seat);
+        }
+        let seat_of = |host| self.roster().members.iter().position(|&member| member == host);
+        match step {
+            Step::VoteFor(host) => seat_of(host).into_iter().for_each(|it| self.node.vote_for(it)),
+            Step::CopyFrom(host) => {
+                self.seat_of(host).into_iter().for_each(|holder| self.start_pull(holder, turn));
+            }
+            Step::Propose(proposal) => self.append_handover(proposal, turn),
+        }
+        self.settle(turn);
+    }
+
+    /// Whether the group was reopened without this member, and has logged nothing since. Its disk
+    /// then counts as lost, so the gate need not wait to hear it.
+    pub(super) fn has_just_left_out(&self, host: HostId) -> bool {
+        let Roster { epoch, founded, after, survivors, .. } = self.roster();
+        let is_just_reopened = epoch == founded && !survivors.is_empty() && self.last() == *after;
+        is_just_reopened && !survivors.contains(&host)
+    }
+
+    fn append_handover(
+        &mut self,
+        Proposal { after, members, survivors }: Proposal,
+        turn: &mut Turn,
+    ) {
+        let (term, mut next) = (self.node.term(), self.next_roster());
+        for (seat, incarnation) in next.incarnations.iter_mut().enumerate() {
+            if members.get(seat) != next.members.get(seat) {
+                *incarnation = 0;
+            }
+        }
+        let next = Roster { founded: next.epoch, members, survivors, ..next };
+        let is_elected = self.node.has_voted_for(self.seat) && after.term < term;
+        let has_earlier_epochs = after.index >= self.roster().after.index;
+        if !(is_elected && after == self.node.last() && has_earlier_epochs && is_sensible(&next)) {
+            return;
+        }
+        let batch = if self.store.has_handover() { Bytes::new() } else { handover::encode(&next) };
+        // It may have been a real candidate in this term, and must not win it now.
+        self.node.stand_down(term);
+        self.node.adopt(Append { after, entries: vec![Entry { term, batch }], commit: 0 });
+        turn.out.count("reopenings");
+    }
+}

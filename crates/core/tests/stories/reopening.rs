@@ -1,0 +1,198 @@
+//! The group of host 0, with the members 0 to 3, is reopened from two of them.
+
+use amalgam_core::{
+    log::MemoryStorage,
+    replica::reopening::{Next, Refusal, Reopening, States},
+};
+use amalgam_wire::{
+    HostId, Outcome, TxnId, Vote,
+    local::{Force, Write},
+    peer::Message,
+    replica::{Body, GroupMessage, Roster},
+};
+
+use crate::stage::Stage;
+
+fn states(stage: &mut Stage, hosts: &[HostId]) -> States {
+    hosts.iter().map(|&host| (host, stage.host(host).replicas().state(0).unwrap())).collect()
+}
+
+/// Takes at most so many steps, and returns the roster if they suffice. Only host 6 can take a seat.
+fn agree(stage: &mut Stage, survivors: &[HostId], steps: usize) -> Option<Roster> {
+    let reopening = Reopening::begin(&states(stage, survivors), true).unwrap();
+    let members = reopening.members(|stayers| (!stayers.contains(&6)).then_some(6)).unwrap();
+    for _ in 0..steps {
+        match reopening.next(&states(stage, survivors), &members).unwrap() {
+            Next::Publish(roster) => return Some(roster),
+            Next::Await(_) => {}
+            Next::Order(hosts, order) => {
+                let now = stage.now;
+                hosts.iter().for_each(|&it| stage.host(it).handle_reopening(now, order.clone()));
+            }
+        }
+        stage.pass_ms(10);
+    }
+    None
+}
+
+fn commit(stage: &mut Stage) -> TxnId {
+    let (owner, server) = (stage.owner(0), stage.server(5, "stock"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.commit(owner, txn);
+    stage.vote(server, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.kill(server);
+    txn
+}
+
+/// Of the survivors 1 and 2, only the second has the commit.
+fn commit_and_lose_0_and_3(stage: &mut Stage) -> TxnId {
+    stage.lose(|from, to, _| (from, to) == (0, 1));
+    let txn = commit(stage);
+    [0, 3].into_iter().for_each(|host| stage.crash(host));
+    stage.heal();
+    txn
+}
+
+#[test]
+fn the_best_log_counts_and_a_ward_that_was_missing_starts_from_nothing() {
+    let mut stage = Stage::new(8);
+    let txn = commit_and_lose_0_and_3(&mut stage);
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    assert_eq!(roster.members, [0, 1, 2, 6]);
+    stage.publish(roster, &[1, 2, 6]);
+    stage.pass_ms(1000);
+    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+
+    stage.restart(0);
+    stage.restart(3);
+    stage.pass_ms(3000);
+    assert!(stage.status(0).open && stage.host(3).replicas().ledger(0).is_none());
+    assert_eq!([0, 1, 2].map(|host| stage.counter(host, "rebuilds")), [1, 0, 0]);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+#[test]
+fn the_newcomer_does_not_wait_for_the_missing_ward_although_the_survivors_have_restarted() {
+    let mut stage = Stage::new(8);
+    let txn = commit_and_lose_0_and_3(&mut stage);
+    [1, 2].into_iter().for_each(|host| stage.restart(host));
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.publish(roster, &[1, 2]);
+    [1, 2].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(500);
+    assert!(states(&mut stage, &[1, 2, 6]).values().all(|state| !state.at_gate));
+    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+}
+
+#[test]
+fn the_missing_members_may_return_after_any_step() {
+    for steps in 0..6 {
+        let mut stage = Stage::new(8);
+        let txn = commit_and_lose_0_and_3(&mut stage);
+        let agreed = agree(&mut stage, &[1, 2], steps);
+        assert_eq!(agreed.is_some(), steps == 5);
+        // They meet only one survivor, and the operator's last word comes very late.
+        stage.crash(1);
+        stage.restart(3);
+        stage.restart(0);
+        stage.pass_ms(3000);
+        stage.restart(1);
+        stage.pass_ms(3000);
+        if let Some(roster) = agreed {
+            assert_eq!(stage.host(0).replicas().roster(0).unwrap(), roster);
+            stage.publish(roster, &[0, 1, 2, 3, 6]);
+        }
+        assert_eq!(stage.outcome(4, txn), Outcome::Committed, "after {steps} steps");
+        commit(&mut stage);
+    }
+}
+
+#[test]
+fn a_survivor_that_then_loses_its_log_makes_no_majority_with_the_missing() {
+    let mut stage = Stage::new(8);
+    commit_and_lose_0_and_3(&mut stage);
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.publish(roster, &[1, 2, 6]);
+    stage.pass_ms(1000);
+
+    let is_stale = |host| [0, 1, 3].contains(&host);
+    stage.lose(move |from, to, _| is_stale(from) != is_stale(to));
+    stage.swap_disk(1, MemoryStorage::new());
+    stage.restart(3);
+    stage.restart(0);
+    stage.pass_ms(3000);
+    assert!(!stage.status(0).open);
+}
+
+/// Each of a host's replicas draws its incarnation at random, so this takes several starts.
+#[test]
+fn a_missing_guardian_that_keeps_its_seat_is_not_taken_for_an_old_copy_of_itself() {
+    for starts in 0..8 {
+        let mut stage = Stage::new(8);
+        (0..starts).for_each(|_| stage.restart(3));
+        stage.lose(|from, to, _| [from, to].iter().any(|host| [2, 3].contains(host)));
+        let roster = agree(&mut stage, &[0, 1], 10).unwrap();
+        assert_eq!(roster.members, [0, 1, 6, 3]);
+        stage.publish(roster, &[0, 1, 6]);
+        stage.heal();
+        stage.pass_ms(3000);
+        assert!(stage.host(3).replicas().is_caught_up() && stage.counter(3, "rebuilds") == 1);
+    }
+}
+
+#[test]
+fn nothing_is_proposed_until_every_survivor_has_every_record() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    let server = stage.server(0, "s");
+    for lsn in 0..400 {
+        stage.ask(server, Write { lsn, txn: None, data: vec![0; 500].into() });
+        stage.ask(server, Force { tag: lsn });
+    }
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Fetch(_)), .. }))
+    });
+    stage.swap_disk(2, MemoryStorage::new());
+    stage.pass_ms(1000);
+    [0, 3].into_iter().for_each(|host| stage.crash(host));
+    assert_eq!(agree(&mut stage, &[1, 2], 100), None);
+    stage.heal();
+    assert!(agree(&mut stage, &[1, 2], 500).is_some());
+}
+
+#[test]
+fn a_handover_that_may_have_been_committed_is_kept() {
+    let mut stage = Stage::new(8);
+    // Hosts 1 and 2 store it, but never hear that it is committed.
+    stage.lose(|_, to, message| match message {
+        Message::Replica(GroupMessage { epoch: Some(1..), .. }) => [1, 2].contains(&to),
+        Message::Replica(GroupMessage { body: Some(Body::Roster(_)), .. }) => [1, 2].contains(&to),
+        _ => false,
+    });
+    let now = stage.now;
+    stage.host(0).move_guardian(now, 0, 1, Some(7)).unwrap();
+    stage.pass_ms(200);
+    let committed = stage.host(0).replicas().roster(0).unwrap();
+    assert_eq!(committed.members, [0, 7, 2, 3]);
+    assert_eq!(agree(&mut stage, &[1, 2], 10), Some(committed));
+}
+
+#[test]
+fn it_is_refused_unless_just_enough_replicas_answer_and_all_of_them_are_sound() {
+    let mut stage = Stage::new(8);
+    let refusal = |stage: &mut Stage, hosts: &[HostId], no_disk_is_old| {
+        Reopening::begin(&states(stage, hosts), no_disk_is_old).err()
+    };
+    let too_few = Some(Refusal::TooFew { sound: 1, needed: 2 });
+    assert_eq!(refusal(&mut stage, &[1, 2, 3], true), Some(Refusal::NotNeeded));
+    commit_and_lose_0_and_3(&mut stage);
+    assert_eq!(refusal(&mut stage, &[1, 2], false), None);
+    assert_eq!(refusal(&mut stage, &[1], true), too_few);
+    stage.restart(2);
+    assert_eq!(refusal(&mut stage, &[1, 2], false), Some(Refusal::MayBeOld(2)));
+    assert_eq!(refusal(&mut stage, &[1, 2], true), None);
+    stage.swap_disk(2, MemoryStorage::new());
+    stage.pass_ms(1000);
+    assert_eq!(refusal(&mut stage, &[1, 2], true), too_few);
+}

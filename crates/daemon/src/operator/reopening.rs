@@ -1,0 +1,95 @@
+//! Drives a [reopening](amalgam_core::replica::reopening), and sees to it that there is only one.
+//!
+//! The two halves of a group could each be reopened, by two operators or at two times, and then go
+//! their own ways. So the survivors are first named in a decree, which most hosts must have. Whoever
+//! finds one that names the other half gives up.
+
+use amalgam_core::replica::reopening::{Next, Refusal, Reopening, States};
+use amalgam_wire::{HostId, fleet::Reopen};
+use anyhow::{Context, Result, bail};
+
+use super::{Fleet, list};
+
+impl Fleet {
+    /// The hosts whose logs have no majority.
+    pub fn stalled(&self) -> Vec<HostId> {
+        self.groups().iter().filter(|group| !group.has_majority()).map(|it| it.ward).collect()
+    }
+
+    /// Gives the seats of a group's missing members to other hosts, unless that might lose a commit.
+    /// Those have yet to copy the log when it returns.
+    pub fn reopen(&mut self, ward: HostId, no_disk_is_old: bool) -> Result<()> {
+        self.state(ward)?;
+        // A host without power would hold up every step for seconds. It is safe to miss its return.
+        self.given_up =
+            self.replies.keys().copied().filter(|&it| self.reply(it).is_none()).collect();
+        // If the group was changing its members, the first round only completes that change.
+        loop {
+            let reopening = Reopening::begin(&self.states(ward), no_disk_is_old);
+            match reopening.map_err(Into::into).and_then(|it| self.end_epoch(ward, &it)) {
+                Err(error) if error.downcast_ref() == Some(&Refusal::NotNeeded) => return Ok(()),
+                other => other?,
+            }
+        }
+    }
+
+    /// Returns once the logs of these hosts have a majority.
+    pub fn wait_for_majorities(&mut self, wards: &[HostId]) -> Result<()> {
+        self.wait(|fleet| {
+            let ward = fleet.stalled().into_iter().find(|ward| wards.contains(ward))?;
+            Some(format!("the members are copying the log of host {ward}"))
+        })
+    }
+
+    pub(super) fn states(&self, ward: HostId) -> States {
+        let replicas = self.replicas().filter(|(_, replica)| replica.group == ward);
+        replicas.filter_map(|(host, replica)| Some((host, replica.state.clone()?))).collect()
+    }
+
+    fn end_epoch(&mut self, ward: HostId, reopening: &Reopening) -> Result<()> {
+        let members = reopening.members(|stayers| self.spares(stayers, None).first().copied());
+        let members = members.context(
+            "no host that answers could take a seat; `amalgam fleet replace` gives a missing member \
+             a new machine, which loses nothing either",
+        )?;
+        let survivors = reopening.survivors().to_vec();
+        let claim = Reopen { group: ward, epoch: reopening.epoch(), survivors, next: None };
+        self.ensure_unrivalled(&claim)?;
+        self.decree(claim.clone())?;
+        self.ensure_unrivalled(&claim)?;
+
+        let mut outcome = None;
+        self.wait(|fleet| match reopening.next(&fleet.states(ward), &members) {
+            Ok(Next::Await(host)) => {
+                Some(format!("host {host} has yet to store all of the log of host {ward}"))
+            }
+            Ok(Next::Order(hosts, order)) => {
+                fleet.tell(hosts.into_iter().map(|host| (host, Some(order.clone().into()))));
+                Some(format!(
+                    "hosts {} are agreeing on the log of host {ward}",
+                    list(&claim.survivors)
+                ))
+            }
+            Ok(Next::Publish(roster)) => outcome.replace(Ok(roster)).and(None),
+            Err(refusal) => outcome.replace(Err(refusal)).and(None),
+        })?;
+        let roster = outcome.expect("the wait has ended")?;
+        (self.narrate)(&format!("the log of host {ward} moves to hosts {}", list(&roster.members)));
+        self.decree(Reopen { next: Some(roster), ..claim })
+    }
+
+    fn ensure_unrivalled(&self, claim: &Reopen) -> Result<()> {
+        self.ensure_majority()?;
+        let is_rival = |other: &&Reopen| {
+            (other.group, other.epoch) == (claim.group, claim.epoch)
+                && !other.survivors.iter().any(|host| claim.survivors.contains(host))
+        };
+        match self.cluster.reopenings().find(is_rival) {
+            Some(rival) => bail!(
+                "it was being reopened from hosts {}, and may have gone on there; bring one of them back",
+                list(&rival.survivors)
+            ),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Half of a group goes missing while owners work, and the operator reopens whatever that has stalled.
+//! Nothing is excused: every commit must still be there when the missing hosts return with their disks.
+
+use amalgam_core::{
+    State, Time,
+    replica::reopening::{Next, Reopening, States, survivors_needed},
+};
+use amalgam_wire::HostId;
+
+use super::Kind;
+use crate::{
+    actors::Role,
+    dice::ms,
+    world::{MachineId, World, trace},
+};
+
+/// How often the operator looks at the groups, before the missing hosts return at the latest.
+const LOOKS: u32 = 60;
+
+impl World {
+    pub fn lose_half_of_a_group(&mut self) {
+        let ward = self.dice.below(self.mix.workload.hosts_called);
+        let (mut missing, mut survivors) = (self.members(ward), Vec::new());
+        // With one survivor too few, or one that has lost its disk, the operator must refuse.
+        let needed = survivors_needed(missing.len());
+        for _ in 0..self.dice.pick(&[needed, needed, needed, needed, needed - 1]).max(1) {
+            survivors.push(missing.swap_remove(self.dice.below(missing.len() as u32) as usize));
+        }
+        self.work_until = Time(u64::MAX);
+        self.mix.workload.rest = self.dice.span(ms(10), ms(100));
+        for host in [ward, ward, self.dice.below(self.mix.hosts())] {
+            self.add_process(self.current[host as usize], Role::Owner);
+        }
+        // One survivor misses the last commits, so that it matters whose log counts.
+        let (laggard, lag) = (self.any_of(&survivors), self.dice.span(ms(20), ms(300)));
+        self.strike_with(Kind::Isolate, laggard, lag);
+        self.run_until(self.now() + lag);
+
+        let absence = self.dice.span(ms(100), ms(3000));
+        let back_at = self.now() + absence;
+        for &host in &missing {
+            // Now and then it is only the operator who cannot reach it.
+            let kinds = [Kind::PowerLoss, Kind::PowerLoss, Kind::PauseMachine, Kind::Isolate];
+            if self.dice.chance(900) {
+                let kind = self.dice.pick(&kinds);
+                self.strike_with(kind, self.current[host as usize], absence);
+            }
+        }
+        let is_wiped = self.dice.chance(100);
+        if is_wiped {
+            let id = self.any_of(&survivors);
+            self.wipe(id);
+        } else if self.dice.chance(500) {
+            for &host in &survivors {
+                self.strike_with(Kind::PowerLoss, self.current[host as usize], ms(50));
+            }
+        }
+        self.operate(&missing, &survivors, back_at);
+        self.run_until(back_at);
+        (self.work_until, self.nemesis.struck_at) = (self.now(), self.now());
+    }
+
+    /// The operator may go on after the missing hosts are back, without noticing.
+    fn operate(&mut self, missing: &[HostId], survivors: &[HostId], back_at: Time) {
+        for _ in 0..self.dice.pick(&[LOOKS, LOOKS, LOOKS, 3]) {
+            // What the operator knows is a moment old when the orders arrive.
+            let steps =
+                Vec::from_iter(self.hosts().filter_map(|ward| self.next_step(ward, missing)));
+            let delay = self.dice.span(ms(1), ms(60));
+            self.run_until(self.now() + delay);
+            steps.into_iter().for_each(|step| self.take(step));
+            if self.now() < back_at && self.dice.chance(30) {
+                let id = self.any_of(survivors);
+                self.strike_with(Kind::PowerLoss, id, ms(20));
+            }
+        }
+    }
+
+    fn next_step(&self, ward: HostId, missing: &[HostId]) -> Option<Next> {
+        let answering = || self.hosts().filter(|host| !missing.contains(host));
+        let state = |host| self.machine_of(host).daemon.as_ref()?.host.replicas().state(ward);
+        let states: States = answering().filter_map(|host| Some((host, state(host)?))).collect();
+        let reopening = Reopening::begin(&states, true).ok()?;
+        // The real operator's decrees see to it that no two reopenings have different survivors.
+        let is_all = |host: &HostId| missing.contains(host) || reopening.survivors().contains(host);
+        if !states[&reopening.survivors()[0]].roster.members.iter().all(is_all) {
+            return None;
+        }
+        let sites = self.mix.config.placement.sites();
+        let members = reopening.members(|stayers| {
+            answering().find(|&host| {
+                let site = &sites[host as usize];
+                let is_free = stayers.iter().all(|&it| sites[it as usize].domain != site.domain);
+                is_free && site.state == State::Active && !site.edge
+            })
+        })?;
+        reopening.next(&states, &members).ok()
+    }
+
+    fn take(&mut self, step: Next) {
+        match step {
+            Next::Await(_) => {}
+            Next::Order(hosts, order) => {
+                for id in Vec::from_iter(hosts.iter().map(|&host| self.current[host as usize])) {
+                    if self.dice.chance(900) {
+                        trace!(self, id, "is ordered {order:?}");
+                        self.command(id, |host, now| host.handle_reopening(now, order.clone()));
+                    }
+                }
+            }
+            Next::Publish(roster) => self.publish_roster(roster),
+        }
+    }
+
+    fn any_of(&mut self, hosts: &[HostId]) -> MachineId {
+        self.current[self.dice.pick(hosts) as usize]
+    }
+}
