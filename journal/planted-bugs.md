@@ -85,5 +85,16 @@ The first 46 still fit the code there, but were not planted again.
 | An old copy answers an owner's confirmation | Views, seed 1256 |
 | A server is believed about any deadlock | `a_server_is_believed_about_a_deadlock_only_among_its_own_locks_and_in_a_call` |
 
+[Gaps](backfill.md) brought six more. The last four were planted against the replicas' tests alone.
+
+| planted bug | caught by |
+| --- | --- |
+| A ward opens before it has fetched its servers' records | `an_empty_ward_helps_to_decide_at_once_but_opens_only_when_it_has_its_records` |
+| A replica that lacks records counts as a good disk | Rest, seed 875 |
+| A replica that takes a later ledger drops the records in its own committed entries | `nothing_is_lost_when_records_are_fetched_slowly`; its own story missed it at first, and was mended |
+| A record that was never committed passes for the one that took its name | `a_record_that_was_never_committed_does_not_pass_for_the_one_that_took_its_name` |
+| A replica with gaps counts towards the majority that lets a guardian leave | `a_guardian_leaves_only_when_a_majority_has_every_record` |
+| A server's scan takes a gap for the end of its records | `a_scan_waits_for_a_record_that_its_host_gave_up_while_it_was_deposed` |
+
 The 2,000 seeds are blind to what needs three faults within one round trip, or an old copy at one exact step. For those the
 scripted stories are the real guard, and a clean campaign is weak evidence.
