@@ -39,3 +39,13 @@ newcomer would thus have waited for the very ward that was missing. So the gate 
 In three seeds of a hundred the simulator cuts one survivor off while owners work, takes the other half away, and reopens whatever has stalled. Orders are late or lost, survivors lose
 power, the operator may stop, and the missing hosts return at any moment or were never down. Sometimes a survivor is wiped, or there is one too few. No loss is excused.
 There is no exhaustive model of it.
+
+| planted bug | caught, in 2,000 seeds | and in `stories::reopening` |
+| --- | --- | --- |
+| the first survivor's log counts, not the best | Durability, seed 1567; Rest in four more | yes |
+| one survivor too few | Rest, seed 297 | yes |
+| a replica that is being rebuilt counts | DecidedInTime, seed 12 | yes |
+| a survivor lacks records | not tried | yes |
+| a missing member keeps its replica | not tried | yes |
+
+While any survivor might be the one that lagged, only one seed caught the first. Now it is the one that will propose.

@@ -31,9 +31,10 @@ impl World {
         for host in [ward, ward, self.dice.below(self.mix.hosts())] {
             self.add_process(self.current[host as usize], Role::Owner);
         }
-        // One survivor misses the last commits, so that it matters whose log counts.
-        let (laggard, lag) = (self.any_of(&survivors), self.dice.span(ms(20), ms(300)));
-        self.strike_with(Kind::Isolate, laggard, lag);
+        // The first guardian that survives misses the last commits, so it matters whose log counts.
+        let laggard = self.members(ward).into_iter().skip(1).find(|it| survivors.contains(it));
+        let lag = self.dice.span(ms(20), ms(300));
+        self.strike_with(Kind::Isolate, self.current[laggard.unwrap_or(ward) as usize], lag);
         self.run_until(self.now() + lag);
 
         let absence = self.dice.span(ms(100), ms(3000));
