@@ -47,3 +47,23 @@ processes. A p99 over 1 s counts as a collapse.
 
 `amalgam compare --only peer` with `--peer-in-flight` and `--peer-set` repeats all rows but the second and third, which
 were temporary changes to the client.
+
+## As durable as we are
+`--peer-durable` gives each instance three standbys that stream its log, and a commit waits until any two have it on disk. That is three copies of four, as with us.
+
+| choice (reasoned) | instead of | why |
+| --- | --- | --- |
+| a standby counts once it has flushed | once it has applied | our guardians do not apply a host's state before they answer either |
+| `COMMIT PREPARED` waits for no standby | `synchronous_commit=on` throughout | its vote and its decision are on the standbys already, and it would keep its locks for the wait |
+| `hot_standby=off` | standbys that answer reads | they need not track locks and snapshots |
+
+Standbys replay every change, which our guardians do not: that is what PostgreSQL's durability costs. Nothing fails over, so it is as durable but not as available.
+A test kills standbys, and sees a commit and a vote wait with one of three left.
+
+In three alternating rounds at 3,000 a second on 8 hosts, its own processes took 2.3, 2.5 and 2.3 times our CPU for a commit. The machine was so busy
+that the latencies say nothing: p99 was 150 to 264 ms for the peer and 0.2 to 2.1 s for us. One search there, with 4 hosts, runs of 2 s and the hottest key at 10 a second,
+found a p99 of 50 ms at 16,600 a second for us and 1,467 for the peer. That shows only that the search works. Both are still to be measured on an idle machine:
+
+```sh
+chrt -b 0 amalgam compare --peer-durable --rate 3000 --seconds 5 --max-rate-for-p99 50
+```

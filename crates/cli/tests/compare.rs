@@ -34,6 +34,13 @@ fn both_take_turns_on_the_same_traffic() {
 }
 
 #[test]
+fn the_durable_peer_commits_all_that_amalgam_does() {
+    let result = compare("--rate 50 --rounds 1 --peer-in-flight 4 --peer-durable");
+    let [ours, theirs] = [0, 1].map(|nth| &result["runs"][nth]["latency"]);
+    assert!(theirs["count"] == ours["count"] && theirs["max_us"].is_u64(), "{result:#}");
+}
+
+#[test]
 fn a_peer_that_collapses_gives_no_ratio() {
     // Each force waits 0.1 s, so the peer needs over 4 s for these 2 s of load on any machine.
     let slow = "--peer-in-flight 1 --peer-set commit_delay=100000 --peer-set commit_siblings=0";

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use nix::{
     sys::signal::{Signal, kill},
-    unistd::{Pid, Uid, User, chown},
+    unistd::{Pid, Uid, User, chown, syncfs},
 };
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -31,7 +31,9 @@ const START_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Setup {
     /// How many servers.
     pub count: usize,
-    /// Each is `name=value`. Of two with one name, the later counts.
+    /// How many standbys stream the log of each. Standby `n` has the name `standby{n}`.
+    pub standbys: usize,
+    /// For standbys too. Each is `name=value`. Of two with one name, the later counts.
     pub settings: Vec<String>,
     /// The size of a file of their logs.
     pub wal_segment_mib: u64,
@@ -43,12 +45,14 @@ impl Setup {
     /// As they are shipped, but able to prepare transactions.
     pub fn new(count: usize) -> Self {
         let settings = vec!["max_prepared_transactions=100".to_owned()];
-        Self { count, settings, wal_segment_mib: 16, parent: None }
+        Self { count, standbys: 0, settings, wal_segment_mib: 16, parent: None }
     }
 }
 
-/// The servers, numbered from 0. Neither they nor their files outlive this value.
+/// The servers, numbered from 0, and after them the standbys of each in turn. Neither they nor their
+/// files outlive this value.
 pub struct Instances {
+    primaries: usize,
     servers: Vec<Mutex<Server>>,
     _reaper: Reaper,
     sockets: TempDir,
@@ -69,30 +73,44 @@ impl Instances {
         // A socket's path must be short, so the sockets do not live with the data.
         let sockets = programs.new_directory(&env::temp_dir())?;
         let data = programs.new_directory(&setup.parent.unwrap_or_else(env::temp_dir))?;
+        let home = |index: usize| data.path().join(index.to_string());
+        let initdb = |index| programs.initdb(&home(index), setup.wal_segment_mib);
+        (0..setup.count).into_par_iter().try_for_each(initdb)?;
         let create = |index: usize| {
-            let home = data.path().join(index.to_string());
-            programs.initdb(&home, setup.wal_segment_mib)?;
             let mut command = programs.command("postgres");
+            if let Some(nth) = index.checked_sub(setup.count) {
+                let (primary, number) = (nth / setup.standbys, nth % setup.standbys);
+                programs.copy_as_standby(&home(primary), &home(index))?;
+                let upstream = address(sockets.path(), primary);
+                command
+                    .arg(format!("--primary_conninfo={upstream} application_name=standby{number}"));
+            }
+            let home = home(index);
             command.arg("-D").arg(&home).arg("-k").arg(sockets.path());
             command.args(["-h", "", "-p", &(index + 1).to_string()]);
             command.args(setup.settings.iter().flat_map(|setting| ["-c", setting]));
             reaper.adopt(command.stderr(File::create(home.with_extension("out"))?));
             Ok(Mutex::new(Server { command, home, postmaster: None }))
         };
-        let servers = (0..setup.count).into_par_iter().map(create).collect::<Result<_>>()?;
-        let started = Self { servers, _reaper: reaper, sockets, _data: data };
-        (0..setup.count).into_par_iter().try_for_each(|index| started.revive(index))?;
+        let all = setup.count * (1 + setup.standbys);
+        let servers = (0..all).into_par_iter().map(create).collect::<Result<_>>()?;
+        let started =
+            Self { primaries: setup.count, servers, _reaper: reaper, sockets, _data: data };
+        // A standby that finds no primary waits for seconds before it looks again.
+        for servers in [0..setup.count, setup.count..all] {
+            servers.into_par_iter().try_for_each(|index| started.revive(index))?;
+        }
         Ok(started)
     }
 
     /// A connection string.
     pub fn address(&self, index: usize) -> String {
-        format!("host='{}' port={} user=postgres", self.sockets.path().display(), index + 1)
+        address(self.sockets.path(), index)
     }
 
-    /// How to reach each.
+    /// How to reach each that is no standby.
     pub fn configs(&self) -> Result<Vec<Config>> {
-        (0..self.servers.len()).map(|index| Ok(self.address(index).parse()?)).collect()
+        (0..self.primaries).map(|index| Ok(self.address(index).parse()?)).collect()
     }
 
     /// SIGKILL of every process of a server.
@@ -139,7 +157,7 @@ impl Server {
         };
         let status = fs::read_to_string(self.home.join("postmaster.pid")).unwrap_or_default();
         let is_new = status.starts_with(&format!("{}\n", postmaster.id()));
-        Ok(is_new && status.trim_end().ends_with("\nready"))
+        Ok(is_new && ["\nready", "\nstandby"].iter().any(|it| status.trim_end().ends_with(it)))
     }
 }
 
@@ -151,6 +169,10 @@ impl Drop for Server {
             let _ = postmaster.wait();
         }
     }
+}
+
+fn address(sockets: &Path, index: usize) -> String {
+    format!("host='{}' port={} user=postgres", sockets.display(), index + 1)
 }
 
 /// A process's children, and then itself.
@@ -204,6 +226,20 @@ impl Programs {
             chown(directory.path(), Some(user.uid), Some(user.gid))?;
         }
         Ok(directory)
+    }
+
+    /// The primary must not be running. Holes in the copy would make its first writes dearer.
+    fn copy_as_standby(&self, primary: &Path, home: &Path) -> Result<()> {
+        let mut copy = Command::new("cp");
+        copy.args(["--archive", "--sparse=never", "--reflink=never"]).arg(primary).arg(home);
+        ensure!(copy.status()?.success(), "cannot copy {}", primary.display());
+        let signal = home.join("standby.signal");
+        File::create(&signal)?;
+        if let Some(user) = &self.user {
+            chown(&signal, Some(user.uid), Some(user.gid))?;
+        }
+        // Otherwise the copy would be written out while a run is being timed.
+        Ok(syncfs(File::open(home)?)?)
     }
 
     fn initdb(&self, home: &Path, wal_segment_mib: u64) -> Result<()> {

@@ -4,12 +4,15 @@
 //! commit. No instance can see a cycle that spans two, so the peer takes only traffic whose locks
 //! are ordered. It records a history like any other run, so it is checked and measured alike.
 //!
-//! Doubts are settled in its favour: it keeps one copy of its data, talks over Unix sockets with
-//! no TLS, never checkpoints or vacuums during a run, and never deletes a decision record.
+//! Doubts are settled in its favour: it talks over Unix sockets with no TLS, never checkpoints or
+//! vacuums during a run, and never deletes a decision record. It keeps one copy of its data, or four
+//! if it is to be as durable as Amalgam.
 
 mod owner;
 mod session;
 mod setup;
+#[cfg(test)]
+mod tests;
 
 use std::{
     path::Path,
@@ -45,6 +48,10 @@ const IN_FLIGHT_PER_THREAD: usize = 32;
 #[group(id = "peer")]
 #[command(next_help_heading = "The peer")]
 pub struct Tuning {
+    /// Make it as durable as Amalgam: each instance has three synchronous standbys, and a commit
+    /// waits for any two
+    #[arg(long = "peer-durable")]
+    pub durable: bool,
     /// The most transactions in flight, and so of connections to each instance [default: 32 a thread]
     #[arg(long = "peer-in-flight", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
@@ -52,6 +59,12 @@ pub struct Tuning {
     /// A setting for every instance, such as commit_delay=100
     #[arg(long = "peer-set", value_name = "NAME=VALUE")]
     pub settings: Vec<String>,
+}
+
+impl Tuning {
+    fn standbys(&self) -> usize {
+        if self.durable { 3 } else { 0 }
+    }
 }
 
 /// A finished run.
@@ -78,11 +91,11 @@ pub fn run(
     let threads = ((workload.rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
     let in_flight =
         tuning.in_flight.map_or(IN_FLIGHT_PER_THREAD, |all| usize::from(all).div_ceil(threads));
-    let instances =
-        Instances::start(setup::setup(workload, in_flight * threads, &tuning.settings, data))?;
+    let instances = Instances::start(setup::setup(workload, in_flight * threads, tuning, data))?;
     let configs = instances.configs()?;
     let mut history = History::new(workload.header());
     let runtime = new_runtime()?;
+    runtime.block_on(session::wait_for_standbys(&configs, tuning.standbys()))?;
     runtime.block_on(session::create_tables(&configs, &history.header))?;
 
     let mut shares = vec![Vec::new(); threads];
@@ -110,7 +123,8 @@ pub fn run(
     history.finals = runtime.block_on(read_finals(&instances, &history))?;
 
     let [cpu_seconds, process_cpu_seconds] = [0, 1].map(|n| Some(after[n]? - before[n]?));
-    let facts = Facts { replicas: Some(1), warm_up_us, cpu_seconds, ..Facts::default() };
+    let replicas = Some(1 + tuning.standbys() as u32);
+    let facts = Facts { replicas, warm_up_us, cpu_seconds, ..Facts::default() };
     Ok(Run { history, facts, process_cpu_seconds })
 }
 

@@ -4,11 +4,12 @@
 //! and cost a reader no write. A session is always inside a transaction, since the statement that
 //! ends one begins the next; so `BEGIN` is never waited for.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use futures::future::{try_join, try_join_all};
 use rustc_hash::FxBuildHasher;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, Config, NoTls, Row, Statement};
 
 use crate::{
@@ -16,15 +17,34 @@ use crate::{
     trace::Op,
 };
 
+const STANDBY_PATIENCE: Duration = Duration::from_secs(60);
+
 pub struct Session {
     client: Client,
     /// For each service.
     tables: Vec<Table>,
+    /// Makes the end of this transaction wait for the standbys, or is empty if there are none.
+    await_standbys: &'static str,
 }
 
 struct Table {
     read: Statement,
     add: Statement,
+}
+
+/// Waits until so many standbys count towards each instance's commits.
+pub async fn wait_for_standbys(configs: &[Config], standbys: usize) -> Result<()> {
+    const VOTERS: &str =
+        "SELECT FROM pg_stat_replication WHERE state = 'streaming' AND sync_state = 'quorum'";
+    let wait = async |config| {
+        let client = connect(config).await?;
+        while client.query(VOTERS, &[]).await?.len() < standbys {
+            sleep(Duration::from_millis(20)).await;
+        }
+        anyhow::Ok(())
+    };
+    let waited = timeout(STANDBY_PATIENCE, try_join_all(configs.iter().map(wait))).await;
+    waited.context("the standbys did not connect")?.map(drop)
 }
 
 pub async fn create_tables(configs: &[Config], header: &Header) -> Result<()> {
@@ -69,8 +89,11 @@ impl Session {
             let (read, add) = try_join(client.prepare(&read), client.prepare(&add)).await?;
             tables.push(Table { read, add });
         }
+        let standbys = client.query_one("SHOW synchronous_standby_names", &[]).await?;
+        let is_alone = standbys.try_get::<_, &str>(0)?.is_empty();
+        let await_standbys = if is_alone { "" } else { "SET LOCAL synchronous_commit = on;" };
         client.batch_execute("BEGIN").await?;
-        Ok(Self { client, tables })
+        Ok(Self { client, tables, await_standbys })
     }
 
     /// Runs every statement once, so that no timed transaction pays for planning or cold caches.
@@ -99,17 +122,21 @@ impl Session {
     }
 
     pub async fn prepare(&self, attempt: AttemptId) -> Result<()> {
-        Ok(self.client.batch_execute(&format!("PREPARE TRANSACTION '{attempt}'")).await?)
+        self.end(&format!("PREPARE TRANSACTION '{attempt}'")).await
     }
 
     /// Commits, and with the same force records that the attempt's prepared parts must follow.
     pub async fn commit_with_decision(&self, attempt: AttemptId) -> Result<()> {
-        let script = format!("INSERT INTO decisions VALUES ('{attempt}'); COMMIT AND CHAIN");
-        Ok(self.client.batch_execute(&script).await?)
+        self.end(&format!("INSERT INTO decisions VALUES ('{attempt}'); COMMIT AND CHAIN")).await
     }
 
     pub async fn commit(&self) -> Result<()> {
-        Ok(self.client.batch_execute("COMMIT AND CHAIN").await?)
+        self.end("COMMIT AND CHAIN").await
+    }
+
+    /// A transaction that logged nothing waits for no standby.
+    async fn end(&self, script: &str) -> Result<()> {
+        Ok(self.client.batch_execute(&format!("{}{script}", self.await_standbys)).await?)
     }
 
     pub async fn commit_prepared(&self, attempt: AttemptId) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use super::Tuning;
 use crate::{postgres::Setup, workload::Workload};
 
 /// More than a transaction writes to the logs of all instances together, payload aside.
@@ -12,8 +13,6 @@ const SETTINGS: &[&str] = &[
     "lock_timeout=30s",
     "shared_buffers=256MB",
     // Durability is as shipped. Only the work that a run can put off is switched off.
-    "wal_level=minimal",
-    "max_wal_senders=0",
     "wal_buffers=16MB",
     "min_wal_size=2GB",
     "max_wal_size=64GB",
@@ -28,20 +27,35 @@ const SETTINGS: &[&str] = &[
     "jit=off",
 ];
 
+const ONE_COPY: &[&str] = &["wal_level=minimal", "max_wal_senders=0"];
+
+/// As with us, a commit waits until three copies of four are on disk, and not until they are applied.
+const FOUR_COPIES: &[&str] = &[
+    "wal_level=replica",
+    "synchronous_standby_names=ANY 2 (standby0, standby1, standby2)",
+    // A session asks for the wait where it needs it. `COMMIT PREPARED` does not, since its vote and
+    // its decision are on the standbys already, and it would keep its locks while it waited.
+    "synchronous_commit=local",
+    // Nobody reads from the standbys, so they need not track locks and snapshots.
+    "hot_standby=off",
+];
+
 pub fn setup(
     workload: &Workload,
     connections: usize,
-    own: &[String],
+    tuning: &Tuning,
     parent: Option<&Path>,
 ) -> Setup {
+    let copies = if tuning.durable { FOUR_COPIES } else { ONE_COPY };
     let sized = [
         format!("max_connections={}", connections + 10),
         format!("max_prepared_transactions={connections}"),
     ];
-    let settings = SETTINGS.iter().map(|&it| it.to_owned()).chain(sized).chain(own.to_vec());
+    let settings = SETTINGS.iter().chain(copies).map(|&it| it.to_owned());
     Setup {
         count: workload.hosts.into(),
-        settings: settings.collect(),
+        standbys: tuning.standbys(),
+        settings: settings.chain(sized).chain(tuning.settings.clone()).collect(),
         wal_segment_mib: wal_segment_mib(workload),
         parent: parent.map(Path::to_owned),
     }
