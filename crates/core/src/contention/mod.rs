@@ -9,7 +9,7 @@
 //!    Its root decides that, once the detector has cleared it of being in a cycle. A host that it holds
 //!    up decides for itself if its superior is silent.
 //! 3. An owner without tries to spare would lose its work. Its blocker waits longer, and yields only
-//!    if it blocks a busy lock. So a convoy or a chain loses nobody.
+//!    if it blocks a busy lock, and waits for more than a convoy. So a convoy or a chain loses nobody.
 //!
 //! Clearing takes short queues, which lock tables keep by turning away those who have tries to spare.
 //! If too few have, their blockers cannot be cleared. Their host then marks new work as well.
@@ -219,9 +219,12 @@ impl Blocker {
                 if silent_among(cx, &unanswered, self.still_since).len() < unanswered.len() {
                     return Verdict::Stays;
                 }
+                // One lock alone is a convoy, which ends by itself unless a silent host holds it up.
+                let is_patient =
+                    !cx.marks.get(txn).contains(Marks::CAN_YIELD) && unanswered.is_empty();
                 match found.unanswered_callee() {
                     Some(host) => yield_to_silence(host),
-                    None if found.is_waiting() => {
+                    None if found.locks() > usize::from(is_patient) => {
                         let detail = "it waited for a lock, and held others up";
                         Verdict::Yields(Abort::new(Reason::Conflict, detail))
                     }

@@ -45,9 +45,9 @@ impl Clearance {
         self.unanswered.iter().filter(|(_, txn)| *txn == self.origin).map(|&(host, _)| host).min()
     }
 
-    /// Whether the origin waits for a lock.
-    pub fn is_waiting(&self) -> bool {
-        !self.queues.is_empty()
+    /// For how many locks the origin waits, itself or through others.
+    pub fn locks(&self) -> usize {
+        self.queues.len()
     }
 
     fn ask(&mut self, host: HostId, txn: TxnId, post: &mut Post) {

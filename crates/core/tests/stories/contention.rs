@@ -83,9 +83,16 @@ fn blocker(stage: &mut Stage, can_yield: bool, is_busy: bool) -> (Party, Party, 
 }
 
 /// It waits on host 5 for an idle transaction of host 2.
-fn stick(stage: &mut Stage, party: Party) {
+fn join_convoy(stage: &mut Stage, party: Party) -> Party {
     let idler = begin(stage, 2, false);
     Lock::held_by(stage, 5, idler).block(stage, idler.1, party);
+    idler
+}
+
+/// And that one waits on host 6 for another.
+fn stick(stage: &mut Stage, party: Party) {
+    let (holder, idler) = (join_convoy(stage, party), begin(stage, 3, false));
+    Lock::held_by(stage, 6, idler).block(stage, idler.1, holder);
 }
 
 fn assert_yields_between(stage: &mut Stage, owner: Process, after_ms: u64, by_ms: u64) {
@@ -152,6 +159,15 @@ fn a_chain_without_tries_to_spare_loses_nobody() {
     let mut stage = Stage::new(8);
     let (blocker, ..) = blocker(&mut stage, false, false);
     stick(&mut stage, blocker);
+    stage.pass_ms(5000);
+    assert_eq!(stage.next(blocker.0), None);
+}
+
+#[test]
+fn a_blocker_without_tries_to_spare_waits_out_a_convoy() {
+    let mut stage = Stage::new(8);
+    let (blocker, ..) = blocker(&mut stage, false, true);
+    join_convoy(&mut stage, blocker);
     stage.pass_ms(5000);
     assert_eq!(stage.next(blocker.0), None);
 }

@@ -5,7 +5,7 @@
 //!
 //! Anybody else would lose its work. It is turned away from a *busy* lock, one that has gone to several
 //! waiters lately, while its birth host sees thrashing. And it is from an *overloaded* lock, which has
-//! kept changing hands for a second while more came than it served. A convoy is left alone, since its
+//! kept changing hands for a second or more while it fell far behind. A convoy is left alone, since its
 //! queue grows only while the lock stands still, and so is a crowd that came at once.
 
 use std::{hash::BuildHasher, time::Duration};
@@ -22,7 +22,8 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// More must come than are served in so many periods in a row. An overload is over after as many
 /// without a refusal.
 const PERIODS: u32 = 4;
-/// A smaller excess is never an overload.
+/// And the excess must be the work of so many periods, and so many requests.
+const EXCESS_PERIODS: usize = 6;
 const EXCESS_MIN: usize = 32;
 
 /// The keys that have lately gone to a waiter, by their hashes.
@@ -37,8 +38,8 @@ struct Key {
     handovers: usize,
     is_recent: bool,
     period: Period,
-    /// In how many periods in a row more have come than it served, and how many more.
-    excess: (u32, usize),
+    /// The sum of the last periods, in each of which more came than it served.
+    streak: Streak,
     overload: Option<Overload>,
 }
 
@@ -47,6 +48,13 @@ struct Period {
     began: Duration,
     arrivals: usize,
     served: usize,
+}
+
+#[derive(Debug, Default)]
+struct Streak {
+    periods: usize,
+    served: usize,
+    excess: usize,
 }
 
 #[derive(Debug)]
@@ -95,14 +103,18 @@ impl Key {
             let next = Period { began: now, arrivals: 0, served: 0 };
             let Period { began, arrivals, served } = std::mem::replace(&mut self.period, next);
             let is_behind = now < began + 2 * PERIOD && (1..arrivals).contains(&served);
-            let (periods, excess) = self.excess;
-            self.excess =
-                if is_behind { (periods + 1, excess + arrivals - served) } else { (0, 0) };
-            if self.excess.0 >= PERIODS && self.excess.1 > served.max(EXCESS_MIN) {
-                // Whoever is let in from now on waits for a quarter of a period at most.
-                let turns_max = TURNS_MAX.max(served / 4);
-                self.overload = Some(Overload { turns_max, until: now + PERIODS * PERIOD });
-                self.excess = (0, 0);
+            let streak = std::mem::take(&mut self.streak);
+            if is_behind {
+                let (periods, excess) = (streak.periods + 1, streak.excess + arrivals - served);
+                let served = streak.served + served;
+                let is_large = excess > EXCESS_MIN.max(EXCESS_PERIODS * served / periods);
+                if periods >= PERIODS as usize && is_large {
+                    // Whoever is let in from now on waits for a quarter of a period at most.
+                    let turns_max = TURNS_MAX.max(served / periods / 4);
+                    self.overload = Some(Overload { turns_max, until: now + PERIODS * PERIOD });
+                } else {
+                    self.streak = Streak { periods, served, excess };
+                }
             }
         }
         self.period.arrivals += 1;

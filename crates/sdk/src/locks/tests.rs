@@ -177,6 +177,17 @@ fn a_convoy_turns_nobody_away_as_it_gathers_or_drains() {
 }
 
 #[test]
+fn a_convoy_that_is_served_a_little_too_slowly_turns_nobody_away() {
+    let mut table = LockTable::new();
+    for who in 0..600 {
+        assert!(ask(&mut table, who * 16, who, FRESH));
+        if who > 200 && who % 6 != 0 {
+            release(&mut table, who - 201 - (who / 6 - 33));
+        }
+    }
+}
+
+#[test]
 fn a_crowd_that_comes_within_a_moment_turns_nobody_away() {
     let mut table = LockTable::new();
     for turn in 0..5000 {
