@@ -8,11 +8,9 @@
 //! 2. A blocker that stands still, waiting for a lock or for a silent host, is aborted as `conflict`.
 //!    Its root decides that, once the detector has cleared it of being in a cycle. A host that it holds
 //!    up decides for itself if its superior is silent.
-//! 3. An owner without tries to spare would lose its work. Its blocker waits longer, and yields only
-//!    if it blocks a busy lock, and waits for more than a convoy. So a convoy or a chain loses nobody.
-//!
-//! Clearing takes short queues, which lock tables keep by turning away those who have tries to spare.
-//! If too few have, their blockers cannot be cleared. Their host then marks new work as well.
+//! 3. An owner without tries to spare would lose its work, so its blocker yields only to a silent host.
+//!    If it blocks a busy lock, and is stuck behind others who wait too, locks are *thrashing*. Its host
+//!    then marks new work, which lock tables turn away from long queues as if it could yield.
 //!
 //! None of this bears on safety. Every abort is an ordinary one, which `txn` may also decline.
 
@@ -39,7 +37,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(50);
 const AGE_SHARE: f64 = 0.25;
 /// An older retry has had its chances, and lock tables prefer fresh work to it.
 const BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// For so long after such a blocker could not be cleared, new transactions are marked.
+/// For so long after a sign of thrashing, new transactions are marked.
 const THRASHING_TIME: Duration = Duration::from_secs(2);
 /// A clearance that takes longer is dropped, since a cycle could have formed and stood meanwhile.
 const CLEARANCE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -65,7 +63,7 @@ struct Blocker {
 enum Verdict {
     Stays,
     Yields(Abort),
-    /// It is stuck in a cycle, or one cannot be ruled out in time.
+    /// It is stuck behind others who wait too, perhaps in a cycle, and may not yield.
     Entangled,
 }
 
@@ -219,16 +217,16 @@ impl Blocker {
                 if silent_among(cx, &unanswered, self.still_since).len() < unanswered.len() {
                     return Verdict::Stays;
                 }
-                // One lock alone is a convoy, which ends by itself unless a silent host holds it up.
-                let is_patient =
-                    !cx.marks.get(txn).contains(Marks::CAN_YIELD) && unanswered.is_empty();
-                match found.unanswered_callee() {
-                    Some(host) => yield_to_silence(host),
-                    None if found.locks() > usize::from(is_patient) => {
+                let can_yield = cx.marks.get(txn).contains(Marks::CAN_YIELD);
+                match (found.unanswered_callee(), found.locks()) {
+                    (Some(host), _) => yield_to_silence(host),
+                    (None, 1..) if can_yield => {
                         let detail = "it waited for a lock, and held others up";
                         Verdict::Yields(Abort::new(Reason::Conflict, detail))
                     }
-                    None => Verdict::Stays,
+                    (None, 2..) => Verdict::Entangled,
+                    // A slow call or a convoy ends by itself.
+                    (None, _) => Verdict::Stays,
                 }
             }
         };

@@ -134,15 +134,13 @@ fn a_reader_that_waits_to_upgrade_is_no_blocker() {
 }
 
 #[test]
-fn a_stuck_blocker_yields_and_later_if_it_has_no_tries_to_spare() {
-    for (can_yield, ms) in [(true, 50), (false, 100)] {
-        let mut stage = Stage::new(8);
-        let (blocker, (waiter, _), lock) = blocker(&mut stage, can_yield, !can_yield);
-        stick(&mut stage, blocker);
-        assert_yields_between(&mut stage, blocker.0, ms - 1, ms + 15);
-        assert!(!stage.ended(lock.server));
-        assert_eq!(stage.next(waiter), None);
-    }
+fn a_stuck_blocker_yields() {
+    let mut stage = Stage::new(8);
+    let (blocker, (waiter, _), lock) = blocker(&mut stage, true, false);
+    join_convoy(&mut stage, blocker);
+    assert_yields_between(&mut stage, blocker.0, 49, 65);
+    assert!(!stage.ended(lock.server));
+    assert_eq!(stage.next(waiter), None);
 }
 
 #[test]
@@ -155,40 +153,21 @@ fn long_work_is_not_thrown_away_for_a_short_wait() {
 }
 
 #[test]
-fn a_chain_without_tries_to_spare_loses_nobody() {
-    let mut stage = Stage::new(8);
-    let (blocker, ..) = blocker(&mut stage, false, false);
-    stick(&mut stage, blocker);
-    stage.pass_ms(5000);
-    assert_eq!(stage.next(blocker.0), None);
-}
-
-#[test]
-fn a_blocker_without_tries_to_spare_waits_out_a_convoy() {
-    let mut stage = Stage::new(8);
-    let (blocker, ..) = blocker(&mut stage, false, true);
-    join_convoy(&mut stage, blocker);
-    stage.pass_ms(5000);
-    assert_eq!(stage.next(blocker.0), None);
-}
-
-#[test]
-fn new_work_is_marked_while_a_blocker_without_tries_to_spare_cannot_be_cleared() {
-    for can_yield in [true, false] {
+fn a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash() {
+    for (is_busy, is_chain) in [(false, true), (true, false), (true, true)] {
         let mut stage = Stage::new(8);
-        let (stuck, ..) = blocker(&mut stage, can_yield, true);
-        let idler = begin(&mut stage, 2, false);
-        let mut lock = Lock::held_by(&mut stage, 5, idler);
-        for _ in 0..100 {
-            let ahead = begin(&mut stage, 3, false);
-            lock.block(&mut stage, idler.1, ahead);
+        let (stuck, ..) = blocker(&mut stage, false, is_busy);
+        match is_chain {
+            true => stick(&mut stage, stuck),
+            false => _ = join_convoy(&mut stage, stuck),
         }
-        lock.block(&mut stage, idler.1, stuck);
         stage.pass_ms(200);
-        let ((owner, txn), server) = (begin(&mut stage, 0, false), stage.server(6, "s"));
+        let ((owner, txn), server) = (begin(&mut stage, 0, false), stage.server(7, "s"));
         stage.send_call(owner, None, txn, server);
         let marks = Marks::from(hears!(stage, server, Invoke).marks);
-        assert_eq!(marks.contains(Marks::THRASHING), !can_yield);
+        assert_eq!(marks.contains(Marks::THRASHING), is_busy && is_chain);
+        stage.pass_ms(5000);
+        assert_eq!(stage.next(stuck.0), None);
     }
 }
 
