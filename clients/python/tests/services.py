@@ -46,4 +46,7 @@ async def run(access: store.Access, words: list[str]) -> str:
 
 
 if __name__ == "__main__":
-    asyncio.run(store.serve(sys.argv[1], bank, recoverable=sys.argv[1] != "cache"))
+    name = sys.argv[1]
+    asyncio.run(
+        store.serve(name, bank, recoverable=name != "cache", coordinator_log=name != "plain")
+    )

@@ -53,13 +53,18 @@ def test_a_recoverable_store_survives_and_a_volatile_one_starts_empty(
 
 @pytest.mark.anyio
 @pytest.mark.parametrize("vote", [Vote.VOLATILE, Vote.ABORT])
-async def test_recovery_retakes_the_locks_of_what_is_in_doubt(cluster: Cluster, vote: Vote) -> None:
-    cluster.serve(1, "bank")
+# A store on the coordinator log is in doubt like a plain one if Prepare passes through its host.
+@pytest.mark.parametrize(("name", "more"), [("plain", ""), ("bank", "; call 2 plain count a")])
+async def test_recovery_retakes_the_locks_of_what_is_in_doubt(
+    cluster: Cluster, vote: Vote, name: str, more: str
+) -> None:
+    cluster.serve(2, "plain")
+    cluster.serve(1, name)
     gate = Gate()
 
     async def pay() -> None:
         async with host.transaction() as tx:
-            await tx.call(1, "bank", "add a 5")
+            await tx.call(1, name, f"add a 5{more}")
             await tx.call(0, "gate", "")
 
     async with (
@@ -68,10 +73,10 @@ async def test_recovery_retakes_the_locks_of_what_is_in_doubt(cluster: Cluster, 
     ):
         payment = asyncio.create_task(pay())
         await asyncio.to_thread(eventually, lambda: cluster.status(1).in_doubt)
-        cluster.kill_service(1, "bank")
-        cluster.serve(1, "bank")
-        reader = asyncio.create_task(once_async(host, 1, "bank", "count a"))
-        assert await once_async(host, 1, "bank", "count other") == "0"
+        cluster.kill_service(1, name)
+        cluster.serve(1, name)
+        reader = asyncio.create_task(once_async(host, 1, name, "count a"))
+        assert await once_async(host, 1, name, "count other") == "0"
         await asyncio.sleep(0.1)
         assert not reader.done() and not payment.done()
         gate.ballot.set_result(vote)

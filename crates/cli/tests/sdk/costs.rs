@@ -1,6 +1,9 @@
 //! What each style costs, by the daemons' own counters.
 
-use amalgam::{HostId, Style, Transaction, store::Durability};
+use amalgam::{
+    HostId, Style,
+    store::{Durability, Options},
+};
 use futures::future::try_join_all;
 
 use crate::{fleet::Fleet, probe::Probe};
@@ -30,69 +33,86 @@ async fn cost(fleet: &Fleet, calls: &[(HostId, &str, &str)]) -> Cost {
     spent_since(fleet, before).await
 }
 
-#[tokio::test]
-async fn only_changes_cost_records_and_forces() {
+const FREE: Cost = [(0, 0), (0, 0)];
+const READS: [(HostId, &str, &str); 3] =
+    [(0, "disk", "get a"), (1, "disk", "get a"), (1, "memory", "get a")];
+
+async fn three_stores(options: fn(Durability) -> Options) -> Fleet {
     let fleet = Fleet::start(&[]).await;
     for host in [0, 1] {
-        fleet.add_store(host, "disk", Durability::Recoverable).await;
+        fleet.add_store(host, "disk", options(Durability::Recoverable)).await;
     }
-    fleet.add_store(1, "memory", Durability::Volatile).await;
-    const FREE: Cost = [(0, 0), (0, 0)];
+    fleet.add_store(1, "memory", options(Durability::Volatile)).await;
+    fleet
+}
+
+/// What is the same with and without the coordinator log.
+async fn check_costs_without_remote_redo(fleet: &Fleet) {
     for style in [Style::Stateless, Style::Immediate, Style::Standard, Style::Delayed] {
         let name = style.as_str_name();
-        Probe::default().start(&fleet, 1, name, style).await;
-        assert_eq!(cost(&fleet, &[(1, name, "")]).await, FREE, "{name}");
+        Probe::default().start(fleet, 1, name, style).await;
+        assert_eq!(cost(fleet, &[(1, name, "")]).await, FREE, "{name}");
     }
-    let reads = [(0, "disk", "get a"), (1, "disk", "get a"), (1, "memory", "get a")];
-    assert_eq!(cost(&fleet, &reads).await, FREE);
+    assert_eq!(cost(fleet, &READS).await, FREE);
     // The decision alone.
-    assert_eq!(cost(&fleet, &[(1, "memory", "put a 1")]).await, [(1, 1), (0, 0)]);
+    assert_eq!(cost(fleet, &[(1, "memory", "put a 1")]).await, [(1, 1), (0, 0)]);
     // At the root, the redo shares the decision's force.
-    assert_eq!(cost(&fleet, &[(0, "disk", "put a 1")]).await, [(2, 1), (0, 0)]);
-    // Elsewhere: the redo, the promise, and the end, which is not forced.
+    assert_eq!(cost(fleet, &[(0, "disk", "put a 1")]).await, [(2, 1), (0, 0)]);
+}
+
+#[tokio::test]
+async fn only_changes_cost_records_and_forces() {
+    let fleet = three_stores(Durability::with_two_phase_commit).await;
+    check_costs_without_remote_redo(&fleet).await;
+    // Elsewhere: the redo, the vote, and the end, which is not forced.
     assert_eq!(cost(&fleet, &[(1, "disk", "put a 1")]).await, [(1, 1), (3, 1)]);
+}
+
+#[tokio::test]
+async fn with_the_coordinator_log_a_subordinate_forces_only_its_trust() {
+    let fleet = three_stores(Options::from).await;
+    // The first call costs its trust. A vote that has to wait for that force asks for it again.
+    let first = cost(&fleet, &READS).await;
+    assert!(matches!(first, [(0, 0), (1, 1 | 2)]), "{first:?}");
+    check_costs_without_remote_redo(&fleet).await;
+    // Elsewhere: the redo and the end. The decision has a copy of the redo.
+    assert_eq!(cost(&fleet, &[(1, "disk", "put a 1")]).await, [(1, 1), (2, 0)]);
 }
 
 const EIGHT: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 
-async fn eight_stores() -> Fleet {
+/// What it costs to write to so many of eight stores on host 1, once that trusts host 0.
+async fn cost_of_stores(options: Options, servers: u64, together: bool) -> Cost {
     let fleet = Fleet::start(&[]).await;
     for name in EIGHT {
-        fleet.add_store(1, name, Durability::Recoverable).await;
+        fleet.add_store(1, name, options).await;
     }
-    fleet
-}
-
-/// Commits, and returns how often host 1 forced for that.
-async fn forces_to_commit(fleet: &Fleet, txn: Transaction) -> u64 {
-    let before = fleet.counter(1, "forces").await;
-    txn.commit().await.unwrap();
-    fleet.settle().await;
-    fleet.counter(1, "forces").await - before
-}
-
-#[tokio::test]
-async fn eight_recoverable_servers_called_together_prepare_with_one_force() {
-    let fleet = eight_stores().await;
+    cost(&fleet, &[(1, "a", "get key")]).await;
     let before = spent(&fleet).await;
     let txn = fleet.hosts[0].begin().await.unwrap();
-    try_join_all(EIGHT.map(|name| txn.call(1, name, "put key value"))).await.unwrap();
-    assert_eq!(forces_to_commit(&fleet, txn).await, 0);
-    assert_eq!(spent_since(&fleet, before).await, [(1, 1), (8 + 2, 1)]);
+    for names in EIGHT[..servers as usize].chunks(if together { EIGHT.len() } else { 1 }) {
+        try_join_all(names.iter().map(|name| txn.call(1, name, "put key value"))).await.unwrap();
+    }
+    txn.commit().await.unwrap();
+    fleet.settle().await;
+    spent_since(&fleet, before).await
+}
+
+/// How many stores are called, and whether at the same time.
+const CALLS: [(u64, bool); 5] = [(8, true), (1, false), (3, false), (4, false), (8, false)];
+
+#[tokio::test]
+async fn the_recoverable_servers_of_a_host_prepare_with_one_force() {
+    for (servers, together) in CALLS {
+        let options = Durability::Recoverable.with_two_phase_commit();
+        assert_eq!(cost_of_stores(options, servers, together).await, [(1, 1), (servers + 2, 1)]);
+    }
 }
 
 #[tokio::test]
-async fn servers_called_in_turn_force_early_three_times_and_once_more_for_all_the_rest() {
-    let fleet = eight_stores().await;
-    for (servers, early, at_commit) in [(1, 1, 0), (3, 3, 0), (4, 3, 1), (8, 3, 1)] {
-        let before = spent(&fleet).await;
-        let txn = fleet.hosts[0].begin().await.unwrap();
-        for name in &EIGHT[..servers as usize] {
-            txn.call(1, name, "put key value").await.unwrap();
-        }
-        assert_eq!(forces_to_commit(&fleet, txn).await, at_commit, "{servers}");
-        // Each force marks the branch as prepared, and then comes the end.
-        let forces = early + at_commit;
-        assert_eq!(spent_since(&fleet, before).await, [(1, 1), (servers + forces + 1, forces)]);
+async fn with_the_coordinator_log_they_all_share_the_force_of_the_decision() {
+    for (servers, together) in CALLS {
+        let options = Durability::Recoverable.into();
+        assert_eq!(cost_of_stores(options, servers, together).await, [(1, 1), (servers + 1, 0)]);
     }
 }

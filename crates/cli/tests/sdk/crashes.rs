@@ -4,7 +4,7 @@
 //! real processes behind tripwires. After each crash both servers are read at once, and must agree
 //! with each other, with `outcome`, and with whatever the owner was told.
 //!
-//! Every test runs on both of the paths that a vote can take.
+//! Every test runs on all four of the paths that a vote can take.
 
 use std::time::Duration;
 
@@ -30,14 +30,27 @@ const READ: &str = "call 1 inventory count coffee\n";
 enum Votes {
     /// The servers are asked at commit, and write their redo then.
     Asked,
-    /// They come with the replies, so both hosts force early. The source also reads, so it needs
-    /// witnesses. The sink is asked only for the step that holds its ballot.
+    /// They come with the replies. The source also reads, so it has a lock that is not logged. The
+    /// sink is asked only for the step that holds its ballot.
     Offered,
 }
 
-const BOTH_PATHS: [Votes; 2] = [Votes::Asked, Votes::Offered];
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Protocol {
+    CoordinatorLog,
+    TwoPhaseCommit,
+}
 
-/// Whose frame is on its way. While the sink's ballot is, the source's host has promised.
+type Path = (Votes, Protocol);
+
+const PATHS: [Path; 4] = [
+    (Votes::Asked, Protocol::CoordinatorLog),
+    (Votes::Offered, Protocol::CoordinatorLog),
+    (Votes::Asked, Protocol::TwoPhaseCommit),
+    (Votes::Offered, Protocol::TwoPhaseCommit),
+];
+
+/// Whose frame is on its way. While the sink's ballot is, the source's host has voted.
 const ASKED_STEPS: [(HostId, &str); 13] = [
     (OWNER, "Begun"),
     (OWNER, "Call"),
@@ -54,7 +67,7 @@ const ASKED_STEPS: [(HostId, &str); 13] = [
     (SOURCE, "End"),
 ];
 
-/// From `Returned` to `Commit` the source's host has forced, and has not promised.
+/// With the coordinator log, the source's host has voted from `Returned` on, and has forced nothing.
 const OFFERED_STEPS: [(HostId, &str); 12] = [
     (OWNER, "Begun"),
     (OWNER, "Call"),
@@ -88,21 +101,26 @@ const EVERYTHING: Victims = Victims { processes: &[OWNER, SOURCE, SINK], daemons
 struct Stage {
     fleet: Fleet,
     votes: Votes,
+    protocol: Protocol,
     wires: [Tripwire; 3],
     processes: [Option<Child>; 3],
     moved: u64,
 }
 
 impl Stage {
-    async fn new(votes: Votes) -> Self {
-        println!("{votes:?}");
+    async fn new((votes, protocol): Path) -> Self {
+        println!("{votes:?}, {protocol:?}");
         let fleet = Fleet::start(&[]).await;
         let wire = |host| Tripwire::new(fleet.path(&format!("{host}")), fleet.cluster.socket(host));
         let wires = [OWNER, SOURCE, SINK].map(wire);
         wires.iter().for_each(|wire| wire.strip_offers(votes == Votes::Asked));
+        if protocol == Protocol::TwoPhaseCommit {
+            wires.iter().for_each(Tripwire::ask_for_two_phase_commit);
+        }
         let read = if votes == Votes::Offered { READ } else { "" };
         std::fs::write(fleet.path("script"), format!("begin\n{MOVE}{read}commit\n")).unwrap();
-        let mut stage = Self { fleet, votes, wires, processes: Default::default(), moved: 0 };
+        let mut stage =
+            Self { fleet, votes, protocol, wires, processes: Default::default(), moved: 0 };
         for host in [SOURCE, SINK] {
             stage.spawn(host);
             stage.fleet.wait_for_server(host, "inventory").await;
@@ -125,19 +143,29 @@ impl Stage {
     async fn run_until(&mut self, (host, kind): (HostId, &'static str)) -> Held {
         let holds_ballot = (host, kind) == (SINK, "Ballot");
         self.wires[SINK as usize].strip_offers(self.votes == Votes::Asked || holds_ballot);
-        let early_forces = self.fleet.counter(SOURCE, "early_forces").await;
+        let before = self.votes_of_source().await;
         let held = self.wires[host as usize].hold(kind);
         self.spawn(OWNER);
         let held = held.await;
-        if holds_ballot {
+        let is_implicit = self.protocol == Protocol::CoordinatorLog;
+        let has_voted_unasked = is_implicit && self.votes == Votes::Offered;
+        if holds_ballot && !has_voted_unasked {
             self.fleet.wait_for(SOURCE, |status| !status.in_doubt.is_empty()).await;
         }
         if holds_ballot || kind == "Commit" {
-            let has_forced = self.fleet.counter(SOURCE, "early_forces").await > early_forces;
-            assert_eq!(has_forced, self.votes == Votes::Offered, "it took the other path");
+            let after = self.votes_of_source().await;
+            let has_voted = holds_ballot || has_voted_unasked;
+            let expected = [has_voted && is_implicit, has_voted && !is_implicit];
+            assert_eq!([0, 1].map(|it| after[it] > before[it]), expected, "it took another path");
         }
         sleep(Duration::from_millis(20)).await;
         held
+    }
+
+    /// How many were implicit, and how many plain.
+    async fn votes_of_source(&self) -> [u64; 2] {
+        let count = async |name| self.fleet.counter(SOURCE, name).await;
+        [count("votes_implicit").await, count("votes_plain").await]
     }
 
     /// Kills the victims and starts them again, all but the owner. `held` is a frame of `host`'s,
@@ -171,13 +199,13 @@ impl Stage {
     }
 
     async fn check(&mut self, id: Option<TxnId>) -> bool {
-        let witness = &self.fleet.hosts[3];
+        let reader = &self.fleet.hosts[3];
         let read = |txn| async move {
             tokio::try_join!(stock(&txn, SOURCE, "tea"), stock(&txn, SINK, "tea"))
         };
-        let stocks = witness.transact(read).await.unwrap();
+        let stocks = reader.transact(read).await.unwrap();
         let committed = match id {
-            Some(id) => witness.resolve(id).await.unwrap(),
+            Some(id) => reader.resolve(id).await.unwrap(),
             None => false,
         };
         self.moved += u64::from(committed);
@@ -190,8 +218,9 @@ impl Stage {
 }
 
 async fn crash_at_every_step_of_commit(victims: Victims) {
-    for (votes, steps) in [(Votes::Asked, &ASKED_STEPS[..]), (Votes::Offered, &OFFERED_STEPS)] {
-        let mut stage = Stage::new(votes).await;
+    for path in PATHS {
+        let steps = if path.0 == Votes::Asked { &ASKED_STEPS[..] } else { &OFFERED_STEPS };
+        let mut stage = Stage::new(path).await;
         let mut fates = Vec::new();
         for &step in steps {
             println!("{step:?}");
@@ -204,8 +233,8 @@ async fn crash_at_every_step_of_commit(victims: Victims) {
 }
 
 /// The source dies in doubt, and the victims die while it recovers.
-async fn crash_at_every_step_of_recovery(victims: Victims, votes: Votes) {
-    let mut stage = Stage::new(votes).await;
+async fn crash_at_every_step_of_recovery(victims: Victims, path: Path) {
+    let mut stage = Stage::new(path).await;
     for step in RECOVERY_STEPS {
         println!("{step}");
         let ballot = stage.run_until((SINK, "Ballot")).await;
@@ -247,21 +276,21 @@ async fn everything_dies_during_commit() {
 async fn something_dies_during_recovery() {
     for victims in [A_SERVER, THE_ROOT, A_SUBORDINATE, EVERYTHING] {
         println!("{victims:?}");
-        for votes in BOTH_PATHS {
-            crash_at_every_step_of_recovery(victims, votes).await;
+        for path in PATHS {
+            crash_at_every_step_of_recovery(victims, path).await;
         }
     }
 }
 
 #[tokio::test]
 async fn daemons_die_again_and_again_while_they_start() {
-    for votes in BOTH_PATHS {
-        crash_again_and_again(votes).await;
+    for path in PATHS {
+        crash_again_and_again(path).await;
     }
 }
 
-async fn crash_again_and_again(votes: Votes) {
-    let mut stage = Stage::new(votes).await;
+async fn crash_again_and_again(path: Path) {
+    let mut stage = Stage::new(path).await;
     for victims in [THE_ROOT, A_SUBORDINATE, EVERYTHING] {
         for step in [(OWNER, "Commit"), (SINK, "Ballot"), (SOURCE, "End")] {
             let held = stage.run_until(step).await;
@@ -277,13 +306,13 @@ async fn crash_again_and_again(votes: Votes) {
 
 #[tokio::test]
 async fn something_dies_during_a_checkpoint() {
-    for votes in BOTH_PATHS {
-        crash_at_every_step_of_a_checkpoint(votes).await;
+    for path in PATHS {
+        crash_at_every_step_of_a_checkpoint(path).await;
     }
 }
 
-async fn crash_at_every_step_of_a_checkpoint(votes: Votes) {
-    let mut stage = Stage::new(votes).await;
+async fn crash_at_every_step_of_a_checkpoint(path: Path) {
+    let mut stage = Stage::new(path).await;
     // Long names make a state of several chunks, and each round of writes about doubles the log.
     let skus = ["a", "b", "c", "d"].map(|letter| letter.repeat(150 << 10));
     let mut added = 0;

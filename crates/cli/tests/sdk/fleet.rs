@@ -8,7 +8,7 @@ use std::{
 
 use amalgam::{
     Bytes, Error, Host, HostId, Result, Status,
-    store::{self, Access, Durability},
+    store::{self, Access, Options},
 };
 use amalgam_lab::{
     cluster::{LocalCluster, Spec},
@@ -32,15 +32,20 @@ pub struct Fleet {
 impl Fleet {
     /// With these of the example's services on every host.
     pub async fn start(services: &[&str]) -> Self {
+        Self::start_with(ALL.len() as u32, services, |_| {}).await
+    }
+
+    pub async fn start_with(size: u32, services: &[&str], adjust: impl FnOnce(&mut Spec)) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let mut spec = Spec::new(BINARY, directory.path().join("cluster"), ALL.len() as u32);
+        let mut spec = Spec::new(BINARY, directory.path().join("cluster"), size);
         // Many fleets share two cores, and a host that is merely starved must not count as down.
         spec.settings.patience_ms = Some(2000);
         spec.settings.segment_bytes = Some(2 << 20);
+        adjust(&mut spec);
         let spec = services.iter().fold(spec, |spec, name| spec.service(name, ["freight", name]));
         let cluster = LocalCluster::start(spec).unwrap();
         let mut hosts = Vec::new();
-        for host in ALL {
+        for host in cluster.hosts() {
             hosts.push(Host::connect(cluster.socket(host)).await.unwrap().with_patience(LIMIT));
         }
         Self { cluster, hosts, directory }
@@ -51,8 +56,8 @@ impl Fleet {
     }
 
     /// Runs a store in this process. See [`obey`] for what it takes.
-    pub async fn add_store(&self, host: HostId, name: &'static str, durability: Durability) {
-        tokio::spawn(store::serve(self.cluster.socket(host), name, durability, obey));
+    pub async fn add_store(&self, host: HostId, name: &'static str, options: impl Into<Options>) {
+        tokio::spawn(store::serve(self.cluster.socket(host), name, options.into(), obey));
         self.wait_for_server(host, name).await;
     }
 
@@ -67,7 +72,7 @@ impl Fleet {
 
     /// Waits until no host holds anything for any transaction.
     pub async fn settle(&self) {
-        for host in ALL {
+        for host in self.cluster.hosts() {
             self.wait_for(host, |status| status.transactions == 0).await;
         }
         self.cluster.check().unwrap();
@@ -92,7 +97,7 @@ impl Fleet {
 }
 
 /// Runs any number of `put KEY VALUE`, and then `get KEY`, `reject`, or `via HOST SERVICE ...`.
-async fn obey(txn: Access, request: Bytes) -> Result<Bytes> {
+pub async fn obey(txn: Access, request: Bytes) -> Result<Bytes> {
     let words: Vec<_> = str::from_utf8(&request).unwrap().split(' ').collect();
     let mut rest = &words[..];
     while let ["put", key, value, more @ ..] = rest {

@@ -1,5 +1,6 @@
 //! A relay between a process and its daemon that holds up a chosen frame, so that a test can kill
-//! at an exact step. It can also make a store look like a server that never offers its vote.
+//! at an exact step. It can also make a store look like a server that never offers its vote, or
+//! like one that asks for plain two-phase commit.
 
 use std::{
     fmt::Debug,
@@ -34,6 +35,7 @@ struct Orders {
     /// The kind of frame to hold, and whom to tell.
     trap: Option<(&'static str, oneshot::Sender<Held>)>,
     strips_offers: bool,
+    is_plain: bool,
 }
 
 /// A frame on its way. If this is dropped, the frame is lost and the connection closes.
@@ -74,15 +76,26 @@ impl Tripwire {
     pub fn strip_offers(&self, strips: bool) {
         self.orders.lock().unwrap().strips_offers = strips;
     }
+
+    /// From its next connection on, the store attaches without the coordinator log.
+    pub fn ask_for_two_phase_commit(&self) {
+        self.orders.lock().unwrap().is_plain = true;
+    }
 }
 
 async fn relay(mut process: UnixStream, daemon: &Path, orders: &Mutex<Orders>) -> io::Result<()> {
     let mut daemon = UnixStream::connect(daemon).await?;
     let ((requests, to_process), (notices, to_daemon)) = (process.split(), daemon.split());
     let mut redo = Vec::new();
-    let rewrite = |request| match orders.lock().unwrap().strips_offers {
-        true => without_offer(request, &mut redo),
-        false => redo.drain(..).chain([request]).collect(),
+    let rewrite = |mut request| {
+        let orders = orders.lock().unwrap();
+        if let Request::Attach(attach) = &mut request {
+            attach.coordinator_log.take_if(|_| orders.is_plain);
+        }
+        match orders.strips_offers {
+            true => without_offer(request, &mut redo),
+            false => redo.drain(..).chain([request]).collect(),
+        }
     };
     tokio::select! {
         closed = pass(requests, to_daemon, orders, rewrite) => closed,
