@@ -3,7 +3,7 @@
 //! Each epoch has fixed members and runs the protocol of the gate's model, so here a gate, and an
 //! election with its commit, are single steps. The first guardian leaves, and later comes back in
 //! another's place. News of a roster reaches any host at any time, or never, and a host with an
-//! empty disk starts from the first roster. The ward may be replaced while its old copy runs on.
+//! empty disk starts from the first roster.
 
 use stateright::{Model, Property};
 
@@ -12,9 +12,7 @@ use crate::broken_property;
 const CURRENT: &str = "no majority of an ended epoch acts";
 const DURABLE: &str = "every leader has every commit";
 const COPIES: &str = "a majority of the present members has every commit, but for bad disks";
-const WITNESSED: &str = "witnesses vouch for no copy that has a successor";
 
-const WARD: usize = 0;
 const LAST_EPOCH: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,12 +33,6 @@ enum Rule {
     BadWhilePending,
     /// Nor until it knows the present roster, even if that does not name it.
     BadUntilItKnowsTheRoster,
-    /// Witnesses are the guardians of the voter's own epoch, and vouch only in that epoch.
-    WitnessesOfOneEpoch,
-    /// A witness with a pending handover is silent.
-    PendingWitnessIsSilent,
-    /// A voter with a pending handover does not rely on witnesses.
-    PendingVoterAsksItself,
 }
 
 /// What may go wrong in one run.
@@ -50,7 +42,6 @@ enum Faults {
     Lost(u8),
     /// So many are lost or rolled back, one at a time.
     InTurn(u8),
-    OldCopy,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +63,6 @@ struct Host {
     amnesic: bool,
     /// The first epoch that names its apprenticeship.
     ticket: Option<u8>,
-    knows_successor: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -80,7 +70,6 @@ struct State {
     hosts: Vec<Host>,
     bad: u8,
     backup: Option<(usize, Host)>,
-    old_copy: Option<Host>,
     faults: u8,
     epoch: u8,
     commits: u8,
@@ -99,7 +88,6 @@ enum Step {
     Wipe(usize),
     BackUp(usize),
     RollBack,
-    ReplaceWard,
 }
 
 fn each(set: u8) -> impl Iterator<Item = usize> + Clone {
@@ -167,13 +155,8 @@ impl Handovers {
         if !is_heard || state.hosts[host].has_passed || best.log < state.after[epoch as usize] {
             return None;
         }
-        if host == WARD && state.old_copy.is_some() {
-            each(hears).for_each(|other| state.hosts[other].knows_successor = true);
-        }
-        let knows_successor = each(hears).any(|other| state.hosts[other].knows_successor);
         let own = &mut state.hosts[host];
         own.amnesic |= own.rebuilding && best.is_pending && self.keeps(Rule::AmnesiaLasts);
-        own.knows_successor |= knows_successor;
         (own.log, own.is_pending) = (best.log, best.is_pending);
         (own.has_passed, own.rebuilding) = (true, false);
         Some(())
@@ -193,7 +176,6 @@ impl Handovers {
             rebuilding: own.rebuilding
                 || own.amnesic
                 || !has_replica && self.keeps(Rule::NoReplicaKnowsNothing),
-            knows_successor: own.knows_successor && epoch == own.epoch + 1,
             ..Host::default()
         }
     }
@@ -202,7 +184,6 @@ impl Handovers {
         let is_allowed = match self.faults {
             Faults::Lost(count) => state.faults < count,
             Faults::InTurn(count) => state.faults < count && state.bad & !(1 << host) == 0,
-            Faults::OldCopy => state.faults == 0,
         };
         state.hosts[host] = Host { has_passed: false, ..disk };
         state.bad |= 1 << host;
@@ -218,23 +199,6 @@ impl Handovers {
         } else {
             own.epoch == state.epoch || !self.keeps(Rule::BadUntilItKnowsTheRoster)
         }
-    }
-
-    fn old_copy_is_vouched_for(&self, state: &State) -> bool {
-        let Some(old) = state.old_copy else { return false };
-        let is_strict = self.keeps(Rule::WitnessesOfOneEpoch);
-        let vouches = |&host: &usize| {
-            let it = state.hosts[host];
-            it.has_passed
-                && !it.knows_successor
-                && (it.epoch == old.epoch || !is_strict)
-                && !(it.is_pending && self.keeps(Rule::PendingWitnessIsSilent))
-        };
-        let mut rosters = (0..=old.epoch).filter(|&epoch| epoch == old.epoch || !is_strict);
-        !(old.is_pending && self.keeps(Rule::PendingVoterAsksItself))
-            && rosters.any(|epoch| {
-                each(self.members(epoch) & !1).filter(vouches).count() >= self.replicas / 2
-            })
     }
 }
 
@@ -260,14 +224,9 @@ impl Model for Handovers {
             match self.faults {
                 Faults::Lost(_) => actions.push(Step::Wipe(host)),
                 Faults::InTurn(_) => actions.extend([Step::Wipe(host), Step::BackUp(host)]),
-                Faults::OldCopy => {}
             }
         }
-        actions.push(if self.faults == Faults::OldCopy {
-            Step::ReplaceWard
-        } else {
-            Step::RollBack
-        });
+        actions.push(Step::RollBack);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -296,10 +255,6 @@ impl Model for Handovers {
                 let (host, disk) = next.backup.take()?;
                 self.spoil(&mut next, host, disk)?;
             }
-            Step::ReplaceWard => {
-                next.old_copy = Some(state.hosts[WARD]).filter(|old| old.has_passed);
-                self.spoil(&mut next, WARD, empty(WARD))?;
-            }
         }
         for host in each(next.bad) {
             next.bad &= !(u8::from(self.looks_good(&next, host)) << host);
@@ -316,10 +271,6 @@ impl Model for Handovers {
                     |&host: &usize| it.hosts[host].log == it.commits || it.bad & 1 << host != 0;
                 each(model.members(it.epoch)).filter(holds).count() >= model.majority() as usize
             }),
-            Property::always(WITNESSED, |model: &Self, it: &State| {
-                let may_open = it.hosts[WARD].has_passed && !it.hosts[WARD].is_pending;
-                !(may_open && model.old_copy_is_vouched_for(it))
-            }),
             Property::sometimes(
                 "all of the last roster pass after a fault",
                 |model: &Self, it: &State| {
@@ -335,7 +286,7 @@ impl Model for Handovers {
     }
 }
 
-const FAULTS: [Faults; 3] = [Faults::OldCopy, Faults::Lost(4), Faults::InTurn(2)];
+const FAULTS: [Faults; 2] = [Faults::Lost(4), Faults::InTurn(2)];
 
 #[test]
 fn members_change_and_no_stale_set_acts() {
@@ -358,9 +309,6 @@ fn every_rule_is_needed() {
         (AmnesiaLasts, 4, Faults::Lost(3)),
         (BadWhilePending, 4, Faults::InTurn(2)),
         (BadUntilItKnowsTheRoster, 4, Faults::InTurn(2)),
-        (WitnessesOfOneEpoch, 4, Faults::OldCopy),
-        (PendingWitnessIsSilent, 4, Faults::OldCopy),
-        (PendingVoterAsksItself, 3, Faults::OldCopy),
     ] {
         let model = Handovers { replicas, faults, without: Some(rule) };
         assert!(broken_property(model).is_some(), "{model:?}");

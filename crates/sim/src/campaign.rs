@@ -37,7 +37,7 @@ pub const RARE_PATHS: &[&str] = &[
     "depositions",
     "detector_letters_relayed",
     "dissolutions",
-    "early_forces",
+    "large_redo_forces",
     "epochs_skipped",
     "extra_rounds",
     "failures_referred",

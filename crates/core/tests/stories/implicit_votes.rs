@@ -122,7 +122,7 @@ fn large_redo_is_forced_by_its_own_host_while_its_return_travels() {
     stop_the_forces_of(&mut stage, 8);
     stage.offer(large, txn, Vote::Recoverable);
     stage.call(txn, &[owner, large]);
-    assert_eq!(stage.counter(8, "early_forces"), 1);
+    assert_eq!(stage.counter(8, "large_redo_forces"), 1);
     stage.commit(owner, txn);
     assert_eq!(stage.next(owner), None);
 

@@ -30,8 +30,6 @@ enum Rule {
     StartOverWhenOutranked,
     /// What an incarnation said counts for nothing with those who know of a newer one.
     Void,
-    /// The same goes for a host outside the group that counts acknowledgements.
-    VoidForListeners,
     /// The same goes for its answers at the gate.
     VoidAnswers,
     /// Those answers bring back what the asker once knew of the others' incarnations.
@@ -66,8 +64,6 @@ struct Gate {
     faults: Vec<Fault>,
     campaigns_max: u8,
     check_progress: bool,
-    /// A pressed host hears every acknowledgement too, however long ago its leader gave up.
-    has_listener: bool,
     /// No replica is silent for so long that another gives it up.
     everybody_is_heard: bool,
     /// An old copy may take its successor for a dead rival, once, whatever its poll would have shown.
@@ -82,7 +78,6 @@ impl Gate {
             faults,
             campaigns_max,
             check_progress: false,
-            has_listener: false,
             everybody_is_heard: false,
             old_copy_outbids: false,
         }
@@ -94,10 +89,6 @@ impl Gate {
 
     fn with_outbidding(self) -> Self {
         Self { old_copy_outbids: true, ..self }
-    }
-
-    fn with_listener(self) -> Self {
-        Self { has_listener: true, ..self }
     }
 
     fn without(self, rule: Rule) -> Self {
@@ -298,17 +289,6 @@ fn an_old_copy_may_outbid_a_successor_that_has_not_led() {
     let gate = Gate::new(&[Replace], 1).with_outbidding();
     assert_eq!(broken_property(gate.clone()), None);
     assert_eq!(broken_property(gate.without(Rule::StopIfTermChanged)), Some(NO_RETURN));
-}
-
-#[test]
-fn a_listener_may_count_acknowledgements_if_it_minds_their_incarnations() {
-    let once = [RollBack, Wipe, Replace].map(|fault| Gate::new(&[fault], 1));
-    let twice = [[RollBack; 2], [Restart, RollBack], [Wipe; 2], [Replace, RollBack]];
-    for gate in once.into_iter().chain(twice.map(|faults| Gate::new(&faults, 0))) {
-        assert_eq!(broken_property(gate.with_listener()), None);
-    }
-    let careless = Gate::new(&[RollBack], 0).with_listener().without(Rule::VoidForListeners);
-    assert_eq!(broken_property(careless), Some(DURABLE));
 }
 
 #[test]

@@ -173,14 +173,8 @@ impl Group {
             (_, Step::Suffer(fault)) => self.suffer(rules, me, fault),
             (_, Step::Stop) => self.replicas[me] = Replica::default(),
         }
-        if rules.has_listener {
-            self.listen(rules);
-        }
         let replicas = &self.replicas;
-        self.promises.retain(|promise| {
-            rules.has_listener && promise.to.1 == Role::Leader
-                || replicas.iter().any(|it| it.may_yet_count(promise.to))
-        });
+        self.promises.retain(|promise| replicas.iter().any(|it| it.may_yet_count(promise.to)));
         self.requests.retain(|request| {
             request.role == Role::Leader
                 || replicas.iter().any(|it| it.may_yet_count(request.round()))
@@ -263,27 +257,6 @@ impl Group {
             self.commit(self.replicas[me].disk.log);
         }
         Some(())
-    }
-
-    /// The listener commits at the first moment at which it could. A leader's request stands for its
-    /// own acknowledgement. The real one is stricter, and wants all three to know the same.
-    fn listen(&mut self, rules: &Gate) {
-        for request in self.requests.clone().into_iter().filter(|it| it.role == Role::Leader) {
-            let own = Promise { to: request.round(), from: request.from, known: request.known };
-            let others = self.promises.iter().copied().filter(|promise| promise.to == own.to);
-            let all: Vec<_> = others.chain([own]).collect();
-            let agree = |one: &Promise, other: &Promise| {
-                let outdates = |knower: &Promise, maker: &Promise| {
-                    knower.known[maker.from as usize] > maker.known[maker.from as usize]
-                };
-                let is_void = outdates(one, other) || outdates(other, one);
-                one.from != other.from && !(is_void && rules.keeps(Rule::VoidForListeners))
-            };
-            let has_third = |one, other| all.iter().any(|it| agree(it, one) && agree(it, other));
-            if all.iter().any(|one| all.iter().any(|it| agree(one, it) && has_third(one, it))) {
-                self.commit(request.log);
-            }
-        }
     }
 
     fn commit(&mut self, log: Log) {

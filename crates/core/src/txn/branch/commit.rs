@@ -75,7 +75,7 @@ impl Branch {
                 Trusted::No => {}
                 // By the time that the root asks, this force will be done.
                 _ if self.records.is_large() => {
-                    cx.out.count("early_forces");
+                    cx.out.count("large_redo_forces");
                     self.records.prepare(cx, shared, self.txn);
                 }
                 Trusted::Yes if self.records.is_settled(shared) => basis = Some(Basis::Implicit),
