@@ -6,7 +6,7 @@ takes a lost connection for the server's crash.
 """
 
 from ._call import Call
-from ._door import Door, stateless_door
+from ._door import Door, Visit, door, stateless_door
 from ._locks import Locks
 from ._log import Log, Record
 from ._serve import serve
@@ -21,7 +21,9 @@ __all__ = [
     "Server",
     "Start",
     "Style",
+    "Visit",
     "Vote",
+    "door",
     "serve",
     "stateless_door",
 ]

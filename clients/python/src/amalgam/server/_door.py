@@ -2,16 +2,18 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import Any, Generic, NoReturn, TypeVar
 
 from .._errors import Disconnected, Rejected
 from .._link import Link, Path
 from ._call import Call
 from ._locks import Locks
-from ._serve import keep_connected
-from ._server import Server
+from ._serve import attach, keep_connected
+from ._server import Server, Start, Style
 from ._session import Session
 
+S = TypeVar("S", bound=Server)
 T = TypeVar("T")
 
 #: How long a request waits for a server that is starting or recovering.
@@ -21,7 +23,7 @@ _OPENING_PATIENCE_S = 1.0
 class Door(Generic[T]):
     """A way into a server for work that comes with a token. The work is given a `T`.
 
-    `stateless_door` and `amalgam.store.door` make one.
+    `door`, `stateless_door` and `amalgam.store.door` make one.
     """
 
     def __init__(
@@ -62,6 +64,31 @@ class Door(Generic[T]):
             return b""
 
         await session.enter(token, handle)
+
+
+@dataclass(frozen=True)
+class Visit(Generic[S]):
+    """What work behind the door of a `Server` is given. The server is new after each restart."""
+
+    server: S
+    call: Call
+
+
+def door(
+    name: str,
+    style: Style,
+    recover: Callable[[Start], Awaitable[S]],
+    *,
+    socket: Path | None = None,
+    can_bequeath: bool = False,
+    coordinator_log: bool = False,
+) -> Door[Visit[S]]:
+    """Like `serve`, for a server that also takes work that comes with a token."""
+    return Door(
+        socket,
+        lambda link: attach(link, name, style, recover, can_bequeath, coordinator_log),
+        lambda server, call, work: work(Visit(server, call)),
+    )
 
 
 class _Nameless(Server):

@@ -102,6 +102,10 @@ class Locks:
         if not self._own(txn, key) and not self._enqueue(txn, 0, key, True).settled.is_set():
             raise Unrecoverable(f"{txn} shares a key with another transaction that is in doubt")
 
+    def count(self, txn: TxnId) -> int:
+        """How many keys a transaction holds or waits for."""
+        return sum(1 for claims in self._by_txn.get(txn, {}).values() if claims)
+
     def _release(self, txn: TxnId) -> None:
         for lock, claims in self._by_txn.pop(txn, {}).items():
             self._remove(lock, claims)

@@ -68,6 +68,13 @@ class Server(abc.ABC):
         """Saves the question, if the vote is known and the records written after each call."""
         return None
 
+    def locks_are_logged(self, txn: TxnId) -> bool:
+        """Asked after a recoverable offer: whether recovery would take all its locks again.
+
+        If not, and the server dies after that offer, it stays closed until the transaction ends.
+        """
+        return False
+
     def end(self, txn: TxnId, committed: bool) -> None:
         """The transaction is over here: apply or forget its changes. If this raises, so does serve.
 

@@ -147,7 +147,10 @@ class Session:
             result, offer = txn_pb2.CallResult(rejected=describe(outcome)), self._offer(call)
         else:
             result, offer = txn_pb2.CallResult(reply=outcome), self._offer(call)
-        self._link.send(local.Reply(call=number, result=result, offer=offer))
+        reply = local.Reply(call=number, result=result, offer=offer)
+        if offer == Vote.RECOVERABLE.value and self.server.locks_are_logged(call.id):
+            reply.locks_are_logged = True
+        self._link.send(reply)
 
     def _offer(self, call: Call) -> txn_pb2.Vote | None:
         vote = self.server.offer(call.id)

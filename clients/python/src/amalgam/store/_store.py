@@ -154,6 +154,10 @@ class _Store(Server):
         part.unlogged.clear()
         return Vote.RECOVERABLE
 
+    def locks_are_logged(self, txn: TxnId) -> bool:
+        """Every key that it wrote is locked, so equal numbers mean that it locked no other."""
+        return self.locks.count(txn) == len(self.parts[txn].writes)
+
     async def vote(self, call: Call) -> Vote:
         while (vote := self.offer(call.id)) is None:
             part = self.parts[call.id]
