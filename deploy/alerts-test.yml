@@ -38,6 +38,30 @@ tests:
             exp_annotations:
               summary: "The log at full lives on its reserve, and the host refuses new work."
 
+  # Host a waits for a group, and b has just restarted. Host c waits for a transaction, and d did briefly.
+  - name: restarts
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_awaited_groups{instance="b"}', values: 0 0 0 7 }
+      - { series: 'amalgam_awaited_groups{instance="a"}', values: 1x3 }
+      - { series: 'amalgam_servers_closed{instance="a"}', values: 2x3 }
+      - { series: 'amalgam_awaited_groups{instance="c"}', values: 0x3 }
+      - { series: 'amalgam_servers_closed{instance="c"}', values: 0 1 1 1 }
+      - { series: 'amalgam_awaited_groups{instance="d"}', values: 0x3 }
+      - { series: 'amalgam_servers_closed{instance="d"}', values: 0 1 0 1 }
+    alert_rule_test:
+      - alertname: AmalgamRestartWaits
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations:
+              summary: "a has restarted, and keeps its stores closed until other groups answer."
+      - alertname: AmalgamServerKeptClosed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: c }
+            exp_annotations: { summary: c keeps a server closed until a transaction ends. }
+
   # Group 0 is whole, 1 has lost a host, 2 has one dead and one at the gate, and 3 has two that are
   # scraped but cut off. Group 4 has a single replica by design.
   - name: groups

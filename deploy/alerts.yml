@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but takes no transactions."
 
+      - alert: AmalgamRestartWaits
+        expr: amalgam_awaited_groups > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has restarted, and keeps its stores closed until other groups answer."
+
+      - alert: AmalgamServerKeptClosed
+        expr: amalgam_servers_closed > 0 and amalgam_awaited_groups == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} keeps a server closed until a transaction ends."
+
       - alert: AmalgamGroupAtRisk
         expr: >
           group:amalgam_spare_replicas:min == 0

@@ -59,6 +59,8 @@ struct Host<'a> {
 enum State {
     Down,
     Closed,
+    /// It takes transactions, but keeps some of its servers closed.
+    Waiting,
     Open,
 }
 
@@ -99,6 +101,7 @@ impl<'a> Status<'a> {
     fn tables(&self, survey: &Survey, rows_max: usize) -> Result<String> {
         let mut out = self.headline(survey)?;
         self.hosts_table(rows_max, &mut out)?;
+        self.closed_servers_table(rows_max, &mut out)?;
         self.groups_table(rows_max, &mut out)?;
         if !self.in_doubt.is_empty() {
             write!(out, "\n{}", txns::table(&self.in_doubt[..self.in_doubt.len().min(ROWS_MAX)])?)?;
@@ -112,7 +115,12 @@ impl<'a> Status<'a> {
 
     fn headline(&self, survey: &Survey) -> Result<String> {
         let count = |state| self.hosts.iter().filter(|host| host.state == state).count();
-        let states = [(State::Open, "open"), (State::Closed, "closed"), (State::Down, "down")];
+        let states = [
+            (State::Open, "open"),
+            (State::Waiting, "waiting"),
+            (State::Closed, "closed"),
+            (State::Down, "down"),
+        ];
         let states = states.into_iter().filter(|&(state, _)| count(state) > 0);
         let states = text::list(states.map(|(state, word)| format!("{} {word}", count(state))));
         let mut out = format!("Hosts:\t{states}, as seen from host {}\n", self.seen_from);
@@ -176,6 +184,37 @@ impl<'a> Status<'a> {
         Ok(())
     }
 
+    fn closed_servers_table(&self, rows_max: usize, out: &mut String) -> Result<()> {
+        let mut rows = Vec::new();
+        for (host, summary) in self.hosts.iter().filter_map(|it| Some((it.host, it.summary?))) {
+            let (for_txns, for_groups): (Vec<_>, Vec<_>) =
+                summary.closed_servers.iter().partition(|closed| closed.txn.is_some());
+            if !for_groups.is_empty() {
+                let servers = text::list(for_groups.iter().map(|it| text::name(&it.server)));
+                let until = match &summary.awaited_groups[..] {
+                    [] => "its log has the commits that it has collected".into(),
+                    groups => format!(
+                        "the groups of {} answer, which may hold their commits",
+                        text::hosts(groups.iter().copied())
+                    ),
+                };
+                rows.push(format!("{host}\t{servers}\t{until}"));
+            }
+            rows.extend(for_txns.iter().filter_map(|closed| {
+                let (server, txn) = (text::name(&closed.server), closed.txn?);
+                Some(format!("{host}\t{server}\t{txn} ends, whose locks it could not take again"))
+            }));
+        }
+        if !rows.is_empty() {
+            writeln!(out, "\nHOST\tKEEPS CLOSED\tUNTIL")?;
+        }
+        rows.iter().take(rows_max).try_for_each(|row| writeln!(out, "{row}"))?;
+        if rows.len() > rows_max {
+            writeln!(out, "and {} more", rows.len() - rows_max)?;
+        }
+        Ok(())
+    }
+
     fn groups_table(&self, rows_max: usize, out: &mut String) -> Result<()> {
         let mut risky: Vec<_> = self.groups.iter().filter(|group| group.is_at_risk()).collect();
         risky.sort_by_key(|group| group.spare);
@@ -213,8 +252,14 @@ impl<'a> Host<'a> {
         let followers = report.replicas.iter().flat_map(|replica| &replica.followers);
         let silent: Vec<_> = followers.filter(|it| it.silent).map(|it| it.host).collect();
         let doubt = text::time(summary.longest_doubt_ms);
+        let (awaited, closed) = (&summary.awaited_groups, summary.closed_servers.len() as u32);
         let notes = [
             (!summary.open, summary.standing.clone()),
+            (
+                !awaited.is_empty(),
+                format!("waits for the groups of {}", text::hosts(awaited.clone())),
+            ),
+            (closed > 0, format!("keeps {} closed", text::count(closed, "server"))),
             (!summary.caught_up, format!("catching up in the groups of {}", text::hosts(gated))),
             (summary.longest_doubt_ms >= DOUBT_SHOWN_MS, format!("in doubt for {doubt}")),
             (!silent.is_empty(), format!("no answer from {}", text::hosts(silent))),
@@ -227,10 +272,15 @@ impl<'a> Host<'a> {
         let guarded = report.replicas.iter().filter(|it| it.group != host);
         let stalls =
             guarded.filter_map(|it| Some(format!("group {}: {}", it.group, it.stall.as_ref()?)));
+        let state = match summary.open {
+            false => State::Closed,
+            true if closed > 0 || !awaited.is_empty() => State::Waiting,
+            true => State::Open,
+        };
         Self {
             host,
             address: None,
-            state: if summary.open { State::Open } else { State::Closed },
+            state,
             notes: notes.chain(stalls).collect(),
             summary: Some(summary),
             counters: report.figures.as_ref().map(|figures| &figures.counters),

@@ -9,7 +9,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use amalgam_daemon::setup;
+use amalgam_daemon::{Cluster, setup};
 use amalgam_lab::faults::Fault;
 use amalgam_wire::local::{Attach, Call, Cancel, Commit, Notice};
 use anyhow::{Context, Result, ensure};
@@ -135,6 +135,30 @@ fn metrics_keep_the_conventions_and_readiness_follows_the_majority() {
     watched.wait_for("/metrics", "amalgam_follower_silent{group=\"0\",follower=\"1\"} 1\n");
     cluster.heal(dead).unwrap();
     watched.wait_for("/readyz", "200 OK");
+}
+
+#[test]
+fn metrics_name_the_group_that_a_restart_waits_for() {
+    let cluster = Fixture::plain(8);
+    let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();
+    let mut apart =
+        (1..8).filter(|&it| !file.hosts[0].guardians.contains(&file.hosts[it as usize].name));
+    let (birth, guardian) = (apart.next().unwrap(), apart.next().unwrap());
+    cluster.deposit(birth, &[0]);
+    let [_, guardian, _] =
+        [0, guardian, birth].map(|it| cluster.apply(Fault::KillManager, &[it]).unwrap());
+    let watched = Watched::start(&cluster, false);
+
+    let metrics = watched.wait_for("/metrics", "\namalgam_awaited_groups 1.0\n");
+    promtool("check metrics", &metrics);
+    assert_eq!(value(&metrics, &format!("amalgam_restart_awaits{{group=\"{birth}\"}}")), 1.0);
+    assert_eq!(value(&metrics, "amalgam_servers_closed"), 1.0);
+    cluster.heal(guardian).unwrap();
+    let metrics = watched.wait_for("/metrics", "\namalgam_servers 1.0\n");
+    assert_eq!(
+        ["awaited_groups", "servers_closed"].map(|it| value(&metrics, &format!("amalgam_{it}"))),
+        [0.0; 2]
+    );
 }
 
 #[test]

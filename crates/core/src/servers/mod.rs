@@ -112,6 +112,11 @@ impl Servers {
         self.servers.iter().filter(|server| !server.name.is_empty())
     }
 
+    /// Those that may not start again yet.
+    pub fn closed(&self) -> impl Iterator<Item = ServerId> {
+        (0..self.servers.len()).map(ServerId).filter(|&id| self[id].is_closed())
+    }
+
     /// The id of a name, whether or not anybody holds it.
     pub fn intern(&mut self, name: &str) -> ServerId {
         self.named(name).unwrap_or_else(|| {

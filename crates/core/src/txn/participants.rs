@@ -218,6 +218,10 @@ impl Participants {
         self.any_as(server, |_| true)
     }
 
+    pub fn keep_closed(&self, server: ServerId) -> bool {
+        self.any_as(server, |it| it.is_closed)
+    }
+
     pub fn is_two_phase(&self, server: ServerId) -> bool {
         self.any_as(server, |it| it.style == Style::TwoPhase)
     }

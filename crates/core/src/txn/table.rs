@@ -2,7 +2,7 @@
 
 use amalgam_wire::{
     HostId, Outcome, Stamp, TxnId,
-    inspect::{Question, Report},
+    inspect::{ClosedServer, Question, Report},
     local::InDoubt,
 };
 use rustc_hash::FxHashMap;
@@ -163,6 +163,11 @@ impl Table {
             summary.in_doubt += 1;
             let doubt_ms = cx.now.millis_since(branch.moved_at());
             summary.longest_doubt_ms = summary.longest_doubt_ms.max(doubt_ms);
+        }
+        for server in cx.servers.closed() {
+            let txn = self.iter().filter(|it| it.keeps_closed(server)).map(Branch::txn).min();
+            let server = cx.servers[server].name.clone();
+            summary.closed_servers.push(ClosedServer { server, txn });
         }
         let mut shown = Vec::new();
         if question.oldest > 0 {

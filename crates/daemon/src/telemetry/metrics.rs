@@ -60,6 +60,8 @@ impl Collector for Scrape {
             ("strained", "Whether the event loop is short of processor time", flag(host.strained)),
             ("uptime_seconds", "Since the daemon started", seconds(host.uptime_ms)),
             ("servers", "Servers that take calls", host.servers.len() as f64),
+            ("servers_closed", "Servers that may not start yet", host.closed_servers.len() as f64),
+            ("awaited_groups", "Groups that its restart waits for", host.awaited_groups.len() as f64),
             ("transactions", "Transactions with a branch on this host", host.transactions as f64),
             ("transactions_in_doubt", "Those that it may not decide", host.in_doubt as f64),
             ("longest_doubt_seconds", "Of those in doubt now", seconds(host.longest_doubt_ms)),
@@ -77,6 +79,8 @@ impl Collector for Scrape {
             "The version",
             [([("version", env!("CARGO_PKG_VERSION").into())], 1)],
         )?;
+        let awaited = host.awaited_groups.iter().map(|it| ([("group", it.to_string())], 1));
+        page.gauges("restart_awaits", "1 for each group that its restart waits for", awaited)?;
         page.replicas(replicas)?;
         page.streams(streams)?;
         page.counter(

@@ -5,8 +5,8 @@ use std::io::{self, BufWriter, Write};
 
 use amalgam_core::log::Location;
 use amalgam_wire::{
-    HostId, TxnId,
-    record::{Data, Record},
+    HostId, Stamp, TxnId,
+    record::{Data, Record, Trust},
     replica::{Batch, Content, Entered, Frame},
 };
 use anyhow::Result;
@@ -81,7 +81,7 @@ fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
             let (index, entry) = (numbered.index, numbered.entry);
             let records =
                 Batch::decode(entry.batch)?.records.into_iter().filter_map(|it| it.record);
-            let mut items: Vec<_> = records.map(|record| item(record, data_max)).collect();
+            let mut items: Vec<_> = records.flat_map(|it| record_items(it, data_max)).collect();
             if items.is_empty() {
                 items.push(("term", json!({})));
             }
@@ -106,15 +106,44 @@ fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
     })
 }
 
-fn item(record: Record, data_max: usize) -> Item {
-    match record {
+/// A decision is followed by the redo that it holds for other hosts.
+fn record_items(record: Record, data_max: usize) -> Vec<Item> {
+    let mut held = Vec::new();
+    let item = match record {
         Record::Data(it) => ("data", data(&it, data_max)),
         Record::Tail(it) => ("tail", json!({ "server": it.server, "lsn": it.lsn })),
-        Record::Prepared(it) => ("prepared", json!({ "txn": it.txn })),
-        Record::Decided(it) => ("decided", json!({ "txn": it.txn })),
+        Record::Enrolled(it) => {
+            ("enrolled", json!({ "server": it.server, "coordinator_log": it.coordinator_log }))
+        }
+        Record::Prepared(it) => {
+            let closed = (!it.closed.is_empty()).then_some(it.closed);
+            ("prepared", json!({ "txn": it.txn, "closed": closed }))
+        }
+        Record::Decided(it) => {
+            held = it.redo;
+            ("decided", json!({ "txn": it.txn }))
+        }
         Record::Ended(it) => ("ended", json!({ "txn": it.txn, "committed": it.committed })),
+        Record::Trust(Trust { birth, term: None }) => ("withdrawn", json!({ "birth": birth })),
+        Record::Trust(it) => ("trust", json!({ "birth": it.birth, "term": it.term })),
+        Record::Released(it) => {
+            ("released", json!({ "host": it.host, "position": position(it.position) }))
+        }
         other => ("note", json!({ "record": format!("{other:?}") })),
-    }
+    };
+    let redo = held.iter().flat_map(|redo| {
+        redo.records.iter().map(|record| {
+            let mut fields = data(record, data_max);
+            fields["host"] = redo.host.into();
+            fields["position"] = position(redo.position).into();
+            ("redo", fields)
+        })
+    });
+    [item].into_iter().chain(redo).collect()
+}
+
+fn position(stamp: Stamp) -> String {
+    format!("{}/{}", stamp.term, stamp.sequence)
 }
 
 fn data(record: &Data, data_max: usize) -> Value {

@@ -281,6 +281,11 @@ impl Branch {
         self.participants.contains(server)
     }
 
+    /// Whether the server may not start again until this branch has ended.
+    pub fn keeps_closed(&self, server: ServerId) -> bool {
+        self.participants.keep_closed(server)
+    }
+
     pub fn timeout_ms(&self, now: Time) -> u32 {
         self.deadline.millis_since(now).try_into().unwrap_or(u32::MAX)
     }
