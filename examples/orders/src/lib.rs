@@ -9,3 +9,5 @@ pub mod billing;
 mod books;
 pub mod drill;
 mod shops;
+
+pub use shops::install;

@@ -2,10 +2,16 @@
 
 use std::process::Command;
 
+use tokio::sync::Mutex;
+
 use crate::fleet::BINARY;
+
+/// Held by a test that installs the example's Python packages, for as long as it uses them.
+pub static PYTHON: Mutex<()> = Mutex::const_new(());
 
 #[test]
 fn the_books_balance_under_random_kills() {
+    let _python = PYTHON.blocking_lock();
     let output = Command::new(BINARY).args(["orders", "--seconds", "10"]).output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success() && said.contains("The books balance"), "{said}");

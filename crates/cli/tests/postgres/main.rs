@@ -5,6 +5,7 @@ mod example;
 mod fleet;
 mod http;
 mod lost_locks;
+mod mixed_trees;
 mod statements;
 #[allow(dead_code)]
 #[path = "../sdk/tripwire.rs"]

@@ -1,6 +1,7 @@
 //! The SDK and the example, against real daemons.
 
 mod commands;
+mod coordinator_log;
 mod costs;
 mod crashes;
 mod example;

@@ -1,0 +1,233 @@
+//! What a host does after a restart, when other hosts may hold its commits.
+//!
+//! Eight hosts make two copysets. Transactions are born in one and write in the other, so either side
+//! can lose its majority while the other keeps it.
+
+use std::time::Duration;
+
+use amalgam::{
+    HostId, Reason, Status,
+    store::{self, Durability},
+};
+use amalgam_daemon::Cluster;
+use amalgam_lab::{
+    cluster::Spec,
+    faults::{Applied, Fault},
+};
+use serde_json::{Value, json};
+
+use crate::{
+    fleet::{Fleet, amalgam, eventually, obey},
+    tripwire::Tripwire,
+};
+
+const BIRTH: HostId = 0;
+
+/// The participant has the stores "logged", which uses the coordinator log, and "plain".
+struct Stage {
+    fleet: Fleet,
+    participant: HostId,
+    /// Between "logged" and its daemon.
+    wire: Tripwire,
+}
+
+impl Stage {
+    async fn new(adjust: impl FnOnce(&mut Spec)) -> Self {
+        let fleet = Fleet::start_with(8, &[], adjust).await;
+        let is_apart = |host: &HostId| !guardians(&fleet, BIRTH).contains(host);
+        let participant = (1..8).find(is_apart).unwrap();
+        let wire = Tripwire::new(fleet.path("wire"), fleet.cluster.socket(participant));
+        tokio::spawn(store::serve(wire.socket.clone(), "logged", Durability::Recoverable, obey));
+        fleet.wait_for_server(participant, "logged").await;
+        let plain = Durability::Recoverable.with_two_phase_commit();
+        fleet.add_store(participant, "plain", plain).await;
+        for store in ["logged", "plain"] {
+            fleet.call(participant, store, "put key first").await;
+        }
+        fleet.settle().await;
+        Self { fleet, participant, wire }
+    }
+
+    /// In a transaction that needs no host outside the participant's copyset.
+    async fn call_nearby(&self, store: &str, request: &str) -> String {
+        let host = self.participant;
+        let call =
+            |txn: amalgam::Caller| async move { txn.call(host, store, request.to_owned()).await };
+        let reply = self.fleet.hosts[guardians(&self.fleet, host)[0] as usize].transact(call).await;
+        String::from_utf8(reply.unwrap().into()).unwrap()
+    }
+
+    fn apply(&self, fault: Fault, host: HostId) -> Applied {
+        self.fleet.cluster.apply(fault, &[host]).unwrap()
+    }
+
+    /// Leaves the birth group with two replicas, and starts the participant again. The guardian goes
+    /// first, so that nobody can take over. Returns what brings that guardian back.
+    fn restart_without_birth_group(&self, stopped: Applied) -> Applied {
+        let guardian = self.apply(Fault::Kill, guardians(&self.fleet, BIRTH)[0]);
+        let _for_good = self.apply(Fault::Kill, BIRTH);
+        self.fleet.cluster.heal(stopped).unwrap();
+        guardian
+    }
+
+    async fn assert_waits_for_nobody(&self, stopped: Applied) {
+        let _for_good = self.restart_without_birth_group(stopped);
+        self.fleet.wait_for_server(self.participant, "logged").await;
+        assert!(self.status().await.awaited_groups.is_empty());
+        assert_eq!(self.call_nearby("logged", "get key").await, "first");
+    }
+
+    async fn status(&self) -> Status {
+        self.fleet.hosts[self.participant as usize].status().await.unwrap()
+    }
+
+    /// Runs a command with one host's directory, for its exit code and output.
+    async fn run(&self, host: HostId, command: &str) -> (i32, String) {
+        let mut command = amalgam(&command.split(' ').collect::<Vec<_>>());
+        command.arg("--dir").arg(self.fleet.cluster.layout().host(host));
+        let output = command.output().await.unwrap();
+        (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+    }
+
+    /// The fields of the records of one kind in a host's own log.
+    async fn logged(&self, host: HostId, kind: &str) -> Vec<Value> {
+        let (_, dump) = self.run(host, &format!("log dump --group {host} --json")).await;
+        let lines = dump.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        lines.filter(|line| line["kind"] == kind).map(|mut line| line["fields"].take()).collect()
+    }
+
+    /// Runs `amalgam status` on the participant's machine until it says all of this.
+    async fn status_says(&self, parts: &[&str]) -> i32 {
+        let mut code = 0;
+        eventually(async || {
+            let said;
+            (code, said) = self.run(self.participant, "status").await;
+            println!("{said}");
+            let said = said.split_whitespace().collect::<Vec<_>>().join(" ");
+            parts.iter().all(|part| said.contains(part))
+        })
+        .await;
+        code
+    }
+}
+
+fn guardians(fleet: &Fleet, host: HostId) -> Vec<HostId> {
+    let file = Cluster::load(&fleet.cluster.layout().cluster_file()).unwrap();
+    file.hosts[host as usize].guardians.iter().map(|name| file.find(name).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_commit_whose_redo_only_its_birth_group_has_outlives_the_participant() {
+    let stage = Stage::new(|spec| spec.rigged = true).await;
+    let (fleet, participant) = (&stage.fleet, stage.participant);
+    for fault in [Fault::Kill, Fault::PowerLoss, Fault::Wipe] {
+        // After a plain kill the redo may still be in the page cache.
+        let (value, is_lost) = (format!("{fault:?}"), !matches!(fault, Fault::Kill));
+        let txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
+        let (id, write) = (txn.id(), stage.wire.hold("Write"));
+        let isolate = async {
+            let write = write.await;
+            let cut = |other| fleet.cluster.apply(Fault::CutLink, &[participant, other]).unwrap();
+            let mut faults = Vec::from_iter(guardians(fleet, participant).into_iter().map(cut));
+            faults.push(stage.apply(Fault::SlowDisk(Duration::from_secs(30)), participant));
+            write.deliver();
+            faults
+        };
+        let call = txn.call(participant, "logged", format!("put key {value}"));
+        let (reply, faults) = tokio::join!(call, isolate);
+        reply.unwrap();
+        txn.commit().await.unwrap();
+
+        let down = stage.apply(fault, participant);
+        faults.into_iter().chain([down]).for_each(|it| fleet.cluster.heal(it).unwrap());
+        assert_eq!(fleet.call(participant, "logged", "get key").await, value);
+        assert!(!is_lost || fleet.counter(participant, "records_collected").await == 1, "{value}");
+        let is_its_redo = |it: &Value| it["txn"] == json!(id) && it["host"] == participant;
+        assert!(stage.logged(BIRTH, "redo").await.iter().any(is_its_redo));
+        fleet.settle().await;
+    }
+    // Its own group has it all now, and the birth host lets go of its copies.
+    eventually(async || !stage.logged(BIRTH, "released").await.is_empty()).await;
+    let stopped = fleet.cluster.terminate(participant).unwrap();
+    let _for_good = stage.restart_without_birth_group(stopped);
+    assert_eq!(stage.call_nearby("logged", "get key").await, "Wipe");
+}
+
+#[tokio::test]
+async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_group_is_back() {
+    let stage = Stage::new(|_| {}).await;
+    let (fleet, participant) = (&stage.fleet, stage.participant);
+    assert_eq!(stage.logged(participant, "trust").await[0]["birth"], BIRTH);
+    let guardian = stage.restart_without_birth_group(stage.apply(Fault::Kill, participant));
+
+    // The end of the last commit was not forced, so its key is in doubt, as in any two-phase commit.
+    assert_eq!(stage.call_nearby("plain", "put other second get other").await, "second");
+    let until = format!("{participant} logged the groups of host 0 answer");
+    let parts = ["1 waiting", "waits for the groups of host 0", &until, "without a majority"];
+    assert_eq!(stage.status_says(&parts).await, 1);
+    let txn = fleet.hosts[participant as usize].begin().await.unwrap();
+    let refusal = txn.call(participant, "logged", "get key").await.unwrap_err();
+    assert_eq!(refusal.reason(), Some(Reason::Failure));
+    drop(txn);
+    let status = stage.status().await;
+    assert_eq!((status.servers, status.awaited_groups), (vec!["plain".into()], vec![BIRTH]));
+
+    fleet.cluster.heal(guardian).unwrap();
+    assert_eq!(stage.call_nearby("logged", "get key").await, "first");
+    assert!(stage.status().await.awaited_groups.is_empty());
+    stage.status_says(&["7 open, 1 down"]).await;
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_a_read_lock_stays_closed_until_that_transaction_ends() {
+    let stage = Stage::new(|spec| spec.settings.patience_ms = Some(60_000)).await;
+    let (fleet, participant) = (&stage.fleet, stage.participant);
+    let txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
+    txn.call(participant, "logged", "put other 1 get key").await.unwrap();
+    // Its vote stands, and the root cannot hear that it should abort.
+    let mut birth_group = guardians(fleet, BIRTH);
+    birth_group.push(BIRTH);
+    let paused = fleet.cluster.apply(Fault::Pause, &birth_group).unwrap();
+    let invoke = stage.wire.hold("Invoke");
+    let other = fleet.hosts[participant as usize].begin().await.unwrap();
+    let (lost, ()) = tokio::join!(other.call(participant, "logged", "get key"), async {
+        drop(invoke.await);
+    });
+    assert_eq!(lost.unwrap_err().reason(), Some(Reason::Failure));
+
+    let until = format!("{participant} logged {} ends", txn.id());
+    assert_eq!(stage.status_says(&["1 waiting", "keeps 1 server closed", &until]).await, 1);
+    assert_eq!(stage.status().await.servers, ["plain"]);
+
+    fleet.cluster.heal(paused).unwrap();
+    assert_eq!(stage.call_nearby("logged", "get other").await, "");
+    assert!(txn.commit().await.is_err());
+    assert_eq!(stage.status_says(&["8 open"]).await, 0);
+}
+
+#[tokio::test]
+async fn after_sigterm_a_restart_waits_for_nobody() {
+    let stage = Stage::new(|_| {}).await;
+    let stopped = stage.fleet.cluster.terminate(stage.participant).unwrap();
+    assert_eq!(stage.logged(stage.participant, "withdrawn").await[0]["birth"], BIRTH);
+    stage.assert_waits_for_nobody(stopped).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_wait_for_a_birth_host_that_has_been_idle() {
+    let stage = Stage::new(|spec| spec.settings.trust_idle_s = Some(1)).await;
+    eventually(async || stage.fleet.counter(stage.participant, "trust_withdrawals").await > 0)
+        .await;
+    // This forces the withdrawal too.
+    stage.call_nearby("plain", "put key second").await;
+    stage.assert_waits_for_nobody(stage.apply(Fault::Kill, stage.participant)).await;
+}
+
+#[tokio::test]
+async fn nor_for_anybody_if_the_cluster_requires_two_phase_commit() {
+    let stage = Stage::new(|spec| spec.settings.coordinator_log = Some(false)).await;
+    let counters = stage.status().await.counters;
+    assert!(counters["votes_plain"] >= 2 && !counters.contains_key("votes_implicit"));
+    assert!(stage.logged(BIRTH, "redo").await.is_empty());
+    stage.assert_waits_for_nobody(stage.apply(Fault::Kill, stage.participant)).await;
+}
