@@ -179,6 +179,20 @@ async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_gro
 }
 
 #[tokio::test]
+async fn or_until_an_operator_reopens_that_group_as_status_suggests() {
+    let stage = Stage::new(|_| {}).await;
+    stage.fleet.call(stage.participant, "logged", "put key second").await;
+    let _for_good = stage.restart_without_birth_group(stage.apply(Fault::Wipe, stage.participant));
+    let parts = ["waits for the groups of host 0", "`amalgam fleet reopen` gives the groups of"];
+    assert_eq!(stage.status_says(&parts).await, 1);
+
+    let mut reopen = amalgam(&["fleet", "reopen", "--dir"]);
+    let output = reopen.arg(stage.fleet.cluster.directory()).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(stage.call_nearby("logged", "get key").await, "second");
+}
+
+#[tokio::test]
 async fn a_store_that_has_lost_a_read_lock_stays_closed_until_that_transaction_ends() {
     let stage = Stage::new(|spec| spec.settings.patience_ms = Some(60_000)).await;
     let (fleet, participant) = (&stage.fleet, stage.participant);

@@ -155,7 +155,7 @@ class ClosedServer(_message.Message):
     def __init__(self, server: _Optional[str] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Replica(_message.Message):
-    __slots__ = ("group", "members", "epoch", "term", "last", "caught_up", "backfilling", "leads", "followers", "stall")
+    __slots__ = ("group", "members", "epoch", "term", "last", "caught_up", "backfilling", "rebuilding", "leads", "followers", "stall")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -163,6 +163,7 @@ class Replica(_message.Message):
     LAST_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
     BACKFILLING_FIELD_NUMBER: _ClassVar[int]
+    REBUILDING_FIELD_NUMBER: _ClassVar[int]
     LEADS_FIELD_NUMBER: _ClassVar[int]
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     STALL_FIELD_NUMBER: _ClassVar[int]
@@ -173,10 +174,11 @@ class Replica(_message.Message):
     last: int
     caught_up: bool
     backfilling: bool
+    rebuilding: bool
     leads: bool
     followers: _containers.RepeatedCompositeFieldContainer[Follower]
     stall: str
-    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., backfilling: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ..., stall: _Optional[str] = ...) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., backfilling: _Optional[bool] = ..., rebuilding: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ..., stall: _Optional[str] = ...) -> None: ...
 
 class Follower(_message.Message):
     __slots__ = ("host", "lag", "silent")
