@@ -31,8 +31,7 @@ def test_a_store_that_dies_after_its_vote_stays_closed_only_for_locks_that_are_n
     with pytest.raises(amalgam.Failure), host.transaction() as tx:
         tx.call(1, "bank", work)
         cluster.kill_service(1, "bank")
-        eventually(lambda: cluster.status(1).counters.get("objections"))
-        cluster.await_idle()
+        eventually(lambda: cluster.status(1).transactions == 0)
     assert cluster.status(1).counters.get("servers_kept_closed", 0) == closures
     cluster.serve(1, "bank")
     assert once(host, 1, "bank", "count tea") == "1"
