@@ -59,7 +59,8 @@ impl Manager {
         match (request, cx.servers.of(session)) {
             (Request::Call(call), _) => self.call(cx, session, call),
             (Request::Commit(Commit { tag, txn }), _) => {
-                if self.check_at_rest(cx, session, tag, txn) {
+                let is_at_rest = self.check_at_rest(cx, session, tag, txn);
+                if is_at_rest {
                     self.step(cx, txn, |root, cx, shared| {
                         root.request_commit(cx, shared, session, tag)
                     });
