@@ -129,7 +129,7 @@ impl Config {
             segment_bytes: 4 << 20,
             force_pace: Duration::from_micros(750),
             checkpoint_bytes: 256 << 10,
-            patience: Duration::from_millis(250),
+            patience: Duration::from_secs(1),
             transactions_max: 4096,
             outcome_retention: Duration::from_secs(24 * 3600),
             grace: Duration::from_secs(600),

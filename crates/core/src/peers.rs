@@ -1,9 +1,12 @@
 //! Which peers are up. A peer is pinged only while somebody waits for it and it has been silent.
 //!
-//! Silence is counted in beats, not in time, so that a host which was itself paused does not wake up
-//! and blame everybody else. When all answers are slow the beat slows down too, and pings have a
-//! budget, or congestion would breed pings and false alarms. A wrong verdict costs an abort, never a
-//! wrong answer.
+//! Slow is not dead. A busy machine may stall for half a second, so a peer counts as *down* only after
+//! twice that, or when its link breaks. Long before that it is *quiet*, which matters only to a
+//! transaction that others wait for.
+//!
+//! Silence is added up beat by beat, so that a host which was itself paused does not wake up and blame
+//! everybody else. When all answers are slow the beat slows down too, and pings have a budget, or
+//! congestion would breed pings and false alarms. A wrong verdict costs an abort, never a wrong answer.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,8 +25,8 @@ const BEAT_MAX: Duration = Duration::from_millis(100);
 const BEATS_PER_PING: u32 = 3;
 const PINGS_PER_SECOND: f64 = 500.0;
 const PINGS_SAVED_MAX: f64 = 64.0;
-/// A peer is quiet after this share of the time after which it is down.
-const QUIET_DIVISOR: u32 = 5;
+/// A peer is quiet after this share of the time after which it is down, and after two beats at least.
+const QUIET_DIVISOR: u32 = 20;
 const BEAT_DOWN: Duration = Duration::from_millis(200);
 /// A peer that is down is pinged for this long after anybody last cared.
 const INTEREST: Duration = Duration::from_secs(30);
@@ -33,7 +36,7 @@ const FIRST_CONTACT_FACTOR: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Fine,
-    /// Worth asking others about, and aborting for if others are waiting.
+    /// Worth giving up on, if others are waiting.
     Quiet,
     /// Worth aborting for.
     Down,
@@ -46,6 +49,8 @@ struct Peer {
     beat_at: Time,
     /// Beats since the first ping that it has not answered.
     unanswered: u32,
+    /// What all but the last of those beats add up to.
+    silence: Duration,
     pinged_at: Time,
     link_lost: bool,
     /// Until then it is a stranger, to which there may be no link.
@@ -54,7 +59,7 @@ struct Peer {
 
 pub(crate) struct Peers {
     this_host: HostId,
-    beats_max: u32,
+    patience: Duration,
     peers: Vec<Peer>,
     /// Those that are being pinged.
     suspects: BTreeSet<HostId>,
@@ -67,7 +72,7 @@ impl Peers {
     pub fn new(config: &Config) -> Self {
         Self {
             this_host: config.host,
-            beats_max: config.patience.div_duration_f32(BEAT).ceil() as u32,
+            patience: config.patience,
             peers: vec![Peer::default(); config.placement.hosts() as usize],
             suspects: BTreeSet::new(),
             round_trip: Hedge::default(),
@@ -177,6 +182,8 @@ impl Peers {
         }
         if peer.unanswered == 0 {
             peer.pinged_at = now;
+        } else {
+            peer.silence += beat;
         }
         if is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING) {
             self.pings.add(now, -1.0);
@@ -194,9 +201,9 @@ impl Peers {
     pub fn health(&self, host: HostId) -> Health {
         let peer = &self.peers[host as usize];
         let factor = if peer.has_spoken { 1 } else { FIRST_CONTACT_FACTOR };
-        if peer.link_lost || peer.unanswered > self.beats_max * factor {
+        if peer.link_lost || peer.silence >= self.patience {
             Health::Down
-        } else if peer.unanswered > (self.beats_max / QUIET_DIVISOR).max(1) * factor {
+        } else if peer.unanswered > 2 * factor && peer.silence >= self.patience / QUIET_DIVISOR {
             Health::Quiet
         } else {
             Health::Fine

@@ -27,6 +27,8 @@ use crate::{
     supervisor::Supervisor,
 };
 
+/// A dial is soon given up and made again, so that a link is back soon after a cut has healed.
+const DIAL_TIME_MIN: Duration = Duration::from_millis(250);
 const FILES_EXPECTED: u64 = 4096;
 const REMOVED: &str = "this host has been removed from the cluster, and stops";
 
@@ -115,10 +117,11 @@ impl Daemon {
         disk::name::check(&config.log, &first_authority)?;
         let clock = Clock::new(&turn.poller)?;
         let core = config.settings.core_config(config.host, config.cluster.placement());
-        let (patience, transactions_max) = (core.patience, core.transactions_max);
+        let (dial_time, transactions_max) =
+            (DIAL_TIME_MIN.max(core.patience / 4), core.transactions_max);
         let host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
-        let links = Links::listen(&config, patience, tap, &turn.poller)?;
+        let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
         let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, bare, &turn.poller)?;

@@ -100,6 +100,7 @@ impl Admission {
     /// Begins the next transaction that may.
     pub fn poll(&mut self, cx: &mut Context, txns: &mut Manager) -> Option<(TxnId, Begin)> {
         while txns.roots() < cx.config.transactions_max
+            && !cx.replicas.is_reopening(cx.now)
             && let Some(place) = self.next(cx.now)
         {
             let applicant = self.queue.remove(&place)?;

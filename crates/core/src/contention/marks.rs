@@ -13,6 +13,10 @@ impl MarkTable {
         self.get(txn).into()
     }
 
+    pub fn is_blocker(&self, txn: TxnId) -> bool {
+        self.get(txn).contains(Marks::BLOCKER)
+    }
+
     /// Whether others wait for it, or soon will, so that its decision is worth an fsync of its own.
     pub fn is_urgent(&self, txn: TxnId) -> bool {
         self.get(txn).intersects(Marks::BLOCKER | Marks::WAITED)

@@ -98,6 +98,11 @@ impl Replicas {
         self.groups[OWN].store.promises.incarnations[WARD]
     }
 
+    /// Whether it has only just lost the lead of its group, so that new work had better wait than fail.
+    pub fn is_reopening(&self, now: Time) -> bool {
+        self.writer.is_reopening(now)
+    }
+
     /// Whether this host can commit.
     pub fn standing(&self) -> Standing {
         self.groups[OWN].standing()

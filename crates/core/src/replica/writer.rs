@@ -25,12 +25,17 @@ use crate::{Fatal, Output, Time};
 /// free space.
 const LINGER_BRIEFLY: Duration = Duration::from_millis(50);
 
+/// A ward that was deposed while it stalled leads again well within this.
+const REOPENING_TIME: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub struct Writer {
     run: u64,
     batch_bytes_max: usize,
     /// The term in which the ward is open.
     open: Option<u64>,
+    /// When it was last deposed.
+    closed_at: Option<Time>,
     /// The last batch of earlier runs, known once the ward has been open.
     inherited: Option<BatchId>,
     lease: Lease,
@@ -67,6 +72,10 @@ impl Writer {
 
     pub fn has_opened(&self) -> bool {
         self.inherited.is_some()
+    }
+
+    pub fn is_reopening(&self, now: Time) -> bool {
+        self.open.is_none() && self.closed_at.is_some_and(|at| now.since(at) < REOPENING_TIME)
     }
 
     pub fn backlog_bytes(&self) -> usize {
@@ -250,6 +259,7 @@ impl Writer {
         if self.open.take().is_some() {
             let unanswered = self.confirmations.drain(..).next_back();
             self.unpolled = self.unpolled.or(unanswered.map(|(ticket, _)| ticket));
+            self.closed_at = Some(turn.now);
             turn.out.count("depositions");
             turn.events.push_back(Event::Deposed);
         }

@@ -16,5 +16,6 @@ mod regroup;
 mod reopening;
 mod restarts;
 mod stage;
+mod stalls;
 mod survival;
 mod views;

@@ -73,6 +73,7 @@ impl Stage {
             let mut config = Config::new(host, Placement::ring(hosts, 4));
             config.segment_bytes = 64 << 10;
             config.force_pace = Duration::ZERO;
+            config.patience = Duration::from_millis(250);
             adjust(&mut config);
             config
         };

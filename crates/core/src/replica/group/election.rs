@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How long a leader has to answer a probe.
-const PATIENCE: Duration = Duration::from_millis(150);
+const PATIENCE: Duration = Duration::from_millis(120);
 
 /// How long a doubt lasts unless it is repeated.
 const DOUBT: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use amalgam_wire::{
     peer::{self, Objection},
 };
 
-use super::{Branch, Role, State};
+use super::{Branch, Inquiry, Role, State};
 use crate::{
     SessionId, Time,
     context::Context,
@@ -22,8 +22,8 @@ use crate::{
 const STALLED: Duration = Duration::from_millis(50);
 /// A branch that has stood still for this long is most likely waiting for a lock, or for its owner.
 const SETTLED: Duration = Duration::from_millis(400);
-/// How often a branch asks for its outcome: when its birth host is in doubt, when the outcome is due,
-/// and when it only wants to be sure that it is no orphan.
+/// How often a branch asks for its outcome: once it asks the guardians, when an answer is due, and when it
+/// only wants to be sure that it is no orphan.
 const ASK_URGENTLY: Duration = Duration::from_millis(100);
 const ASK_WHEN_DUE: Duration = Duration::from_millis(250);
 const ASK_WHILE_WORKING: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ impl Branch {
             (State::Prepared, _) => {
                 cx.out.count("objections");
                 self.object(cx, abort);
-                if self.is_birth_host_silent(cx) {
+                if cx.peers.watch(cx.now, self.txn.birth, self.moved_at) != Health::Fine {
                     self.inquire(cx, shared, ASK_URGENTLY, true);
                 }
             }
@@ -313,24 +313,27 @@ impl Branch {
         }
     }
 
-    fn is_birth_host_silent(&self, cx: &mut Context) -> bool {
-        cx.peers.watch(cx.now, self.txn.birth, self.moved_at) != Health::Fine
-    }
-
-    /// The guardians are asked too once the birth host is silent, and then they may take over.
+    /// To ask the guardians is to have them take over, and a host that only stalled then loses all that it
+    /// had under way. So that is done early only for the sake of those who wait for the locks.
     fn inquire_if_due(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let widely = self.is_birth_host_silent(cx) || self.inquiry.unanswered > 0;
-        if self.inquiry.unanswered > 0 && cx.now.since(self.inquiry.at) < cx.peers.lull() / 2 {
+        let Inquiry { at, unanswered } = self.inquiry;
+        if unanswered > 0 && cx.now.since(at) < cx.peers.lull() / 2 {
             return;
         }
+        let health = cx.peers.watch(cx.now, self.txn.birth, self.moved_at);
+        let is_silent = health != Health::Fine || unanswered > 0;
         let is_objecting = matches!(self.state, State::Objecting(_));
-        let interval = match self.is_late {
-            _ if widely || is_objecting => ASK_URGENTLY * cx.peers.slowness() as u32,
-            true => ASK_WHEN_DUE,
-            false => ASK_WHILE_WORKING,
-        };
-        if widely || is_objecting || cx.now.since(self.moved_at) >= interval {
-            self.inquire(cx, shared, interval, widely);
+        let is_urgent = is_objecting || cx.marks.is_blocker(self.txn);
+        let is_down = health == Health::Down || ASK_WHEN_DUE * unanswered >= cx.config.patience;
+        if is_down || is_silent && is_urgent {
+            self.inquire(cx, shared, ASK_URGENTLY * cx.peers.slowness() as u32, true);
+        } else if is_silent || is_objecting {
+            self.inquire(cx, shared, ASK_WHEN_DUE, false);
+        } else {
+            let interval = if self.is_late { ASK_WHEN_DUE } else { ASK_WHILE_WORKING };
+            if cx.now.since(self.moved_at) >= interval {
+                self.inquire(cx, shared, interval, false);
+            }
         }
     }
 

@@ -1,0 +1,106 @@
+//! Slow is not dead: a host stands still for half a second, and then finds all that was sent to it.
+
+use amalgam_core::{Config, Input};
+use amalgam_wire::{
+    Outcome, TxnId, Vote,
+    deadlock::{Change, Claim, Open, Report, Standing, ToDetector},
+    local,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+/// The server says that somebody waits for a lock that the transaction holds.
+fn report_wait(stage: &mut Stage, server: Process, txn: TxnId) {
+    let claim = Claim { txn, standing: Standing::Holding.into(), ..Claim::default() };
+    let change = |kind| Change { queue: 1, kind: Some(kind) };
+    let changes = vec![change(Open::default().into()), change(claim.into())];
+    stage.ask(server, ToDetector { kind: Some(Report { table: 0, changes }.into()) });
+}
+
+fn with_default_patience() -> Stage {
+    Stage::with(8, |config| config.patience = Config::new(0, config.placement.clone()).patience)
+}
+
+fn stall(stage: &mut Stage, host: u32, ms: u64) {
+    stage.lose(move |_, to, _| to == host);
+    stage.starve_ms(host, ms);
+    stage.deliver_lost();
+}
+
+#[test]
+fn a_call_to_a_host_that_stalls_is_only_late() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.transact(owner, &[store]);
+    let txn = stage.begin(owner);
+    stage.lose(|_, to, _| to == 4);
+    stage.send_call(owner, None, txn, store);
+    stall(&mut stage, 4, 600);
+    let call = hears!(stage, store, Invoke).call;
+    stage.offer(store, txn, Vote::Recoverable);
+    stage.reply(store, call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_birth_host_that_stalls_is_not_deposed_while_nobody_waits_for_its_locks() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stall(&mut stage, 0, 600);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stage.counter(0, "depositions"), 0);
+}
+
+#[test]
+fn but_locks_that_somebody_waits_for_are_free_within_a_quarter_of_a_second() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    report_wait(&mut stage, store, txn);
+    stage.crash(0);
+    stage.pass_ms(240);
+    assert!(!stage.ended(store));
+}
+
+#[test]
+fn new_work_waits_for_a_deposed_host_to_lead_again() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let (other, local_store) = (stage.owner(4), stage.server(0, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    report_wait(&mut stage, store, txn);
+    stage.lose(|_, to, _| to == 0);
+    stage.starve_ms(0, 600);
+    stage.lose(|from, _, _| from == 0);
+    for (from, to, message) in std::mem::take(&mut stage.lost) {
+        stage.input(to, Input::Message(from, message));
+    }
+    assert_eq!(stage.counter(0, "depositions"), 1);
+
+    stage.ask(owner, local::Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None });
+    let txn = stage.begin(other);
+    stage.send_call(other, None, txn, local_store);
+    stage.pass_ms(30);
+    stage.deliver_lost();
+    stage.pass_ms(50);
+    hears!(stage, owner, Begun);
+    hears!(stage, local_store, Invoke);
+}
+
+#[test]
+fn a_host_that_stays_silent_is_given_up_even_if_nobody_waits() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let (other, local_store) = (stage.owner(4), stage.server(0, "store"));
+    stage.work(owner, &[store], Vote::Recoverable);
+    stage.crash(0);
+    let txn = stage.begin(other);
+    stage.send_call(other, None, txn, local_store);
+    stage.pass_ms(1300);
+    assert_eq!(stage.returned(other), Err(amalgam_wire::Reason::Failure));
+    assert!(!stage.ended(store));
+}
