@@ -16,9 +16,11 @@ use amalgam_wire::{
 };
 
 use super::UNLOGGED_BYTES_MAX;
-use crate::{Time, context::Context, peers::Health, replica::Ticket, servers::ServerId};
+use crate::{Time, context::Context, replica::Ticket, servers::ServerId};
 
-const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// A group that has not answered is asked again after half of the time so far, within these bounds.
+const ASK_INTERVAL_MIN: Duration = Duration::from_millis(100);
+const ASK_INTERVAL_MAX: Duration = Duration::from_millis(400);
 /// A restart that takes longer says in the log whom it waits for, and repeats that as often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// No record is smaller than eight bytes, so only the last resort, which may lose any part of a log,
@@ -41,6 +43,7 @@ enum Stage {
         /// What each group has yet to answer.
         awaited: BTreeMap<HostId, Fence>,
         redo: Vec<Redo>,
+        began_at: Time,
         ask_at: Time,
         warn_at: Time,
     },
@@ -71,8 +74,9 @@ impl Restart {
         let fence = |(&birth, &term)| (birth, Fence { host, run, birth, term, after: None });
         let awaited: BTreeMap<_, _> = ledger.trusted().iter().map(fence).collect();
         awaited.values().for_each(|fence| ask(cx, fence, false));
-        let (ask_at, warn_at) = (cx.now + ASK_INTERVAL, cx.now + WARNING_INTERVAL);
-        self.stage = Stage::Fencing { awaited, redo: Vec::new(), ask_at, warn_at };
+        let (ask_at, warn_at) = (cx.now + ASK_INTERVAL_MIN, cx.now + WARNING_INTERVAL);
+        self.stage =
+            Stage::Fencing { awaited, redo: Vec::new(), began_at: cx.now, ask_at, warn_at };
     }
 
     /// The birth hosts whose groups have yet to answer.
@@ -138,10 +142,14 @@ impl Restart {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        let Stage::Fencing { awaited, ask_at, warn_at, .. } = &mut self.stage else { return };
+        let Stage::Fencing { awaited, began_at, ask_at, warn_at, .. } = &mut self.stage else {
+            return;
+        };
         if *ask_at <= cx.now {
-            *ask_at = cx.now + ASK_INTERVAL.max(cx.peers.answer_time());
-            awaited.values().for_each(|fence| ask(cx, fence, true));
+            let waited = cx.now.since(*began_at);
+            *ask_at = cx.now + (waited / 2).clamp(ASK_INTERVAL_MIN, ASK_INTERVAL_MAX);
+            let is_overdue = waited >= cx.config.patience;
+            awaited.values().for_each(|fence| ask(cx, fence, is_overdue));
         }
         if *warn_at <= cx.now {
             *warn_at = cx.now + WARNING_INTERVAL;
@@ -173,10 +181,11 @@ impl Collected {
     }
 }
 
-/// Guardians are asked too if the birth host has failed to answer, or is known to be down.
-fn ask(cx: &mut Context, fence: &Fence, is_repeat: bool) {
+/// Guardians are asked too only if the birth host is down or overdue. In a large fleet a start makes
+/// hundreds of links at once, and an answer that is merely behind those must not cause a takeover.
+fn ask(cx: &mut Context, fence: &Fence, is_overdue: bool) {
     let is_known = fence.birth < cx.config.placement.hosts();
-    let widely = is_repeat || is_known && cx.peers.health(fence.birth) == Health::Down;
+    let widely = is_overdue || is_known && cx.peers.is_down(cx.now, fence.birth);
     for host in cx.who_answers_for(fence.birth, widely) {
         cx.send(host, fence.clone());
     }
