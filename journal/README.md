@@ -14,28 +14,30 @@ jammed the hot locks for good. We cured that several times over, each time with 
 outside, early, and holding nothing. The other surprise came from an independent check, which read our promises as a user would. It found that a
 transaction which was bound to abort could be shown a mix, where our own judges had looked only at commits.
 
-What is left is speed. A commit costs packets and wake-ups more than instructions, and its tail is the time for which a few hot locks are held.
-We did not reach 60,000 a second at 25 ms.
+What was left was speed. A commit costs packets and wake-ups more than instructions, and its tail is the time for which a few hot locks are held.
+At 60,000 a second the system jammed, and no rule could cure that. So we went back to one of the designs that we had given up, found ways to make its price
+small, and wrote the transaction manager anew around it. Ten mechanisms against jams gave way to one rule and one limit.
 
 **Read these first:**
 1. [How the decision outlives its host](coordinator-survival.md): the central choice.
 2. [The gate](gate.md): why every start is treated as a restore from backup.
 3. [Finding cycles](deadlock-search.md): two deadlock detectors, raced against each other.
-4. [Redo that rides the vote](redo-rides-the-vote.md): twice as fast, and why it had to go.
-5. [Stalls](stalls.md), and then [clogs](clogs.md): the first collapse on real machines, and the rule that we ended with.
+4. [Redo that rides the vote](redo-rides-the-vote.md), and then [the coordinator log](coordinator-log.md): why the fastest commit had to go, and how it came back.
+5. [Stalls](stalls.md), and then [blockers](blockers.md): the first collapse on real machines, and the rule that we ended with.
 6. [Doomed readers](doomed-readers.md): what a million clean seeds had missed.
 
 ## Commit
 | entry | question | answer |
 | --- | --- | --- |
 | [Coordinator survival](coordinator-survival.md) | Who decides when the birth host dies? | Its replicated log. One election settles all that it had begun |
+| [**The coordinator log**](coordinator-log.md) | How does a commit take one round trip and one force? | Votes and redo ride on the returns, and the decision holds them. A host that crashed fences those it trusted |
 | [Outcomes are asked for](outcomes-are-asked-for.md) | When may a decision be forgotten? | After a day, once every host has been asked. Nobody acknowledges a single one |
 | [Late calls](late-calls.md) | What if a server calls while it votes? | The root asks for another round of votes |
 | [Early prepare](early-prepare.md) | Can a commit take two round trips, not three? | Yes: force with the reply, and promise only when asked |
 | [Awaited locks](awaited-locks.md) | What else can leave the commit's path? | Little. So spend packets only where others wait for the locks |
 | [Old copies](old-copies.md) | How is a replaced host kept from voting, or answering? | Its guardians vouch for a vote, and a lease for a call |
 | [Doomed readers](doomed-readers.md) | How is an owner that will abort kept from seeing a mix? | By eras, a logical clock that costs no message while nothing fails |
-| [Redo that rides the vote](redo-rides-the-vote.md) | One round trip and one force? | **Lost.** Twice as fast, but one lost group could keep the fleet from starting |
+| [Redo that rides the vote](redo-rides-the-vote.md) | One round trip and one force? | **Lost, at first.** Twice as fast, but one lost group could keep the fleet from starting |
 | [Leased votes](leased-votes.md) | May a vote rest on the lease? | **Lost.** It saves 8% of the CPU, but a pause could commit a wrong answer |
 
 ## The log and its replicas
@@ -47,6 +49,7 @@ We did not reach 60,000 a second at 25 ms.
 | [Quiet hosts](quiet-hosts.md) | Why did a quiet host pay three times the packets? | Its timers suited a busy one. Now they are counts, or far longer |
 | [The replicated log](replicated-log.md) | Whose Raft? | The `raft` crate's, without its timers, storage or snapshots |
 | [Elections](elections.md) | Heartbeats? | None. A group elects only when somebody waits for it |
+| [Slow is not dead](slow-is-not-dead.md) | When is a silent host given up? | After a second, or sooner if somebody waits for its locks |
 | [The gate](gate.md) | What if a disk is an old backup? | No replica can tell, so each catches up after every start |
 | [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |

@@ -1,5 +1,7 @@
 # What is left to take off the commit path
 
+> **Superseded** by [the coordinator log](coordinator-log.md), which took the subordinates' forces off the path altogether.
+
 ## The problem
 With [redo that rides the vote](redo-rides-the-vote.md) ruled out, and no vote allowed to rest on a lease, a transaction still costs 29 packets, and a
 lock is held for three round trips after the last reply. We did not know which mattered more, so we first made

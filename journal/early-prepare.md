@@ -1,5 +1,7 @@
 # Early prepare, and what else left the commit's path
 
+> **Mostly superseded** by [the coordinator log](coordinator-log.md). Offers and resting guardians stand, and only large redo is still forced early.
+
 ## The problem
 The baseline's commit is three round trips in a row: ask for votes, the subordinates' forces, the decision's force. On
 virtual machines a round trip takes 1 to 2 ms and a packet about 100 µs of CPU, and on one machine three quarters of a

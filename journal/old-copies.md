@@ -1,6 +1,6 @@
 # Proving that a voter is not an old copy
 
-> Two questions, with two answers. A *vote* is proved by witnesses, and depends on no clock. A *call* is served under a lease, which was
+> Two questions, with two answers. A *vote* was proved by witnesses, and is now covered by [the fence](coordinator-log.md); neither depends on a clock. A *call* is served under a lease, which was
 > added later and is in [the second half](#its-answers-before-any-vote).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Redo that rides the vote
 
+> **Superseded.** We later judged its price worth paying, made it smaller, and built it anew as [the coordinator log](coordinator-log.md).
+
 **Built, measured and removed.** It needs half the packets and about halves the latency. It lost because one group without a
 majority can keep every host in the fleet from starting. The code is commit `1a76569` (`core/txn/{ride,fence}.rs`, and the
 stories in `rides.rs`). Its base, "main" below, is `7dead02`, which has offers, early forces and witnesses.

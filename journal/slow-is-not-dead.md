@@ -1,0 +1,34 @@
+# Slow is not dead
+
+## The problem
+On 100 VMs with no fault at all, 21,000 tries of 750,000 ended as `failure`. About half of those were on live hosts that had lost the lead of their
+group. Some machines there lose a third of their time, and stall for half a second. A peer counted as down after 250 ms of silence, and any
+branch whose birth host was quiet for 100 ms asked its guardians to take over. The host then woke up deposed, with all its work aborted, and refused
+calls until it had won its group back. So one stall became thousands of retries.
+
+## Options
+| | a stall of 500 ms costs | a silent birth host's locks are free in |
+| --- | --- | --- |
+| as it was | everything that the host had under way, and what came while it was deposed | 240 ms |
+| a timeout that follows the round trips, as with an accrual detector | the same: a stall comes out of a clear sky, so no history predicts it. [We had tried it](short-of-cpu.md) | longer |
+| one long timeout | only time | over a second, while a hot key's queue grows |
+| **a long timeout, and a short one for a transaction that others wait for** | only time, unless the host holds a lock that is wanted | as before, if anybody waits; else a second |
+
+The question "is it dead?" has no good answer in 100 ms, but "does it matter yet?" has one. So a peer is *quiet* after 50 ms, and *down* after a second
+or when its link breaks, which is how a killed process shows at once. A branch turns to the guardians of a quiet birth host only if it blocks somebody,
+or has failed and wants to let go.
+
+Two changes make a needless takeover cheaper too. A guardian waits 120 ms for the ward's answer to its probe. And calls and requests to begin wait up to 250 ms for a
+deposed host to lead again, which takes it a few round trips, where they used to be refused.
+
+## What it costs
+A call to a host that has lost its power or its network fails after a second, where it took 250 ms. Meanwhile its caller holds its locks, unless
+somebody wants them: then [it yields](blockers.md).
+
+## What we guessed wrong
+A restarting host at first sent its fence to every replica of each trusted group. But a guardian that is asked doubts its ward, so a restart
+could depose the healthy hosts that it had trusted. It now asks the guardians only once that host is down, or its answer overdue.
+
+## Not done
+Round trips are still estimated in two places: for peers, and for [resting guardians](thrift.md). They share the estimator
+(`hedge.rs`), but time different things. A guardian's answer includes an fsync, and a ping does not.
