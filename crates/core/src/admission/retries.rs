@@ -18,7 +18,7 @@ pub(super) const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// However young the transaction is, it takes so long for a queue to move, and for a failure to pass.
 const QUEUE_TIME: Duration = Duration::from_millis(30);
 const TROUBLE_TIME: Duration = Duration::from_millis(250);
-/// A retry costs one, which it gets back if it commits. Every commit earns this much.
+/// A retry costs one, which it gets back if it commits or meets a failure. Every commit earns this much.
 const EARNED_BY_COMMIT: f64 = 0.25;
 /// The backlog leaves half of it to fresh retries.
 const BUDGET_MAX: f64 = 16.0;
@@ -61,9 +61,15 @@ impl Retries {
 
     pub fn note_end(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         let paid = f64::from(self.paid.remove(&txn));
-        match abort {
-            Some(abort) if abort.reason() != Reason::Requested => self.note_abort(now, age, abort),
-            _ => self.budget = BUDGET_MAX.min(self.budget + paid + EARNED_BY_COMMIT),
+        let earned = match abort.map(Abort::reason) {
+            None | Some(Reason::Requested) => paid + EARNED_BY_COMMIT,
+            // It was no part of a crowd, and those who need a dead host must not hold up the others.
+            Some(Reason::Failure) => paid,
+            Some(_) => 0.0,
+        };
+        self.budget = BUDGET_MAX.min(self.budget + earned);
+        if let Some(abort) = abort {
+            self.note_abort(now, age, abort);
         }
     }
 
