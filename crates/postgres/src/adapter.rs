@@ -122,7 +122,7 @@ impl Server for Postgres {
     }
 
     async fn end(&self, txn: TxnId, committed: bool) {
-        // It may have both: an earlier run's promise, and a part from a late call to this run.
+        // It may have both: an earlier run's vote, and a part from a late call to this run.
         self.adapter.promises.end_inherited(txn, committed);
         let part = lock(&self.adapter.parts).remove(&txn);
         if let Some(part) = part {

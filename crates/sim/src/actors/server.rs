@@ -15,7 +15,7 @@ use super::{
     script::{JobId, Quirk, decode, encode},
     store::{Setback, Store},
 };
-use crate::truth::{AccessId, Witness, require};
+use crate::truth::{AccessId, Hearer, require};
 
 /// The timer of the lock table. Any other is the courier's, or the number of a call that has dawdled enough.
 const ALARM: u64 = 0;
@@ -199,7 +199,7 @@ impl Server {
         let promised = self.parts.remove(&txn).is_some_and(|part| part.promised);
         // An old copy may wake when the commit is forgotten; what it then does reaches nobody.
         if committed || (promised && !cx.displaced) {
-            cx.truth.witness(txn, committed, Witness::Server(cx.host));
+            cx.truth.note_fate(txn, committed, Hearer::Server(cx.host));
         }
         // The immediate style hears of the end while late calls can still come.
         if self.service.style() != Style::Immediate {

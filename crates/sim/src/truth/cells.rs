@@ -7,7 +7,7 @@ use amalgam_wire::{HostId, TxnId};
 use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap};
 use rustc_hash::FxBuildHasher;
 
-use super::{Instant, Truth, Witness};
+use super::{Hearer, Instant, Truth};
 use crate::actors::Service;
 
 /// An index into all accesses of the run.
@@ -101,7 +101,7 @@ impl Truth {
         let writer = saw.map(|saw| self.cells[saw]);
         let version = writer.map_or(0, |writer| writer.version + 1);
         if let Some(writer) = writer.filter(|writer| writer.txn != txn) {
-            self.witness(writer.txn, true, Witness::Reader(txn));
+            self.note_fate(writer.txn, true, Hearer::Reader(txn));
         }
         // An old copy may be slow to carry out a call that it took in time: `serve` judges that.
         if let Some(&(newest, by)) =

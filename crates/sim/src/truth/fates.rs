@@ -1,4 +1,4 @@
-//! How each transaction ended. Whoever hears of it is a witness, and all witnesses must agree.
+//! How each transaction ended. All who hear of it must agree.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const STUCK_MIN: Duration = ms(50);
 
 /// Who shows how a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Witness {
+pub enum Hearer {
     Owner,
     /// A server on this host, which had promised, or heard "committed".
     Server(HostId),
@@ -50,7 +50,7 @@ pub struct Attempt {
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
     changed: bool,
-    fate: Option<(bool, Witness)>,
+    fate: Option<(bool, Hearer)>,
     /// Who was told that it "aborted or changed nothing".
     denied: Option<HostId>,
     pub(super) forebear: Option<TxnId>,
@@ -107,7 +107,7 @@ impl Truth {
         let attempt = self.attempt(txn);
         attempt.released_at.get_or_insert(now);
         if !attempt.commit_asked {
-            self.witness(txn, false, Witness::Owner);
+            self.note_fate(txn, false, Hearer::Owner);
         }
     }
 
@@ -134,14 +134,14 @@ impl Truth {
     }
 
     pub fn acknowledge(&mut self, txn: TxnId) {
-        self.witness(txn, true, Witness::Owner);
+        self.note_fate(txn, true, Hearer::Owner);
         self.attempt(txn).acknowledged = Some(self.tick());
         self.publish(txn);
     }
 
     /// The owner hears of an abort. `needs` says whether its script calls a host.
     pub fn report_abort(&mut self, txn: TxnId, abort: &Abort, needs: impl Fn(HostId) -> bool) {
-        self.witness(txn, false, Witness::Owner);
+        self.note_fate(txn, false, Hearer::Owner);
         self.judge_victim(&abort.cycle);
         let attempt = &self.attempts[&txn];
         let may_have_missed_a_host =
@@ -176,7 +176,7 @@ impl Truth {
     pub fn answer(&mut self, txn: TxnId, outcome: Outcome, asker: HostId) {
         match outcome {
             Outcome::Undecided => {}
-            Outcome::Committed => self.witness(txn, true, Witness::Asker(asker)),
+            Outcome::Committed => self.note_fate(txn, true, Hearer::Asker(asker)),
             Outcome::Aborted => {
                 self.attempt(txn).denied = Some(asker);
                 self.judge_denial(txn);
@@ -190,20 +190,20 @@ impl Truth {
         }
     }
 
-    pub fn witness(&mut self, txn: TxnId, committed: bool, witness: Witness) {
+    pub fn note_fate(&mut self, txn: TxnId, committed: bool, hearer: Hearer) {
         let attempt = self.attempt(txn);
         let asked = attempt.commit_asked;
-        let (fate, first) = *attempt.fate.get_or_insert((committed, witness));
+        let (fate, first) = *attempt.fate.get_or_insert((committed, hearer));
         let word = |committed| if committed { "committed" } else { "aborted" };
         require!(
             self,
             fate == committed,
             Atomicity,
-            "{txn} {} for {first:?}, but {} for {witness:?}",
+            "{txn} {} for {first:?}, but {} for {hearer:?}",
             word(fate),
             word(committed)
         );
-        require!(self, asked || !committed, Atomicity, "{txn} committed unasked for {witness:?}");
+        require!(self, asked || !committed, Atomicity, "{txn} committed unasked for {hearer:?}");
         self.judge_denial(txn);
     }
 

@@ -33,7 +33,7 @@ use amalgam_wire::{HostId, TxnId};
 
 pub use self::{
     cells::{AccessId, Cell, Currency, StoreId},
-    fates::{Attempt, Witness},
+    fates::{Attempt, Hearer},
     old_copies::HostCopy,
 };
 
