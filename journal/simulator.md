@@ -75,6 +75,20 @@ and divides. With four replicas, the owner calling every host at once:
 Packets and fsyncs are from before [the work on quiet hosts](quiet-hosts.md), and are the worst case: nothing shares them, no guardian rests
 yet, and they include the lazy end records and the polls that let a group fall silent.
 
+With the coordinator log, on three hosts with four replicas each. The first two columns are the same on two to five hosts, and a test holds them there.
+
+| case | round trips | forces | packets | fsyncs |
+| --- | --- | --- | --- | --- |
+| the owner calls every host | 1 | 1 | 76 | 16 |
+| each host calls the next | 1 | 1 | 76 | 16 |
+| first contact, so trust must be forced | 2 | 2 | 92 | 24 |
+| 16 KB of redo on each host | 2 | 2 | 88 | 20 |
+| plain two-phase commit | 3 | 2 | 88 | 20 |
+
+Plain two-phase commit has lost its early force, and so costs a round trip more than before. First contact came out at three forces and 116 packets
+at first: a branch that waited for its trust asked for a new force, which had its own redo to write too. It now waits for the force that is under way.
+Packets now also count the 15 s in which the birth host asks whether it may drop the redo.
+
 ## Not simulated
 Damaged messages, which TLS turns into lost links; waits of a server's own kind,
 which `amalgam sim-deadlock` has; and the processor, so that a host here is never overloaded by its own work. `amalgam sim-load`, which

@@ -21,7 +21,7 @@ mod truth;
 mod world;
 
 pub use campaign::{Campaign, RARE_PATHS, SEEDS_FOR_RARE_PATHS};
-pub use cost::{Cost, cost};
+pub use cost::{Case, Cost, cost};
 pub use run::{Report, run};
 pub use truth::{Judge, Violation};
 pub use world::{Counters, Tracer};

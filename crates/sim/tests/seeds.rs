@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use amalgam_sim::{Campaign, Cost, SEEDS_FOR_RARE_PATHS, cost, run};
+use amalgam_sim::{Campaign, Case, Cost, SEEDS_FOR_RARE_PATHS, cost, run};
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
 /// a host also has a story among the tests of the core.
@@ -60,11 +60,22 @@ fn a_seed_replays_exactly_with_a_trace_or_without() {
     }
 }
 
+fn waits(case: Case, hosts: u32) -> (u64, u64) {
+    let Cost { round_trips, forces, .. } = cost(case, hosts, 4).unwrap();
+    (round_trips, forces)
+}
+
 #[test]
-fn a_commit_waits_no_longer_for_more_hosts() {
+fn a_commit_waits_for_one_round_trip_and_one_force_whatever_its_tree() {
     for hosts in 2..=5 {
-        let Cost { round_trips, forces, .. } = cost(hosts, 4).unwrap();
-        assert!((1..=3).contains(&round_trips), "{round_trips} round trips on {hosts} hosts");
-        assert!((1..=2).contains(&forces), "{forces} forces on {hosts} hosts");
+        assert_eq!([Case::Flat, Case::Deep].map(|it| waits(it, hosts)), [(1, 1); 2], "{hosts}");
+    }
+}
+
+#[test]
+fn hosts_that_must_force_first_do_so_all_at_once() {
+    for hosts in [2, 5] {
+        let cases = [Case::FirstContact, Case::LargeRedo, Case::Plain];
+        assert_eq!(cases.map(|it| waits(it, hosts)), [(2, 2), (2, 2), (3, 2)], "{hosts}");
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use amalgam_sim::{Campaign, Tracer};
+use amalgam_sim::{Campaign, Case, Cost, Tracer, cost};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,13 +93,14 @@ fn trace(args: &Args) -> bool {
 }
 
 fn show_costs() -> anyhow::Result<bool> {
-    println!("replicas  hosts  round trips  forces  packets  fsyncs");
-    for (replicas, hosts) in [1, 3, 4].into_iter().flat_map(|r| (2..=5).map(move |h| (r, h))) {
-        let cost = amalgam_sim::cost(hosts, replicas)?;
-        println!(
-            "{replicas:>8}  {hosts:>5}  {:>11}  {:>6}  {:>7}  {:>6}",
-            cost.round_trips, cost.forces, cost.packets, cost.fsyncs
-        );
+    println!("case          replicas  hosts  round trips  forces  packets  fsyncs");
+    for case in Case::ALL {
+        for (replicas, hosts) in [(1, 3), (3, 3), (4, 2), (4, 3), (4, 5), (6, 3)] {
+            let Cost { round_trips, forces, packets, fsyncs } = cost(case, hosts, replicas)?;
+            let case = format!("{case:?}");
+            print!("{case:<12}  {replicas:>8}  {hosts:>5}  ");
+            println!("{round_trips:>11}  {forces:>6}  {packets:>7}  {fsyncs:>6}");
+        }
     }
     Ok(true)
 }

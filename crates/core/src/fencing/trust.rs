@@ -18,8 +18,8 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Trusted {
     Yes,
-    /// Once its next force is done.
-    Soon,
+    /// Once this force is done.
+    Soon(Ticket),
     No,
 }
 
@@ -74,7 +74,7 @@ impl Trust {
         match self.grants.get(&txn.birth).filter(|grant| txn.term <= grant.term) {
             _ if replicas.backlog_bytes() > UNLOGGED_BYTES_MAX => Trusted::No,
             Some(grant) if grant.force <= self.forced => Trusted::Yes,
-            Some(_) => Trusted::Soon,
+            Some(grant) => Trusted::Soon(grant.force),
             None => Trusted::No,
         }
     }

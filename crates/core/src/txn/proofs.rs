@@ -31,6 +31,11 @@ impl Proofs {
         Proof::Force(ticket)
     }
 
+    /// The same for a force that is under way. A new one would wait for the records since, too.
+    pub fn await_force(&mut self, ticket: Ticket, txn: TxnId) {
+        self.forces.push(ticket, txn);
+    }
+
     /// [`Self::poll`] will give the transaction once the group has confirmed this copy of the host.
     pub fn confirm(&mut self, cx: &mut Context, txn: TxnId) -> Proof {
         let ticket = cx.replicas.confirm();

@@ -79,7 +79,7 @@ impl Branch {
                     self.records.prepare(cx, shared, self.txn);
                 }
                 Trusted::Yes if self.records.is_settled(shared) => basis = Some(Basis::Implicit),
-                Trusted::Yes | Trusted::Soon => {}
+                Trusted::Yes | Trusted::Soon(_) => {}
             }
         }
         self.cast(cx, basis)
@@ -205,8 +205,8 @@ impl Branch {
         let is_small = !self.records.is_large();
         match if may_vote_implicitly && is_small { self.trusted(cx) } else { Trusted::No } {
             Trusted::Yes => self.records.is_settled(shared).then_some(Basis::Implicit),
-            Trusted::Soon => {
-                shared.proofs.force(cx, self.txn);
+            Trusted::Soon(force) => {
+                shared.proofs.await_force(force, self.txn);
                 None
             }
             Trusted::No => {
