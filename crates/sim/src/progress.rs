@@ -36,6 +36,35 @@ impl World {
         }
     }
 
+    /// Runs until no replica of a living host's group holds redo for another.
+    pub fn expect_release(&mut self, within: Duration) {
+        let limit = self.now() + within;
+        while let Some((host, group)) = self.holder_of_redo().filter(|_| !self.may_stall()) {
+            if self.now() >= limit || self.truth.violation().is_some() {
+                return require!(
+                    self.truth,
+                    false,
+                    Rest,
+                    "host {host} holds redo in group {group}"
+                );
+            }
+            self.run_until(self.now() + 10 * LOOK_INTERVAL);
+        }
+    }
+
+    fn holder_of_redo(&self) -> Option<(HostId, HostId)> {
+        self.hosts().find_map(|host| {
+            let replicas = self.machine_of(host).daemon.as_ref()?.host.replicas();
+            let holds = |&group: &HostId| {
+                !self.is_removed(group)
+                    && replicas.ledger(group).is_some_and(|ledger| ledger.held().bytes() > 0)
+            };
+            // A learner whose move was abandoned hears no more, and is dropped whole much later.
+            let seated = replicas.reports().into_iter().filter(|report| !report.is_apprentice);
+            Some((host, seated.map(|report| report.roster.group).find(holds)?))
+        })
+    }
+
     fn cleanings(&mut self) -> u64 {
         let daemons = self.machines.iter_mut().filter_map(|machine| machine.daemon.as_mut());
         let counters = daemons.flat_map(|daemon| daemon.host.outbox().counters());

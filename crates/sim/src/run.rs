@@ -12,6 +12,7 @@
 //!    In some, half of a group goes missing and the operator *reopens* it.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
+//! 6. **Ambush.** In some, they are aimed at implicit votes that stand. At last no ledger may hold redo.
 
 use std::time::Duration;
 
@@ -42,6 +43,9 @@ const OUTCAST_SPELLS: u32 = 2;
 const RESTORES: Permille = 150;
 const STRAGGLERS: Permille = 150;
 const MIRAGES: Permille = 400;
+const AMBUSHES: Permille = 400;
+/// A birth host asks a quiet one about its redo within two looks, which are 4 s apart.
+const RELEASE_TIME_MAX: Duration = ms(15_000);
 const CROWD: u32 = 32;
 /// No workload uses it.
 const AUDIT_KEY: u8 = u8::MAX;
@@ -67,6 +71,8 @@ pub fn run(seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report 
     world.siege();
     let audit = world.peace_and_audit();
     world.mirage();
+    world.ambush();
+    world.expect_release(RELEASE_TIME_MAX);
     world.truth.judge_history(audit);
     let (begun, commits) = (world.truth.begun().len(), world.truth.commits());
     world.count("sim_transactions", begun as u64);
@@ -161,6 +167,17 @@ impl World {
             self.truth.healthy_since = None;
             self.stage_mirage();
             self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        }
+    }
+
+    fn ambush(&mut self) {
+        if !self.mix.weather.kinds.is_empty() && !self.may_stall() && self.dice.chance(AMBUSHES) {
+            self.announce("ambush");
+            self.truth.healthy_since = None;
+            let voter = self.stage_ambush();
+            self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+            self.audit_ambush(voter);
+            self.expect_rest(RECOVERY_TIME_MAX);
         }
     }
 

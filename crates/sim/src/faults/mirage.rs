@@ -96,7 +96,7 @@ impl World {
         Job { nested: vec![self.jobs.add(job)], ..between }
     }
 
-    fn send_messenger(&mut self, host: HostId, script: Script) {
+    pub(super) fn send_messenger(&mut self, host: HostId, script: Script) {
         let errand = Errand { script, questions: Vec::new() };
         self.add_process(self.current[host as usize], Role::Messenger(errand));
     }
@@ -104,8 +104,7 @@ impl World {
     /// Briefly, and only by a fault that this cluster is known to survive.
     fn perhaps_lose(&mut self, host: HostId) {
         let kind = self.dice.pick(&LOSSES);
-        let is_mild = matches!(kind, Kind::KillDaemon | Kind::KillProcess | Kind::PowerLoss);
-        if self.dice.chance(700) && (is_mild || self.mix.weather.kinds.contains(&kind)) {
+        if self.dice.chance(700) && self.survives(kind) {
             self.nemesis.horizon = self.now() + self.dice.span(ms(1), ms(200));
             self.strike(kind, self.current[host as usize]);
         }

@@ -1,6 +1,7 @@
 //! What goes wrong, and when. Every fault mends itself, at the latest when its season ends.
 
 mod aim;
+mod ambush;
 mod disks;
 mod fleet;
 mod mirage;
@@ -9,7 +10,7 @@ mod restore;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use amalgam_core::{State, Time, log::MemoryStorage};
+use amalgam_core::{Intake, State, Time, log::MemoryStorage};
 use amalgam_wire::HostId;
 
 use self::{aim::Trap, fleet::Fleet};
@@ -21,6 +22,8 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     KillDaemon,
+    /// SIGTERM. Or the host is closed, as for its removal, and the operator takes that back.
+    StopDaemon,
     KillProcess,
     PauseDaemon,
     PauseProcess,
@@ -51,8 +54,9 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::KillDaemon,
+        Self::StopDaemon,
         Self::KillProcess,
         Self::PauseDaemon,
         Self::PauseProcess,
@@ -93,6 +97,8 @@ pub enum Action {
     Strike(Kind, MachineId),
     KillProcess(ProcessId),
     StartDaemon(MachineId),
+    /// The time that a daemon had to stop is over.
+    EndStop(MachineId),
     MendDisk(MachineId),
     DeliverMap(MachineId),
     Resume(HostId),
@@ -201,6 +207,7 @@ impl World {
                 self.kill_process(process, until);
             }
             Action::StartDaemon(machine) => self.start_daemon(machine),
+            Action::EndStop(machine) => self.end_stop(machine),
             Action::MendDisk(machine) => self.mend_disk(machine),
             Action::DeliverMap(machine) => self.deliver_map(machine),
             Action::Resume(host) => self.set_state(host, State::Active),
@@ -229,6 +236,7 @@ impl World {
         let process = self.dice.pick(&self.machines[id].processes);
         match kind {
             Kind::KillDaemon => self.crash(id, until),
+            Kind::StopDaemon => self.stop_daemon(id, until),
             Kind::KillProcess => self.kill_process(process, until),
             Kind::PauseDaemon => self.pause_daemon(id, until),
             Kind::PauseProcess => self.pause_process(process, until),
@@ -268,6 +276,30 @@ impl World {
         let machine = &mut self.machines[id];
         machine.down_until = until.max(machine.down_until);
         self.agenda.at(until, Event::Fault(Action::StartDaemon(id)));
+    }
+
+    fn stop_daemon(&mut self, id: MachineId, until: Time) {
+        self.command(id, |host, _| host.set_intake(Intake::Nothing));
+        if let Some(daemon) = &mut self.machines[id].daemon {
+            daemon.is_stopping |= self.dice.chance(700);
+            self.agenda.at(until, Event::Fault(Action::EndStop(id)));
+        }
+    }
+
+    fn end_stop(&mut self, id: MachineId) {
+        match &mut self.machines[id].daemon {
+            Some(daemon) if !daemon.is_stopping => daemon.host.set_intake(Intake::All),
+            _ => self.crash(id, self.now()),
+        }
+    }
+
+    /// Whether this cluster can bear such a fault now and then.
+    fn survives(&self, kind: Kind) -> bool {
+        let is_mild = matches!(
+            kind,
+            Kind::KillDaemon | Kind::StopDaemon | Kind::KillProcess | Kind::PowerLoss
+        );
+        is_mild || self.mix.weather.kinds.contains(&kind)
     }
 
     pub fn cut_power(&mut self, id: MachineId, until: Time) {

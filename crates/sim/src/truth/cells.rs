@@ -34,6 +34,7 @@ pub struct Access {
     pub cell: Cell,
     pub saw: Option<AccessId>,
     wrote: bool,
+    at: Instant,
     /// How many writes came before the one that it saw, and that one.
     version: u32,
     pub copy: Currency,
@@ -110,7 +111,8 @@ impl Truth {
             let fresh = version >= newest;
             require!(self, fresh, Durability, "{txn} missed what {by} had committed to {cell:?}");
         }
-        self.cells.accesses.push(Access { txn, cell, saw, wrote, version, copy });
+        let at = self.tick();
+        self.cells.accesses.push(Access { txn, cell, saw, wrote, at, version, copy });
         self.cells.accesses.len() as AccessId - 1
     }
 
@@ -143,6 +145,8 @@ impl Truth {
             }
         }
 
+        self.judge_locks(accesses());
+
         let auditors: BTreeSet<_> = self.begun[audit..].iter().collect();
         let mut order = Order::default();
         for Access { txn, cell, saw, .. } in accesses() {
@@ -162,6 +166,25 @@ impl Truth {
             require!(self, false, Serializability, "no order fits {:?}", Vec::from_iter(txns));
         }
         self.judge_views(&by_data, &overwriters);
+    }
+
+    /// A transaction commits only if it had all its locks when it asked to. Eras and leases hide nearly
+    /// every loss of a lock from the other judges, so this one looks for the loss itself.
+    fn judge_locks(&self, committed: impl Iterator<Item = Access> + Clone) {
+        let writes = committed.clone().filter(|it| it.wrote);
+        let overwrites = BTreeMap::from_iter(writes.map(|it| ((it.cell, it.saw), it)));
+        for Access { txn, cell, saw, .. } in committed {
+            let Some(&Access { txn: by, at, .. }) = overwrites.get(&(cell, saw)) else { continue };
+            let holder = self.last_committed_heir(txn);
+            let was_locked = Some(at) < self.attempts[&holder].commit_asked;
+            let is_own = self.founder(by) == self.founder(txn);
+            require!(
+                self,
+                is_own || !was_locked,
+                Serializability,
+                "{by} overwrote {cell:?} under the lock of {holder}, which committed"
+            );
+        }
     }
 
     fn add_real_time(&self, order: &mut Order) {

@@ -45,7 +45,7 @@ pub struct Attempt {
     pub(super) stillborn: bool,
     /// When its owner asked to commit, cancelled, or was lost.
     pub(super) released_at: Option<Time>,
-    commit_asked: bool,
+    pub(super) commit_asked: Option<Instant>,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
@@ -96,9 +96,9 @@ impl Truth {
     }
 
     pub fn ask_commit(&mut self, txn: TxnId) {
-        let now = self.now;
+        let (now, instant) = (self.now, self.tick());
         let attempt = self.attempt(txn);
-        (attempt.commit_asked, attempt.released_at) = (true, Some(now));
+        (attempt.commit_asked, attempt.released_at) = (Some(instant), Some(now));
     }
 
     /// The owner has cancelled, died or lost its daemon.
@@ -106,7 +106,7 @@ impl Truth {
         let now = self.now;
         let attempt = self.attempt(txn);
         attempt.released_at.get_or_insert(now);
-        if !attempt.commit_asked {
+        if attempt.commit_asked.is_none() {
             self.note_fate(txn, false, Hearer::Owner);
         }
     }
@@ -149,7 +149,7 @@ impl Truth {
                 || self.outcast.is_some_and(|host| host == txn.birth || needs(host));
         let honest = match abort.reason() {
             Reason::Deadlock => self.waits.is_victim(txn),
-            Reason::Requested => attempt.released_at.is_some() && !attempt.commit_asked,
+            Reason::Requested => attempt.released_at.is_some() && attempt.commit_asked.is_none(),
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
             Reason::Conflict => {
                 let (has_waited, has_blocked) = self.waits.has_waited_and_blocked(txn);
@@ -192,7 +192,7 @@ impl Truth {
 
     pub fn note_fate(&mut self, txn: TxnId, committed: bool, hearer: Hearer) {
         let attempt = self.attempt(txn);
-        let asked = attempt.commit_asked;
+        let asked = attempt.commit_asked.is_some();
         let (fate, first) = *attempt.fate.get_or_insert((committed, hearer));
         let word = |committed| if committed { "committed" } else { "aborted" };
         require!(

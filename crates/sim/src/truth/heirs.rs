@@ -34,6 +34,12 @@ impl Truth {
         self.attempt(forebear).heir_disowned_at = Some(self.now);
     }
 
+    /// The last of a committed transaction's line that committed too.
+    pub(super) fn last_committed_heir(&self, txn: TxnId) -> TxnId {
+        let heir = self.attempts[&txn].heir.filter(|heir| self.attempts[heir].is_committed());
+        heir.map_or(txn, |heir| self.last_committed_heir(heir))
+    }
+
     /// The first of a transaction's line.
     pub(super) fn founder(&self, txn: TxnId) -> TxnId {
         self.attempts[&txn].forebear.map_or(txn, |forebear| self.founder(forebear))

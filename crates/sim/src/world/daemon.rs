@@ -24,6 +24,8 @@ const IDLE_TURNS_MAX: u32 = 100;
 pub struct Daemon {
     pub host: Host,
     pub paused_until: Time,
+    /// It has had SIGTERM, and ends as soon as its host is drained.
+    pub is_stopping: bool,
     pub(super) run: RunId,
     pub(super) sessions: BTreeMap<SessionId, ProcessId>,
     /// The machine at the other end of the link to each host that it has talked to.
@@ -40,6 +42,7 @@ impl Daemon {
         Self {
             host,
             paused_until: Time(0),
+            is_stopping: false,
             run,
             sessions: BTreeMap::new(),
             peers: BTreeMap::new(),
@@ -110,6 +113,12 @@ impl World {
         require!(self.truth, daemon.idle_turns < IDLE_TURNS_MAX, Conduct, "host {host} spins");
         self.note_progress(id);
         self.carry_out_turn(id);
+        let is_done =
+            |it: &Daemon| it.is_stopping && it.paused_until <= now && it.host.is_drained();
+        if self.machines[id].daemon.as_ref().is_some_and(is_done) {
+            self.count("sim_stops_in_order", 1);
+            return self.kill_daemon(id);
+        }
         if let Some(at) = wake_at {
             self.schedule_turn(id, clock.when(at));
         }
@@ -195,7 +204,7 @@ impl World {
     fn send(&mut self, id: MachineId, to: HostId, message: Message) {
         let (now, from) = (self.now(), self.machines[id].host);
         let machine = self.route(id, to);
-        match self.network.carry(now, from, to, &mut self.dice) {
+        match self.network.carry(now, from, to, &message, &mut self.dice) {
             Passage::Arrives { mut at, repeated } => {
                 if let Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }) = message
                 {

@@ -16,7 +16,7 @@ use amalgam_wire::{HostId, peer::Message};
 use self::{agenda::Agenda, network::Network, process::Stimulus};
 pub use self::{
     machine::{Machine, Soundness},
-    network::{Cut, Manner, Noise},
+    network::{Censor, Cut, Manner, Noise},
     process::Process,
 };
 use crate::{

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_core::Time;
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, peer::Message};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -43,6 +43,15 @@ pub enum Manner {
     Hold,
 }
 
+/// Loses messages of some kinds, while all others pass.
+pub struct Censor {
+    /// Any, if none is named.
+    pub sender: Option<HostId>,
+    pub receiver: Option<HostId>,
+    pub picks: fn(&Message) -> bool,
+    pub until: Time,
+}
+
 /// The fate of one message.
 pub enum Passage {
     Arrives { at: Time, repeated: bool },
@@ -53,6 +62,7 @@ pub struct Network {
     speeds: Speeds,
     pub noise: Noise,
     pub cuts: Vec<Cut>,
+    pub censors: Vec<Censor>,
     /// Records that one replica fetches from another take this much longer. That stands for servers
     /// with far more state than a run has time to write.
     pub fetch_delay: Duration,
@@ -72,10 +82,19 @@ impl Cut {
     }
 }
 
+impl Censor {
+    fn stops(&self, now: Time, from: HostId, to: HostId, message: &Message) -> bool {
+        now < self.until
+            && self.sender.is_none_or(|sender| sender == from)
+            && self.receiver.is_none_or(|receiver| receiver == to)
+            && (self.picks)(message)
+    }
+}
+
 impl Network {
     pub fn new(speeds: Speeds) -> Self {
-        let (noise, cuts, fetch_delay, last_arrivals, last_packets) = Default::default();
-        Self { speeds, noise, cuts, fetch_delay, last_arrivals, last_packets }
+        let (noise, cuts, censors, fetch_delay, last_arrivals, last_packets) = Default::default();
+        Self { speeds, noise, cuts, censors, fetch_delay, last_arrivals, last_packets }
     }
 
     /// Whether messages pass both ways.
@@ -87,7 +106,17 @@ impl Network {
         self.speeds.latency + dice.about(self.speeds.jitter)
     }
 
-    pub fn carry(&mut self, now: Time, from: HostId, to: HostId, dice: &mut Dice) -> Passage {
+    pub fn carry(
+        &mut self,
+        now: Time,
+        from: HostId,
+        to: HostId,
+        message: &Message,
+        dice: &mut Dice,
+    ) -> Passage {
+        if self.censors.iter().any(|censor| censor.stops(now, from, to, message)) {
+            return Passage::Lost { noticed: false };
+        }
         let mut sent = now;
         if let Some(cut) = self.cuts.iter().find(|cut| cut.stops(now, from, to)) {
             match cut.manner {
