@@ -13,8 +13,12 @@ use amalgam_wire::{
     HostId, PAYLOAD_BYTES_MAX, Token, TxnId, VERSION,
     frame::Framed,
     local::{Begin, Begun, Checkpoint, Hello, Issued, Notice, Redeem, Request, TakeOver},
+    peer::Message,
+    record::Record,
+    replica::{Batch, Body},
 };
 use bytes::BytesMut;
+use prost::Message as _;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::processes::{ISSUE, Process, REDEEM, STORES};
@@ -34,6 +38,7 @@ pub fn config(host: HostId) -> Config {
         force_pace: Duration::ZERO,
         checkpoint_bytes: 500,
         outcome_retention: Duration::from_millis(400),
+        trust_idle: Duration::from_millis(100),
         ..Config::new(host, Placement::ring(HOSTS, HOSTS - 1))
     }
 }
@@ -177,7 +182,7 @@ impl Cluster {
             self.last_session += 1;
             let (session, hello) = (SessionId(self.last_session), Hello { version: VERSION });
             self.inputs.push_back((host, Input::Request(session, hello.into())));
-            (session, Process::new(place))
+            (session, Process::new(&mut self.rng, place))
         });
         let requests = process.tick(self.now.since(Time(0)), may_begin);
         self.inputs.extend(requests.into_iter().map(|it| (host, Input::Request(*session, it))));
@@ -300,7 +305,57 @@ fn the_cluster_reaches_the_rarer_paths() {
         "hand_overs",
         "tokens_redeemed",
         "epochs_entered",
+        "votes_implicit",
+        "votes_plain",
+        "large_redo_forces",
+        "objections",
+        "trust_withdrawals",
+        "fences_in_memory",
+        "fences_by_closed_terms",
+        "records_collected",
     ] {
         assert!(seen.contains(&path.into()), "no {path}");
     }
+}
+
+#[test]
+fn and_sends_every_message_and_record_of_the_coordinator_log() {
+    let mut missing = vec![
+        "Dismiss(",
+        "Objection(",
+        "Fence(",
+        "Fenced(",
+        "AskLogged(",
+        "Logged(",
+        "redo: Some(",
+        "Trust(",
+        "term: None",
+        "Released(",
+        "Enrolled(",
+        "Prepared(",
+        "Decided with redo",
+    ];
+    let mut note = |seen: String| missing.retain(|it| !seen.contains(it));
+    for seed in 0..10 {
+        Cluster::new(seed).work(100, &mut |input| {
+            match input {
+                Input::Message(_, Message::Replica(it)) => {
+                    let Some(Body::Append(append)) = &it.body else { return None };
+                    let batches = append.entries.iter().flat_map(|it| Batch::decode(&it.batch[..]));
+                    for record in batches.flat_map(|it| it.records).filter_map(|it| it.record) {
+                        note(match record {
+                            Record::Decided(it) if !it.redo.is_empty() => {
+                                "Decided with redo".into()
+                            }
+                            record => format!("{record:?}"),
+                        });
+                    }
+                }
+                Input::Message(_, message) => note(format!("{message:?}")),
+                _ => {}
+            }
+            None
+        });
+    }
+    assert_eq!(missing, [""; 0]);
 }

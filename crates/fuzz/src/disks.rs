@@ -13,7 +13,9 @@ use amalgam_wire::{
     local::{
         Attach, Attached, CheckpointWanted, End, Hello, LogRecord, Notice, Request, Scanned, Write,
     },
-    record::{Data, Decided, Ended, Forget, Prepared, Record, RecordFrame, Tail},
+    record::{
+        Data, Decided, Ended, Forget, Prepared, Record, RecordFrame, Redo, Released, Tail, Trust,
+    },
     replica::{Batch, Content, Entry, Frame, NumberedEntry},
 };
 use bytes::Bytes;
@@ -141,7 +143,9 @@ fn ledger_images() {
                 term: 2,
                 sequence: 5,
             });
-            let records: [Record; 5] = [
+            let redo = Vec::from_iter(ledger.held().iter().take(2).cloned());
+            let Redo { host, position, .. } = redo.first().cloned().unwrap_or_default();
+            let records: [Record; 7] = [
                 Data {
                     server: "disk".into(),
                     data: "redo".into(),
@@ -155,7 +159,9 @@ fn ledger_images() {
                     Ended { txn, committed: false }.into()
                 },
                 Tail { server: "disk".into(), lsn: 3, kept_bytes: 0 }.into(),
-                Decided { txn, redo: vec![] }.into(),
+                Decided { txn, redo }.into(),
+                Released { host, position }.into(),
+                Trust { birth: host, term: rng.random::<bool>().then_some(txn.term) }.into(),
                 Forget { below: txn.stamp() }.into(),
             ];
             ledger.apply(txn.term, &records);

@@ -18,6 +18,8 @@ pub mod mutate;
 mod processes;
 #[cfg(test)]
 mod protocols;
+#[cfg(test)]
+mod steps;
 
 use std::{
     env,

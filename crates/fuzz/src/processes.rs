@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use amalgam::{
     locks::Mode,
+    server::Offer,
     store::{Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
@@ -48,9 +49,12 @@ pub struct Store {
 
 impl Process {
     /// The first few on a host are its stores.
-    pub fn new(index: usize) -> Self {
+    pub fn new(rng: &mut SmallRng, index: usize) -> Self {
         STORES.get(index).map_or(Self::Owner(Owner::default()), |&(name, durability)| {
-            let machine = Machine::new(name, durability);
+            let is_plain = rng.random_ratio(1, 8);
+            let options =
+                if is_plain { durability.with_two_phase_commit() } else { durability.into() };
+            let machine = Machine::new(name, options);
             Self::Store(Box::new(Store { machine, waiting: Vec::new() }))
         })
     }
@@ -85,7 +89,9 @@ impl Process {
 }
 
 fn call(rng: &mut SmallRng, tag: u64, txn: TxnId, within: Option<u64>) -> Request {
-    let mut payload = vec![7; rng.random_range(2..200)];
+    // A few are too large for their redo to ride a vote.
+    let bytes = if rng.random_ratio(1, 8) { 1100..1400 } else { 2..200 };
+    let mut payload = vec![7; rng.random_range(bytes)];
     (payload[0], payload[1]) = (rng.random_range(0..6), rng.random_range(0..2));
     let (host, service) = (rng.random_range(0..HOSTS), STORES[rng.random_range(0..3) / 2].0.into());
     Call { tag, txn, host, service, payload: payload.into(), within }.into()
@@ -177,6 +183,9 @@ impl Store {
                 return None;
             }
         };
-        Some(Reply { call: invoke.call, result: answer.into(), ..Reply::default() }.into())
+        // Some hold their votes back until they are asked.
+        let offers = !invoke.payload.len().is_multiple_of(4);
+        let offer = offers.then(|| self.machine.offer(invoke.txn)).flatten();
+        Some(Offer::reply(invoke.call, answer.into(), offer).into())
     }
 }
