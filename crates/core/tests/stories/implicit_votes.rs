@@ -1,5 +1,6 @@
 //! The coordinator log while nobody restarts. The owner is on host 0, which hosts 1 to 3 guard.
 
+use amalgam_core::Intake;
 use amalgam_wire::{HostId, Outcome, Reason, Style, Vote, local, peer::Message};
 
 use crate::stage::{Process, Stage, hears};
@@ -49,6 +50,23 @@ fn no_vote_counts_until_the_trust_in_its_birth_host_is_forced() {
     stage.deliver_lost();
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     assert_eq!(stage.counter(4, "votes_implicit"), 1, "it needs no second force");
+}
+
+#[test]
+fn nor_does_trust_that_is_granted_again_while_its_withdrawal_is_under_way() {
+    let (mut stage, owner, [store, _]) = two_stores();
+    stage.transact(owner, &[store]);
+    stop_the_forces_of(&mut stage, 4);
+    for intake in [Intake::Nothing, Intake::All] {
+        stage.host(4).set_intake(intake);
+        stage.pass_ms(1);
+    }
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.commit(owner, txn);
+    assert_eq!(stage.next(owner), None);
+
+    stage.deliver_lost();
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
 }
 
 #[test]
@@ -111,6 +129,23 @@ fn the_latest_ballot_counts_whichever_way_it_came() {
     stage.commit(owner, txn);
     stage.vote(plain, Vote::Abort);
     assert_eq!(stage.finished(owner), Err(Reason::Vetoed));
+}
+
+#[test]
+fn and_an_earlier_one_that_comes_after_it_does_not() {
+    let (mut stage, owner, [relay, store]) = two_stores();
+    let txn = stage.work(owner, &[relay], Vote::ReadOnly);
+    stage.offer(store, txn, Vote::Recoverable);
+    stage.send_call(owner, None, txn, relay);
+    let call = hears!(stage, relay, Invoke).call;
+    stage.call_within(txn, Some(call), &[relay, store]);
+    stage.call(txn, &[owner, store]);
+    stage.reply(relay, call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    let held = stage.host(0).replicas().own_ledger().held();
+    assert_eq!(held.iter().flat_map(|redo| &redo.records).count(), 2);
 }
 
 #[test]

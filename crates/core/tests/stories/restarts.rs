@@ -78,6 +78,46 @@ fn no_earlier_vote_counts_after_the_fence_not_even_a_readers() {
 }
 
 #[test]
+fn nor_does_one_for_a_later_term_of_the_birth_host() {
+    let (mut stage, owner, store) = one_store();
+    stage.transact(owner, &[store]);
+    stage.restart(0);
+    stage.pass_ms(1000);
+    let owner = stage.owner(0);
+    let txn = stage.work(owner, &[store], Vote::ReadOnly);
+    stage.restart(4);
+    stage.pass_ms(10);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+}
+
+#[test]
+fn the_answer_to_an_earlier_runs_fence_opens_nothing() {
+    let (mut stage, owner, store) = one_store();
+    let first = stage.transact(owner, &[store]);
+    let restart_unanswered = |stage: &mut Stage| {
+        stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));
+        stage.restart(4);
+        stage.pass_ms(10);
+        std::mem::take(&mut stage.lost)
+    };
+    let old_answers = restart_unanswered(&mut stage);
+    assert!(!old_answers.is_empty());
+    stage.heal();
+    let store = start_store(&mut stage);
+    stage.attached(store);
+    stage.ask(store, local::Ready {});
+    let second = stage.transact(owner, &[store]);
+
+    restart_unanswered(&mut stage);
+    stage.lost = old_answers;
+    stage.deliver_lost();
+    let store = start_store(&mut stage);
+    assert_eq!(stage.attached(store), Some(vec![]));
+    assert_eq!(committed(&mut stage, store), [Some(first), Some(second)]);
+}
+
+#[test]
 fn a_fence_waits_for_a_decision_that_holds_its_redo() {
     let (mut stage, owner, store) = one_store();
     let txn = stage.work(owner, &[store], Vote::Recoverable);
