@@ -77,6 +77,7 @@
 | With 21 transactions that each waited for the same 1,024 locks, listing a sweep's leads stopped the daemon for over 30 s | `a_store_outlasts_a_crowd_of_waiters`, on two busy cores | each transaction is followed once |
 | A guardian that was behind, or empty, fetched every record before it voted. With its ward dead, a decision took 22 s after 1 GB | an independent check; now the simulator's straggler, `replicas::backfill` and `daemon/catching_up.rs` | [the ledger first, the records later](backfill.md) |
 | A host that had missed a reopening and kept its seat stopped as "replaced" when it returned | the simulator; then `stories::reopening` | [its new replica takes over the incarnation](reopening.md#what-went-wrong) |
+| A return that was meant for a host's earlier run gave its marks to the transaction whose call had the same number, which then yielded as a blocker that it was not | the simulator's judge of reasons, once in 12,000 seeds | the whole stamp must match |
 
 ## Open
 **A flooded host can be taken for silent.** The audit's `one_client_floods` loses nothing, but breaks `no_false_alarm` on a very busy machine, and has not

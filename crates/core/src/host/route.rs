@@ -109,7 +109,7 @@ impl Host {
             Request::Begin(begin) => admission.handle_begin(cx, session, begin),
             Request::Reply(ref reply) => {
                 if reply.has_waited()
-                    && let Some((txn, _)) = txns.outstanding(reply.call)
+                    && let Some((txn, ..)) = txns.outstanding(reply.call)
                     && cx.servers.of(session).is_some_and(|it| txns.table().has_joined(txn, it))
                 {
                     contention.mark(cx, txn, Marks::WAITED);
@@ -166,7 +166,9 @@ impl Host {
                 }
             }
             Message::Return(ref returned) => {
-                if let Some((txn, sent_at)) = txns.outstanding(returned.call.sequence) {
+                if let Some((txn, call, sent_at)) = txns.outstanding(returned.call.sequence)
+                    && call == returned.call
+                {
                     let marks = Marks::from(returned.marks);
                     contention.mark(cx, txn, marks);
                     if !marks.contains(Marks::WAITED) {

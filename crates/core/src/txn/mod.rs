@@ -181,11 +181,12 @@ impl Manager {
         (waits || self.table.len() > 0).then_some(self.watch_at)
     }
 
-    /// The transaction of a call that is outstanding from here, and when that was made.
-    pub fn outstanding(&self, call: u64) -> Option<(TxnId, Time)> {
+    /// The transaction of a call that is outstanding from here, the call's stamp, and when it was made.
+    /// Every run numbers its calls from one, so only the stamp tells a peer's return from a stray one.
+    pub fn outstanding(&self, call: u64) -> Option<(TxnId, Stamp, Time)> {
         let branch = self.table.get(*self.shared.calls.get(&call)?)?;
         let call = branch.calls().into_iter().find(|it| it.stamp.sequence == call)?;
-        Some((branch.txn(), call.since))
+        Some((branch.txn(), call.stamp, call.since))
     }
 
     /// Whether a later roster might help some inquiry.

@@ -1,13 +1,14 @@
 //! Which blockers yield, and under what name.
 
+use amalgam_core::Input;
 use amalgam_wire::{
-    Marks, Outcome, Reason, TxnId, Vote,
+    Marks, Outcome, Reason, Stamp, TxnId, Vote,
     deadlock::{
         Change, Checked, Claim, Open, Report, Standing, ToDetector, change,
         from_detector::Kind::Check, letter,
     },
     local::{Begin, Notice},
-    peer::Message,
+    peer::{Message, Return},
 };
 
 use crate::stage::{Process, Stage, hears};
@@ -110,6 +111,21 @@ fn a_blocker_marks_its_calls() {
     stage.pass_ms(15);
     stage.send_call(owner, None, txn, next);
     assert_eq!(Marks::from(hears!(stage, next, Invoke).marks), Marks::BLOCKER);
+}
+
+#[test]
+fn a_return_that_was_meant_for_an_earlier_run_marks_nobody() {
+    let mut stage = Stage::new(8);
+    let ((owner, txn), server) = (begin(&mut stage, 0, true), stage.server(4, "s"));
+    stage.lose(|_, _, it| matches!(it, Message::Call(_)));
+    stage.send_call(owner, None, txn, server);
+    let Some((.., Message::Call(lost))) = stage.lost.pop() else { panic!("it made no call") };
+    stage.heal();
+    let call = Stamp { term: lost.call.term - 1, ..lost.call };
+    let stray = Return { call, marks: Some(Marks::BLOCKER.bits()), ..Return::default() };
+    stage.input(0, Input::Message(4, stray.into()));
+    stage.send_call(owner, None, txn, server);
+    assert!(!Marks::from(hears!(stage, server, Invoke).marks).contains(Marks::BLOCKER));
 }
 
 #[test]
