@@ -9,6 +9,7 @@ mod chart;
 mod convoys;
 mod html;
 mod latency;
+mod restarts;
 mod text;
 mod timeline;
 mod transactions;
@@ -90,6 +91,8 @@ pub struct Report {
     pub convoys: Option<Convoys>,
     /// The faults that were applied.
     pub faults: Vec<Fault>,
+    /// From each start of a host that was killed until a recoverable service there answered.
+    pub restarts: Latency,
     /// With faults: the second with the worst p99, among transactions that neither touched a failed
     /// host nor queued behind one that did.
     pub worst_bystander_second: Option<Second>,
@@ -135,7 +138,8 @@ impl Report {
         let all = transactions::group(&attempts);
         let measured = || all.iter().filter(|it| it.due_us() >= facts.warm_up_us);
         let is_hot = transactions::touches_hottest(&all, HOT_KEYS);
-        let seconds = all.iter().map(Transaction::due_us).max().unwrap_or(0) as f64 / 1e6;
+        let load_end_us = all.iter().map(Transaction::due_us).max().unwrap_or(0);
+        let seconds = load_end_us as f64 / 1e6;
         let commits = all.iter().filter(|it| it.is_committed()).count() as u64;
         let mut aborts = BTreeMap::new();
         for reason in attempts.iter().filter_map(|attempt| attempt.reason) {
@@ -162,6 +166,7 @@ impl Report {
             costs: Costs::new(history, facts, measured(), seconds),
             convoys: facts.convoys_us.as_ref().map(|during_us| Convoys::new(history, during_us)),
             faults: history.faults.clone(),
+            restarts: restarts::times(history, load_end_us),
             worst_bystander_second: bystanders.iter().max_by_key(|it| it.latency.p99_us).cloned(),
             bystanders,
             timeline: timeline::intervals(&all),

@@ -67,6 +67,20 @@ fn what_never_commits_is_infinitely_late_unless_the_trace_asked_for_that() {
 }
 
 #[test]
+fn a_restart_lasts_until_the_first_answer_after_it() {
+    let answers = [(1, 10), (1, 700), (1, 400), (2, 10), (3, 900)];
+    let commits = answers
+        .into_iter()
+        .zip(0..)
+        .map(|((host, end_ms), id)| commit(id, host, (end_ms - 5, end_ms), &["k"]));
+    let mut history = history(commits);
+    let kill = |hosts, for_us| Fault { kind: FaultKind::Kill, at_us: 20_000, hosts, for_us };
+    history.faults = vec![kill(vec![1, 2], Some(80_000)), kill(vec![0], None)];
+    let restarts = Report::new(&history, &Facts::default()).restarts;
+    assert_eq!((restarts.count, restarts.p50_us, restarts.max_us), (2, 299_800, NEVER));
+}
+
+#[test]
 fn hot_keys_are_the_most_used() {
     let key = |id: u64| format!("k{}", if id < 200 { id / 2 } else { id });
     let report = report((0..500).map(|id| commit(id, 0, (0, 1 + id), &[&key(id)])));

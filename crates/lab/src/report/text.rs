@@ -25,6 +25,9 @@ impl Report {
         rows.extend(
             worst.map(|it| (format!("bystanders, worst second ({})", it.second), &it.latency)),
         );
+        if self.restarts.count > 0 {
+            rows.push(("restarted hosts served after".into(), &self.restarts));
+        }
         rows.extend(
             self.convoys.as_ref().map(|it| ("built cycles, broken in".into(), &it.broken_after)),
         );
