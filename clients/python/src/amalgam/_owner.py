@@ -30,7 +30,6 @@ class Retries:
         self._yields_until = self._until - patience / 2
         self._pauses = pauses()
         self._has_failed = False
-        self._failed_tx: AsyncTransaction | None = None
 
     @property
     def age(self) -> int | None:
@@ -48,9 +47,8 @@ class Retries:
         is_safe = self.tx is None or self.tx._can_rerun
         if not (is_safe and is_transient(error) and time.monotonic() < self._until):
             raise error
-        had_begun, self._failed_tx = self.tx is not self._failed_tx, self.tx
-        # A retry pauses in the daemon's queue, unless that has no place for it.
-        return 0 if had_begun else next(self._pauses)
+        # The daemon may not know of the error. Its own pause overlaps with this one.
+        return next(self._pauses)
 
 
 class AsyncHost:

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam::{Error, Outcome, PAYLOAD_BYTES_MAX, Reason, store::Durability};
+use amalgam::{Abort, Error, Outcome, PAYLOAD_BYTES_MAX, Reason, store::Durability};
 use amalgam_lab::faults::Fault;
 use futures::{FutureExt, future::try_join_all};
 
@@ -156,4 +156,18 @@ async fn a_second_server_of_one_name_is_told_so() {
     let fleet = Fleet::start(&["inventory"]).await;
     let Err(error) = freight::serve(&fleet.cluster.socket(1), "inventory").await;
     assert!(matches!(error, Error::Refused(why) if why.contains("already")));
+}
+
+#[tokio::test]
+async fn work_that_fails_without_the_daemons_knowledge_is_not_run_again_at_once() {
+    let fleet = Fleet::start(&[]).await;
+    let host = fleet.hosts[0].with_patience(Duration::from_millis(500));
+    let mut tries = 0;
+    let failed = host.transact(|_| {
+        tries += 1;
+        async { Err::<(), _>(Abort::new(Reason::Failure, "its own transport is down").into()) }
+    });
+    assert_eq!(failed.await.unwrap_err().reason(), Some(Reason::Failure));
+    // The shortest pauses that it can draw add up to the patience by then.
+    assert!(tries <= 12, "{tries}");
 }

@@ -125,15 +125,12 @@ impl Host {
         loop {
             let host = self.with_yielding(started.elapsed() < self.patience / 2);
             let begun = host.begin_aged(age).await;
-            let was_refused = begun.is_err();
             // Even if it was refused, the next try is a retry.
             age = begun.as_ref().map(|txn| txn.age()).ok().or(age).or(Some(NEVER_BEGUN));
             match async { self.finish(begun?, &mut work).await }.await {
                 Err(error) if error.is_transient() && started.elapsed() < self.patience => {
-                    // A retry pauses in the daemon's queue, unless that has no place for it.
-                    if was_refused {
-                        backoff.pause().await;
-                    }
+                    // The daemon may not know of the error. Its own pause overlaps with this one.
+                    backoff.pause().await;
                 }
                 done => return done,
             }
