@@ -78,27 +78,18 @@
 | A guardian that was behind, or empty, fetched every record before it voted. With its ward dead, a decision took 22 s after 1 GB | an independent check; now the simulator's straggler, `replicas::backfill` and `daemon/catching_up.rs` | [the ledger first, the records later](backfill.md) |
 | A host that had missed a reopening and kept its seat stopped as "replaced" when it returned | the simulator; then `stories::reopening` | [its new replica takes over the incarnation](reopening.md#what-went-wrong) |
 | A return that was meant for a host's earlier run gave its marks to the transaction whose call had the same number, which then yielded as a blocker that it was not | the simulator's judge of reasons, once in 12,000 seeds | the whole stamp must match |
-
-## Open
-**A flooded host can be taken for silent.** The audit's `one_client_floods` loses nothing, but breaks `no_false_alarm` on a very busy machine, and has not
-been run on an idle one. See [push-back.md](push-back.md#what-a-ping-waits-behind).
-
-**Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of
-thousands of readers that hold awaited locks, or several flooded servers of one user, can pass the limit. The loss is then reported. See [push-back.md](push-back.md#every-limit).
-
-**Two seeds of about a million fail `Rest`** at b3f7851. None shows a wrong answer. We have only glanced at their traces, and they are not yet among the regression seeds.
-
-| seed | what the judge says | a first look |
-| --- | --- | --- |
-| 10992286 | host 0 cannot tell how its own transaction ended | it answers "undecided" in the middle of an election, with a replica whose incarnation is in dispute |
-| 10045224 | host 151 keeps 118,784 bytes on its disk | not looked at |
-
 | An old disk and a replica that was behind vouched for an empty one, and a confirmed commit was lost. Two old disks did the same if the sound one answered last | an independent check, then `an_old_disk_and_an_empty_one_…` | [a replica relies on those that have passed the gate, or hears everybody](two-bad-disks.md) |
 | A dead copy's late knock reached one guardian, whose word then stopped the healthy host as "replaced" | the simulator, seed 7099284, then `the_late_knock_of_a_dead_copy_…` | [a host that a majority still follows outbids its rival](two-bad-disks.md#a-copy-that-only-knocked) |
 | A host that had come to keep 96 replicas cleaned its idle log for ever, 400 segments a second. Each pass writes every replica's promises again, and they were counted as garbage | the simulator, seed 10045224, then `a_host_that_guards_hundreds_…` | they count as live. The judge saw only the size of the disk, which was right for so many replicas; it now allows for them, and demands that cleaning ends |
 | A fault of the judge: it demanded an outcome from a host that was cut off from everybody when it was asked. The owner was left over from the rush, and had been restarted in the outcast's season. The election that we first blamed had no part in it | the simulator, seed 10992286 | the outcast is asked again, and must tell once it is back |
+| With the coordinator log, a commit was lost if its server came back in the plain style before the host crashed. And a chained transaction could commit without an inherited lock. Neither was ever released | reading, then the model `fence` and a story each | [a restart holds any redo of a trusted birth host in doubt, and only a vote that answers `Prepare` outlives its server](coordinator-log.md#what-we-guessed-wrong) |
+| Retries that needed only healthy hosts waited 4 s to begin, because those that called a dead host had emptied the retry budget | the audit's `blackout_leaves_one_down` | a retry that meets a failure gives its token back |
+| `transact` ran its work 4,000 times a second while that failed for a reason which the daemon had not seen | the audit's `tower_under_kills`, then `sdk/owners.rs` | both SDKs pause between tries again |
 
 ## Open
+**Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of
+thousands of readers that hold awaited locks, or several flooded servers of one user, can pass the limit. The loss is then reported. See [push-back.md](push-back.md#every-limit).
+
 **A restart takes longer the more is on the host's own disk.** The daemon reads its whole log before it listens, and until then it is no part of any majority
 ([backfill.md](backfill.md#measured)). It could start from its newest snapshots, and treat older segments as gaps that it fills from its own disk.
 
