@@ -14,6 +14,7 @@ from traffic import (
     chain,
     convoy,
     knot,
+    last_words,
     near_misses,
     payloads,
     read,
@@ -22,6 +23,7 @@ from traffic import (
     sleep,
     strangers,
     trees,
+    write_skew,
 )
 
 SCENARIOS = {}
@@ -236,6 +238,122 @@ def old_disk_outvotes(seed, groups):
     trace.fault("power_loss", 2 * SECOND, [knowing], 2 * SECOND)
     mixed_load(trace, 600)
     roll_call(trace)
+    return trace
+
+
+def apart(trace, placement):
+    """A birth host and a participant that share no replica, each with its group."""
+    pairs = [(one, other) for one in placement for other in placement if not set(one) & set(other)]
+    return trace.random.choice(pairs)
+
+
+@scenario
+def participants_forget(seed, groups):
+    """A participant fails in every way just after its commits, which its slow disks leave in the birth hosts' logs alone."""
+    trace, placement = Trace(seed, 8, 19, needs={"commits just before a crash": 200}), groups(8)
+    ways = ["kill_manager", "power_loss", "wipe", "kill_service", "rollback", "power_loss"]
+    for round, (at, kind) in enumerate(zip(range(2 * SECOND, trace.length, 3 * SECOND), ways)):
+        births, group = apart(trace, placement)
+        trace.fault("slow_disk", at - 250 * MS, group, 300 * MS, fsync_us=200 * MS)
+        if kind == "kill_service":
+            for service in RECOVERABLE:
+                trace.fault(kind, at, group[:1], 20 * MS, service=service)
+        else:
+            strike(trace, kind, at, group if round == 5 else group[:1], 20 * MS)
+        if round in (1, 5):  # Again, while it collects.
+            trace.fault("power_loss", at + trace.random.uniform(100 * MS, 300 * MS), group[:1], 20 * MS)
+        last_words(trace, at, group[0], births, until=at + 1500 * MS)
+    mixed_load(trace, 600)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def birth_host_and_participant_lost(seed, groups):
+    """Only the guardians of the birth host have the redo. In the last round too few of them are left for a while."""
+    trace, placement = Trace(seed, 8, 29, needs={"commits just before a crash": 100}), groups(8)
+    ways = [("kill", "power_loss", 6.5), ("pause", "wipe", 6.5), ("wipe", "rollback", 6.5), ("power_loss", "power_loss", 3)]
+    for at, (birth_kind, kind, seconds) in zip(range(2 * SECOND, trace.length, 8 * SECOND), ways):
+        (birth, *guardians), group = apart(trace, placement)
+        trace.fault("slow_disk", at - 250 * MS, group, 300 * MS, fsync_us=200 * MS)
+        trace.fault(birth_kind, at, [birth, guardians[0]] if seconds < 5 else [birth], seconds * SECOND)
+        strike(trace, kind, at, group[:1], 50 * MS)
+        last_words(trace, at, group[0], [birth, birth, guardians[1]], until=at + seconds * SECOND)
+        caught_in_flight(trace, birth, at, group)
+    mixed_load(trace, 400)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def blackout_leaves_one_down(seed, groups):
+    """Every host loses power, and one of each group stays down with the redo that it holds for the others."""
+    trace, placement = Trace(seed, 8, 20, needs={"commits just before a crash": 50}), groups(8)
+    for at in (2 * SECOND, 12 * SECOND):
+        one, other = apart(trace, placement)
+        down = [one[0], other[-1]]
+        rest = [host for host in trace.hosts if host not in down]
+        trace.fault("slow_disk", at - 250 * MS, other, 300 * MS, fsync_us=200 * MS)
+        trace.fault("power_loss", at, rest, 300 * MS)
+        trace.fault("power_loss", at, down, 7 * SECOND)
+        last_words(trace, at, other[0], one, until=at + 5 * SECOND)
+        caught_in_flight(trace, one[0], at, rest)
+    mixed_load(trace, 600)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def readers_outlive_their_locks(seed, groups):
+    """A reader has voted with its reply, and its server or host restarts. In most rounds the birth host cannot hear of it."""
+    trace = Trace(seed, 8, 25, needs={"lost locks": 100})
+    draw = trace.random
+    losses = ["kill_service", "kill_manager", "power_loss", "wipe"]
+    for round, at in enumerate(range(SECOND, trace.length, 2 * SECOND)):
+        birth, loser, *others = draw.sample(trace.hosts, 8)
+        silence = draw.uniform(300 * MS, 1600 * MS)
+        if round >= 4:
+            kind, hosts = ("cut_link", [birth, loser]) if round < 8 else (draw.choice(["pause", "cut"]), [birth])
+            trace.fault(kind, at - 15 * MS, hosts, silence)
+        if losses[round % 4] == "kill_service":
+            for service in range(3):
+                trace.fault("kill_service", at, [loser], 5 * MS, service=service)
+        else:
+            strike(trace, losses[round % 4], at, [loser], 5 * MS)
+        for _ in range(60):
+            write_skew(trace, at, birth, loser, others, until=at + silence + 300 * MS)
+    strangers(trace, 400)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def two_bad_disks(seed, groups):
+    """One replica misses commits, and two forget them. Beside an empty disk the fourth stays away; beside two old ones it is heard."""
+    trace = Trace(seed, 4, 24)
+    for start, kind in zip(range(SECOND, trace.length, 8 * SECOND), ["wipe", "rollback", "wipe"]):
+        behind, old, other, knowing = trace.random.sample(trace.hosts, 4)
+        at = start + SECOND
+        trace.fault("cut", start, [behind], SECOND)
+        trace.fault("rollback", at, [old], 100 * MS, to_us=start)
+        trace.fault(kind, at, [other], 100 * MS, **({"to_us": start} if kind == "rollback" else {}))
+        trace.fault("power_loss", at, [knowing], 3 * SECOND if kind == "wipe" else 400 * MS)
+    mixed_load(trace, 600)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def guardian_lacks_much(seed, groups):
+    """A guardian returns with an empty disk just as its ward dies with 400 MB of state, and is needed for a majority."""
+    trace = Trace(seed, 8, 18)
+    (birth, guardian, *_), others = apart(trace, groups(8))
+    for at in range(0, 10 * SECOND, 6250):
+        trace.begin(at, [add(trace.fresh_cell([birth], RECOVERABLE), 1) | {"bytes": 256 << 10}], birth, retries=3)
+    trace.fault("wipe", 10 * SECOND, [guardian], SECOND)
+    trace.fault("kill", 11 * SECOND, [birth], 7 * SECOND)
+    caught_in_flight(trace, birth, 11 * SECOND, others)
+    strangers(trace, 400)
     return trace
 
 

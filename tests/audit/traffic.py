@@ -229,3 +229,34 @@ def caught_in_flight(trace, birth, at, others, probe_with=read):
             trace.begin(at + (index - 50) * 500, steps, birth)
         probe = [at_once([probe_with(first), probe_with(second)])]
         trace.begin(at + 30 * MS, probe, trace.random.choice(others), probes=birth, retries=50, timeout_ms=20_000)
+
+
+def last_words(trace, at, victim, births, until):
+    """Commits on a few cells of `victim` up to its crash, from several hosts, and then readers and writers of those cells.
+
+    Some abort between them, and some carry more redo than rides on a reply.
+    """
+    draw = trace.random
+    cells = [trace.fresh_cell([victim], RECOVERABLE) for _ in range(30)]
+    for _ in range(200):
+        change = add(draw.choice(cells), 1) | {"bytes": draw.choice([0] * 12 + [3000, 3000, 9000])}
+        other = trace.fresh_cell(births)
+        steps = draw.choice([[at_once([change, add(other, 1)])], [add(other, 1, change)], [change]])
+        ending = {"end": "abort"} if draw.random() < 0.1 else {}
+        trace.begin(at + 10 * MS - 300 * MS * draw.random() ** 2, steps, draw.choice(births), **ending)
+    for cell in cells * 4:
+        step = draw.choice([read(cell), add(cell, 1)])
+        trace.begin(draw.uniform(at, until), [step], draw.choice([victim, *births]), retries=3)
+
+
+def write_skew(trace, at, birth, loser, others, until):
+    """A reader whose lock on `loser` is lost at `at` never calls there again, and writes what the next holder has read."""
+    draw = trace.random
+    first, second = trace.fresh_cell([loser]), trace.fresh_cell(others)
+    take = draw.choice([read(first), read(trace.fresh_cell(others), read(first))])
+    beside = draw.choice([[], [add(trace.fresh_cell([loser]), 1)]])
+    nap = sleep(draw.uniform(150 * MS, until - at + 100 * MS))
+    last = draw.choice([add(second, 1), read(trace.fresh_cell(others), add(second, 1))])
+    trace.begin(at - draw.uniform(60 * MS, 120 * MS), [take, *beside, nap, last], birth)
+    for share in (0, 0.15, 0.4, 0.7):
+        trace.begin(at + share * (until - at), [add(first, 1), read(second)], draw.choice(others), retries=1)

@@ -6,7 +6,7 @@ from rules import form
 
 PROMISES = {
     "1. All or nothing, durably": (
-        ["commits"],
+        ["commits", "commits just before a crash"],
         "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance volatile_state_dies"
         " outcomes_are_remembered written_cells_have_finals",
     ),

@@ -2,9 +2,20 @@
 
 from collections import Counter
 
-from record import committed
+from record import KILLS, MS, committed, told
 
 from .views import lost_locks
+
+
+def commits_just_before_a_crash(record):
+    """They wrote on another host than their own, which died within 100 ms of the acknowledgement, or before it."""
+    crashes = [fault for fault in record.faults if fault["fault"] in KILLS]
+    return sum(
+        any(op["op"] == "add" and op["host"] != attempt["from"] and op["host"] in crash["hosts"] for op in attempt["ops"])
+        for crash in crashes
+        for attempt in record.attempts
+        if attempt["begin_us"] < crash["at_us"] < told(attempt) + 100 * MS and committed(attempt)
+    )
 
 
 def evidence(record):
@@ -12,6 +23,7 @@ def evidence(record):
     counts = {
         "attempts": len(record.attempts),
         "commits": sum(map(committed, record.attempts)),
+        "commits just before a crash": commits_just_before_a_crash(record),
         "requests to commit": sum("commit_us" in attempt for attempt in record.attempts),
         "unknown outcomes": reasons["unknown"],
         "deadlocks": reasons["deadlock"],
