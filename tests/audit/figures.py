@@ -34,15 +34,14 @@ def of_bystanders(record):
 
 
 def of_lost_hosts(record):
-    probes = defaultdict(list)
-    for plan, probe in record.marked("probes"):
-        probes[plan["probes"]].append(probe.get("commit_us", inf))
+    every_probe = record.marked("probes")
     for fault in record.faults:
         host, start = fault["hosts"][0], fault["at_us"]
-        if host not in probes or any(record.without_majority(host)):
+        probes = [probe for plan, probe in every_probe if plan["probes"] == host and abs(plan["at_us"] - start) < 100 * MS]
+        if not probes or any(low < ends(fault) and start < high for low, high in record.without_majority(host)):
             continue
         kind = fault["fault"] + (" one way" if fault.get("one_way") else "")
-        yield show(f"{kind}: its locks elsewhere are free", max(probes[host]) - start, 500 * MS)
+        yield show(f"{kind}: its locks elsewhere are free", max(probe.get("commit_us", inf) for probe in probes) - start, 500 * MS)
         during = (a for a in record.attempts if start - LANDING < a["begin_us"] < ends(fault) and a["from"] != host)
         answers = [told(a) - a["begin_us"] for a in during if host in record.hosts_of(a)]
         yield show(f"{kind}: its callers have an answer", max(answers, default=0), SECOND)

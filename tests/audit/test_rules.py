@@ -190,6 +190,7 @@ DOCTORINGS = [
     ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),
     ("honest_work_commits", lambda story: story.aborts(3, "deadlock")),
     ("no_false_alarm", lambda story: story.aborts(9, "failure")),
+    ("no_false_alarm", lambda story: story.aborts(9, "conflict")),
     ("no_false_overload", lambda story: story.aborts(2, "overload")),
     ("heirs_keep_locks", lambda story: checkpoint(story, 25)),
     ("outcomes_are_remembered", lambda story: story.history[1].update(remembered="aborted")),

@@ -53,13 +53,23 @@ def honest_work_commits(record):
             yield f"{name(attempt)} ended as {attempt.get('reason')}: {attempt.get('detail')}"
 
 
+def blames_a_host(record, attempt):
+    """Only a try with tries to spare may yield for a lock. Any other that yields has taken a host for silent."""
+    if attempt.get("reason") == "conflict":
+        retries = record.plans.get(attempt["id"], {}).get("retries", 0)
+        is_told = "driver" not in record.header and retries >= 3 and attempt["try"] < retries
+        can_yield = is_told or not record.plans or "rejects" in record.plans[attempt["id"]]
+        return not can_yield or "silent" in attempt.get("detail", "")
+    return attempt.get("reason") in ("failure", "vetoed") or attempt["outcome"] == "unknown"
+
+
 def no_false_alarm(record):
-    """`failure` needs a fault, now or in the last 5 s, on one of the attempt's hosts or on a majority of theirs."""
+    """To blame a host needs a fault, now or in the last 5 s, on one of the attempt's hosts or on a majority of theirs."""
     if record.header.keys() & {"fleet_changes", "unsound_transport"}:
         return  # A move deposes its ward, and a lost response aborts its caller.
     stalls = [list(record.without_majority(host)) for host in range(record.header["hosts"])]
     for attempt in record.attempts:
-        if attempt.get("reason") in ("failure", "vetoed") or attempt["outcome"] == "unknown":
+        if blames_a_host(record, attempt):
             hosts, start, end = record.hosts_of(attempt), attempt["begin_us"] - DECIDED_WITHIN, attempt["end_us"]
             guardians = set().union(*map(record.group, hosts))
             # A host that has just come back is not yet part of a majority.

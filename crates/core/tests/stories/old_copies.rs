@@ -4,7 +4,7 @@
 //! server that votes plainly, and of one that uses the coordinator log.
 
 use amalgam_core::Placement;
-use amalgam_wire::{Outcome, Reason, Vote};
+use amalgam_wire::{Outcome, Reason, Style, Vote};
 
 use crate::stage::Stage;
 
@@ -15,7 +15,7 @@ fn with_replicas(replicas: u32) -> Stage {
 }
 
 #[test]
-fn the_vote_of_an_old_copy_does_not_count() {
+fn the_vote_of_an_old_copy_is_soon_refused_and_the_copy_stops() {
     for (name, replicas) in SERVERS.into_iter().flat_map(|name| (2..=4).map(move |it| (name, it))) {
         for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
             let mut stage = with_replicas(replicas);
@@ -24,14 +24,33 @@ fn the_vote_of_an_old_copy_does_not_count() {
             let txn = stage.work(owner, &[server], vote);
             stage.supplant(4, |_| {});
             stage.commit(owner, txn);
-            stage.pass_ms(3100);
-            assert_eq!(
-                stage.finished(owner),
-                Err(Reason::Failure),
-                "{name} {vote:?} of {replicas}"
-            );
+            let case = format!("{name} {vote:?} of {replicas}");
+            // A plain vote needs a force, which the old copy's guardians refuse.
+            stage.pass_ms(if name == "plain" { 350 } else { 0 });
+            assert_eq!(stage.finished(owner), Err(Reason::Failure), "{case}");
+            stage.pass_ms(1000);
+            assert!(!stage.is_up(4), "{case}");
         }
     }
+}
+
+#[test]
+fn unless_its_successor_keeps_the_store_closed_and_then_collects_the_commit() {
+    let mut stage = Stage::new(8);
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.lose(|from, to, _| from == 4 && to < 4);
+    stage.supplant(4, |stage| {
+        let store = stage.start(4, "store", Style::TwoPhase);
+        stage.pass_ms(100);
+        assert_eq!(stage.attached(store), None);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+
+        stage.heal();
+        stage.pass_ms(1000);
+        assert_eq!((stage.attached(store), stage.scan(store)), (Some(vec![]), vec![false]));
+    });
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use amalgam_core::Input;
 use amalgam_wire::{
-    Abort, Outcome, Reason, Vote,
+    Abort, NEVER_BEGUN, Outcome, Reason, Vote,
     local::{Begin, Cancel, Notice, Reply},
     peer::Message,
 };
@@ -124,7 +124,7 @@ fn who_has_waited_for_half_of_its_time_is_refused() {
     stage.pass_ms(190);
     let (early, refused) = answers(&mut stage, owner);
     assert_eq!(refused, 0);
-    stage.pass_ms(100);
+    stage.pass_ms(70);
     let (late, refused) = answers(&mut stage, owner);
     assert!(refused > 0 && (early.len() + late.len() + refused) as u64 == CROWD);
 }
@@ -235,6 +235,34 @@ fn a_retry_waits_for_a_lost_host_until_it_is_back_or_a_second_has_passed() {
         assert_eq!(early, if is_back { CROWD } else { 0 });
         assert_eq!(early + begun_within(&mut stage, owner, 51), CROWD);
     }
+}
+
+#[test]
+fn retries_that_fail_for_a_lost_host_hold_up_no_others() {
+    let mut stage = Stage::new(8);
+    let (doomed, dead) = (stage.owner(0), stage.server(5, "s"));
+    stage.lose(|_, to, _| to == 5);
+    stage.input(0, Input::LinkLost(5));
+    // Their daemon was down at their first try, so it cannot know whom they will call.
+    let retry = Begin { tag: 1, timeout_ms: 10_000, age: Some(NEVER_BEGUN), can_yield: None };
+    let fail_for = |stage: &mut Stage, ms| {
+        for _ in 0..ms {
+            stage.pass_ms(1);
+            while let Some(notice) = stage.next(doomed) {
+                match notice {
+                    Notice::Begun(it) => stage.send_call(doomed, None, it.txn, dead),
+                    Notice::Returned(_) | Notice::Finished(_) => {}
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+    };
+    (0..CROWD).for_each(|_| stage.ask(doomed, retry));
+    fail_for(&mut stage, 250);
+    let other = stage.owner(0);
+    stage.ask(other, retry);
+    fail_for(&mut stage, 1000);
+    hears!(stage, other, Begun);
 }
 
 /// All hosts have long had a turn only so often, while a call from host 0 waits at host 4.

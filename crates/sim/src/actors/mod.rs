@@ -98,6 +98,8 @@ pub struct Context<'a> {
     /// It runs on a copy of the host that a newer one has taken over from.
     pub displaced: bool,
     pub copy: HostCopy,
+    /// Whether the daemons let a store use the coordinator log.
+    pub coordinator_log: bool,
     /// Whether to start anything new.
     pub working: bool,
     pub workload: &'a Workload,

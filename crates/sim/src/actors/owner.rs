@@ -83,6 +83,11 @@ impl Current {
     }
 }
 
+/// Every other try says that it has tries to spare, unless it must commit.
+fn can_yield(insistent: bool, tag: u64) -> bool {
+    !insistent && tag.is_multiple_of(2)
+}
+
 impl Owner {
     pub fn new(errand: Option<Errand>) -> Self {
         let (insistent, questions) = (errand.is_some(), BTreeMap::new());
@@ -131,7 +136,7 @@ impl Owner {
             (None, None) => (cx.jobs.draw_script(cx.workload, cx.dice), None),
         };
         let tag = self.next_tag();
-        let can_yield = (!self.insistent && tag.is_multiple_of(2)).then_some(true);
+        let can_yield = can_yield(self.insistent, tag).then_some(true);
         cx.send(Begin { tag, timeout_ms: script.timeout.as_millis() as u32, age, can_yield });
         self.current = Some(Current::new(script, tag, cx.now));
         let begun = cx.truth.begun();
@@ -158,6 +163,9 @@ impl Owner {
             (None, Some(baton)) => cx.truth.redeem(&baton.token),
             (None, None) => {
                 cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
+                if can_yield(self.insistent, current.tag) {
+                    cx.truth.let_yield(begun.txn);
+                }
             }
         }
         if let Ending::Cancel(delay) | Ending::Die(delay) = current.script.ending {

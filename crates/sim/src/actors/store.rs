@@ -47,6 +47,7 @@ impl Store {
         let is_plain = cx.dice.chance(cx.workload.plain);
         let options = if is_plain { durability.with_two_phase_commit() } else { durability.into() };
         let machine = Machine::new(service.name(), options);
+        let is_plain = is_plain || !cx.coordinator_log;
         Self { id, machine, is_plain, term: 0, alarm, had_waits: false }
     }
 

@@ -46,6 +46,8 @@ pub struct Attempt {
     /// When its owner asked to commit, cancelled, or was lost.
     pub(super) released_at: Option<Time>,
     pub(super) commit_asked: Option<Instant>,
+    /// Its owner said that it has tries to spare.
+    can_yield: bool,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
@@ -78,6 +80,10 @@ impl Truth {
             let is_fair = term == txn.term || self.outcast == Some(txn.birth);
             require!(self, is_fair, Reasons, "a healthy host lost term {term} before {txn}");
         }
+    }
+
+    pub fn let_yield(&mut self, txn: TxnId) {
+        self.attempt(txn).can_yield = true;
     }
 
     /// Every transaction so far, oldest first.
@@ -153,8 +159,10 @@ impl Truth {
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
             Reason::Conflict => {
                 let (has_waited, has_blocked) = self.waits.has_waited_and_blocked(txn);
-                let was_stuck =
-                    if abort.lost_host.is_some() { may_have_missed_a_host } else { has_waited };
+                let was_stuck = match abort.lost_host {
+                    Some(_) => may_have_missed_a_host,
+                    None => has_waited && attempt.can_yield,
+                };
                 let is_in_cycle = attempt.was_doomed_in_cycle || self.is_in_standing_cycle(txn);
                 has_blocked
                     && was_stuck

@@ -185,6 +185,7 @@ impl World {
                 term: machine.opened_in,
                 thawed_at: machine.thawed_at,
             },
+            coordinator_log: self.mix.config.coordinator_log,
             working: now < self.work_until,
             workload: &self.mix.workload,
             dice: &mut self.dice,
