@@ -229,3 +229,35 @@ It found nothing against the others.
   If one backend is ended alone, a writer on a pooled connection can still race the `Quit`, as the guarantees say.
 - **The SDK's wait for its daemon** comes before `Begin`, and after the last try's outcome is known, so no work takes effect twice.
 - **The cleaner, half a copy, and a host beyond the map** can only delay, drop what no handover names, or abort.
+
+## The round of the coordinator log
+Somebody who had written none of it read every change to an existing test, judge or checker since ad7c76d. The verdicts are reasoned, except where they say what was run.
+
+**Five were looser than they had to be, and are tight again.**
+
+| the change | what it let through | now |
+| --- | --- | --- |
+| **Stories.** `retries_that_wait_for_a_lost_host_hold_up_no_others` went with the old budget for retries, and had no successor | A real fault: retries that needed only healthy hosts waited 4 s to begin. The audit's `blackout_leaves_one_down` found it | `retries_that_fail_for_a_lost_host_hold_up_no_others` failed first |
+| **Audit.** A blocker that gives up on a silent host ends as `conflict`, and no longer as `failure` | `no_false_alarm` no longer saw those false alarms. Nor did any rule see a try without tries to spare that yields for a lock | It judges both |
+| **Simulator.** `Reasons` accepts `conflict` for a stuck blocker in no standing cycle | Any blocker that had waited, although only a try with tries to spare may yield for a lock | It asks for that too |
+| **Simulator.** What a store with the coordinator log does on a replaced copy may commit, until its successor's store has attached (`Currency::Displaced`) | The exception is sound, since the successor collects that commit, and such reads are now held to be fresh. But it also covered clusters with `coordinator_log = false` | Those have the old rule. A new story shows the exception itself |
+| **Stories.** `old_copies.rs` in place of `witnesses.rs`; a refusal at half of the time gets 30 ms more | An old copy had 3.1 s to be refused, and did not have to stop. The 30 ms were not needed | At once for an implicit vote and 350 ms for a plain one, and it must stop. The 30 ms are gone |
+
+**The rest stand.**
+
+| the change | as strict as before? | was the old test wrong? |
+| --- | --- | --- |
+| **Stories.** `implicit_votes.rs` and `restarts.rs` in place of `early.rs` and `pressed.rs` | yes: each danger that remains has its story. Nobody hears of a commit from the replicas any more | No: those rules are gone |
+| The stage keeps a patience of 250 ms, while the default is 1 s | yes, for that setting. Run with the default, 10 of 160 stories fail, and pass once their waits are a second longer. `stalls.rs`, the simulator and the audit use the default | No. **But the system is slower:** callers of a silent host hear after 1.1 s, where it was 0.3 to 0.7 |
+| The stories of overload, and those of haste as `contention.rs` | for the new rules: still exact. A strained *callee* now holds a crowd back only through its slow calls, and the backlog gets 20 places a second, not every other one | No, but the rules changed |
+| `a_newcomer_that_sleeps…` restarts three replicas, where it wiped one and restarted another | yes: no gate is passed without the newcomer's word | Yes: it asked an empty disk to believe a replica that may be old |
+| **Simulator.** No decision is owed while an empty replica can hear neither all others nor enough that have passed the gate. **Model.** The gate's progress has the same exception | for answers, stricter: an old disk beside an empty one is now drawn. **For time, no:** three replicas run, and nothing is decided. It needs a disk that was really spoilt and a replica out of reach, and the model still demands progress once the fourth is back | Yes: that progress [lost commits](two-bad-disks.md) |
+| `has_passed_gates()` for `is_caught_up()` | stricter: it is true sooner, so decisions are owed sooner, and fewer copies count as rivals | New behaviour |
+| No cut excuses a cycle; logs must finish cleaning; no lock is lost before a commit; no redo is held at the end | stricter | They were too wide, or missing |
+| A disk at rest may hold 768 more bytes for each replica beyond eight | looser by that much, and the same up to eight | Yes: its slack was fixed, and a host can now guard more groups |
+| An outcast that answers "undecided" is asked again | yes: it still owes the answer once it is back | Yes: a host that is cut off cannot know |
+| A ward that a reopening left out may stop as replaced | nearly: only while it still holds an epoch from before that reopening | New behaviour |
+| **Checkers.** A birth host that is cut off, or one silent host, excuses no late decision (`one_silent_host_is_no_excuse…`), and only a fault on its own calls excuses a cycle | stricter | Yes: 14.5 s passed |
+| A recorder that can ask only its own machine's hosts is excused while a fault parts all those `informants` from the majority | looser than the row above, on several machines only, and never than ad7c76d for a cut of the birth host. Such a run says nothing about promise 2 for those commits | Yes: it timed the recorder's blindness |
+| **Real processes.** `sdk/crashes.rs`, `costs.rs` and Python's recovery run on both protocols | stricter | No |
+| A link is given up at 192 MiB unread, not 64 | yes: its test sends twice the limit, whatever that is. A peer that stalls can now cost three times the memory | No: calls are pushed back at 48 MiB, and logs need room above that |
