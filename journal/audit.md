@@ -261,3 +261,19 @@ Somebody who had written none of it read every change to an existing test, judge
 | A recorder that can ask only its own machine's hosts is excused while a fault parts all those `informants` from the majority | looser than the row above, on several machines only, and never than ad7c76d for a cut of the birth host. Such a run says nothing about promise 2 for those commits | Yes: it timed the recorder's blindness |
 | **Real processes.** `sdk/crashes.rs`, `costs.rs` and Python's recovery run on both protocols | stricter | No |
 | A link is given up at 192 MiB unread, not 64 | yes: its test sends twice the limit, whatever that is. A peer that stalls can now cost three times the memory | No: calls are pushed back at 48 MiB, and logs need room above that |
+
+### Six more scenarios
+A commit now rests on redo that only its birth group holds, and a reader votes with its reply. Random storms seldom catch a host with much of that, so
+`participants_forget`, `birth_host_and_participant_lost` and `blackout_leaves_one_down` slow the participant's disks to 200 ms just before it dies.
+`readers_outlive_their_locks`, `two_bad_disks` and `guardian_lacks_much` are the other three. We planted 13 bugs for them, with seed 1:
+
+| planted | caught in |
+| --- | --- |
+| `redo-unlogged`, `no-fence`, `release-early`, `open-before-fence`, `restore-out-of-order` | `participants_forget`, as lost updates |
+| `implicit-presumed-aborted`, `stale-replica-answers` | `birth_host_and_participant_lost`, the same |
+| `empty-disk-gives-up`, `gate-never-waits` | `two_bad_disks`, which did not run to its end |
+| `fence-unheeded`, `readers-unfenced` | not at first; then in `readers_outlive_their_locks` |
+| `dead-reader-reopens`, `first-page-only` | **not caught** |
+
+Our wrong guess was that a reader which commits without its lock would show as write skew. But the write needs a call, and eras abort it at that call's reply.
+So other readers now commit with no further call, and `commits_kept_their_locks` asks that nobody had replaced what they read. That is more than the five promises say.

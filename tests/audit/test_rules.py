@@ -152,6 +152,7 @@ DOCTORINGS = [
     ("reads_are_fresh", lambda story: story.sees(4, 0, None, 0)),
     ("reads_are_fresh", lambda story: (story.sees(3, 0, None, 0), story.history[3].update(on_old_copy=True))),
     ("old_copies_tell_nothing_stale", lambda story: (story.sees(4, 0, None, 0), story.history[4].update(on_old_copy=True))),
+    ("commits_kept_their_locks", lambda story: story.history[2].update(commit_us=51 * MS, end_us=52 * MS)),
     ("volatile_state_dies", lambda story: story.sees(10, 0, "7.0", 1)),
     ("commits_see_their_own_writes", lambda story: story.sees(3, 1, "1.0", -5)),
     ("strictly_serializable", write_skew),

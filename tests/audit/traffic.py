@@ -244,13 +244,19 @@ def last_words(trace, at, victim, births, until):
         steps = draw.choice([[at_once([change, add(other, 1)])], [add(other, 1, change)], [change]])
         ending = {"end": "abort"} if draw.random() < 0.1 else {}
         trace.begin(at + 10 * MS - 300 * MS * draw.random() ** 2, steps, draw.choice(births), **ending)
+    for _ in range(60):  # Several pages of redo from one host.
+        change = add(trace.fresh_cell([victim], RECOVERABLE), 1) | {"bytes": 3000}
+        trace.begin(at - draw.uniform(0, 100 * MS), [change], births[0])
     for cell in cells * 4:
         step = draw.choice([read(cell), add(cell, 1)])
         trace.begin(draw.uniform(at, until), [step], draw.choice([victim, *births]), retries=3)
 
 
 def write_skew(trace, at, birth, loser, others, until):
-    """A reader whose lock on `loser` is lost at `at` never calls there again, and writes what the next holder has read."""
+    """A reader whose lock on `loser` is lost at `at` never calls there again, and writes what the next holder has read.
+
+    Another commits with no further call, so that no reply is there to be checked.
+    """
     draw = trace.random
     first, second = trace.fresh_cell([loser]), trace.fresh_cell(others)
     take = draw.choice([read(first), read(trace.fresh_cell(others), read(first))])
@@ -258,5 +264,6 @@ def write_skew(trace, at, birth, loser, others, until):
     nap = sleep(draw.uniform(150 * MS, until - at + 100 * MS))
     last = draw.choice([add(second, 1), read(trace.fresh_cell(others), add(second, 1))])
     trace.begin(at - draw.uniform(60 * MS, 120 * MS), [take, *beside, nap, last], birth)
+    trace.begin(at - draw.uniform(60 * MS, 120 * MS), [take, add(trace.fresh_cell(others), 1), nap], birth)
     for share in (0, 0.15, 0.4, 0.7):
         trace.begin(at + share * (until - at), [add(first, 1), read(second)], draw.choice(others), retries=1)

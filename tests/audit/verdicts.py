@@ -20,7 +20,8 @@ PROMISES = {
     "4. Only real victims": (["deadlocks", "timeouts"], "victims_were_in_a_cycle deadlines_are_kept"),
     "5. Fresh reads": (
         ["answers"],
-        "reads_are_fresh commits_see_their_own_writes strictly_serializable old_copies_tell_nothing_stale",
+        "reads_are_fresh commits_see_their_own_writes strictly_serializable old_copies_tell_nothing_stale"
+        " commits_kept_their_locks",
     ),
     "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
     "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),

@@ -131,6 +131,15 @@ def reads_are_fresh(record, from_old_copy=False):
                 yield f"{saw} after {other.who} was acknowledged"
 
 
+def commits_kept_their_locks(record):
+    """Whoever commits still had what it read when it asked to. A plain SELECT takes no lock."""
+    for each, sight, saw in each_foreign_sight(record):
+        if sight.commits and not record.header["services"][each.address[1]].get("sql"):
+            for other in each.overwriters(sight):
+                if told(record.by_name[other.who]) + record.skew < record.by_name[sight.who]["commit_us"]:
+                    yield f"{saw}, and asked to commit after {other.who} had replaced that"
+
+
 def volatile_state_dies(record, from_old_copy=False):
     for each, sight, saw in sights_by_origin(record, from_old_copy):
         if sight.writer in each.versions and each.versions[sight.writer].last_life < sight.first_life:
@@ -209,6 +218,7 @@ RULES = [
     no_update_is_lost,
     commits_last,
     reads_are_fresh,
+    commits_kept_their_locks,
     volatile_state_dies,
     old_copies_tell_nothing_stale,
     commits_see_their_own_writes,
