@@ -220,6 +220,21 @@ fn a_newcomer_that_lost_its_copy_vouches_for_nobody_in_any_later_epoch() {
 }
 
 #[test]
+fn a_guardian_that_holds_a_handover_is_no_good_disk() {
+    let mut stage = Stage::new(8);
+    // It never hears that the handover was committed.
+    stage.lose(|_, to, message| match message {
+        Message::Replica(GroupMessage { group: 0, epoch: Some(1), .. }) => to == 2,
+        Message::Replica(GroupMessage { body: Some(Body::Roster(_)), .. }) => to == 2,
+        _ => false,
+    });
+    assert!(stage.status(2).caught_up());
+    move_guardian(&mut stage, 1, 6);
+    assert!(stage.status(0).open && stage.host(2).replicas().epoch(0) == 0);
+    assert!(!stage.status(2).caught_up());
+}
+
+#[test]
 fn a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes() {
     let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));
     let (txn, leaf) = leave_in_doubt(&mut stage);

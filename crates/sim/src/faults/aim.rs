@@ -2,7 +2,7 @@
 //! faults at random times would seldom fall into one.
 
 use amalgam_core::Output;
-use amalgam_wire::{local::Notice, peer::Message};
+use amalgam_wire::{HostId, local::Notice, peer::Message};
 
 use super::{Action, Kind};
 use crate::{
@@ -136,6 +136,19 @@ impl World {
             Kind::KillProcess => Action::KillProcess(id),
             kind => Action::Strike(kind, self.processes[id].machine),
         })
+    }
+
+    /// The answer to an earlier run's fence may turn up just as the next run asks.
+    pub fn replay_answer_to_fence(&mut self, id: MachineId, to: HostId, sent: &Message) {
+        let answers = &mut self.nemesis.fence_answers;
+        match sent {
+            Message::Fenced(_) => drop(answers.insert(to, (id, sent.clone()))),
+            Message::Fence(_) if self.truth.healthy_since.is_none() && self.dice.chance(100) => {
+                let Some((from, message)) = answers.remove(&self.machines[id].host) else { return };
+                self.agenda.after(us(1), Event::Arrive { from, to: id, message, repeated: false });
+            }
+            _ => {}
+        }
     }
 
     fn take_trap(&mut self, moment: Moment) -> Option<Kind> {

@@ -14,8 +14,6 @@ use crate::{
 /// No workload uses these.
 const KEYS: [u8; 3] = [120, 121, 122];
 const IDLE_KEY: u8 = 119;
-/// It rides a vote even with the smallest segments, where two of it fill a page of the answer to a fence.
-const VALUE_BYTES_MAX: u32 = 120;
 const BLOWS: [Kind; 8] = [
     Kind::KillDaemon,
     Kind::KillDaemon,
@@ -44,6 +42,11 @@ impl World {
         let cast = Cast { voter, birth, other };
         self.nemesis.standing = false;
         self.count("sim_ambushes", 1);
+        if self.dice.chance(200) {
+            // The first makes all its hosts trust the birth host.
+            (0..2).for_each(|_| self.commit_wide_writer(cast));
+            self.deal_blow(cast);
+        }
         for _ in 0..self.dice.between(1, 3) {
             self.send_quick_writer(cast);
             self.let_a_moment_pass();
@@ -81,16 +84,33 @@ impl World {
         self.run_until(self.now() + moment);
     }
 
-    /// Some write on other hosts first, so that the decision may have no room for the voter's redo.
     fn send_quick_writer(&mut self, Cast { voter, birth, other }: Cast) {
-        let before = if self.dice.chance(150) { 4 } else { 0 };
-        let hosts = Vec::from_iter(self.hosts().take(before).chain([voter]));
-        let (key, write_bytes) =
-            (self.dice.pick(&KEYS), Some(self.dice.pick(&[4, VALUE_BYTES_MAX])));
-        let write = |host| Job { write_bytes, ..Job::plain(host, Service::Stock, key, true) };
+        let mut job = Job::plain(voter, Service::Stock, self.dice.pick(&KEYS), true);
+        job.write_bytes = Some(self.dice.pick(&[4, self.value_bytes_max()]));
+        let (script, from) =
+            (self.jobs.errand([job]), self.dice.pick(&[birth, birth, other, voter]));
+        self.send_messenger(from, script);
+    }
+
+    /// It writes on other hosts first, so that its decision has no room for the voter's redo.
+    fn commit_wide_writer(&mut self, Cast { voter, birth, .. }: Cast) {
+        let others = self.hosts().filter(|&it| it != voter && it != birth).take(4);
+        let hosts = Vec::from_iter(others.chain([voter]));
+        let write_bytes = Some(self.value_bytes_max());
+        let write = |host| Job { write_bytes, ..Job::plain(host, Service::Stock, KEYS[0], true) };
         let stages = hosts.into_iter().map(|host| vec![self.jobs.add(write(host))]).collect();
-        let from = self.dice.pick(&[birth, birth, other, voter]);
-        self.send_messenger(from, Script::plain(stages));
+        self.send_messenger(birth, Script::plain(stages));
+        let commits = self.truth.commits();
+        for _ in 0..100 {
+            if self.truth.commits() == commits {
+                self.run_until(self.now() + ms(5));
+            }
+        }
+    }
+
+    /// It rides a vote. Four are more than a decision holds, and two fill a page of the answer to a fence.
+    fn value_bytes_max(&self) -> u32 {
+        (self.mix.config.segment_bytes / 16).min(3900)
     }
 
     /// Touches a cell or two of the voter's, and dawdles on its birth host.

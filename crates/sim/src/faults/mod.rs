@@ -8,10 +8,13 @@ mod mirage;
 mod reopening;
 mod restore;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use amalgam_core::{Intake, State, Time, log::MemoryStorage};
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, peer::Message};
 
 use self::{aim::Trap, fleet::Fleet};
 use crate::{
@@ -122,6 +125,8 @@ pub struct Nemesis {
     traps: Vec<Trap>,
     fleet: Fleet,
     backups: Vec<(HostId, MemoryStorage)>,
+    /// The last answer to a fence that each host was sent, and by whom.
+    fence_answers: BTreeMap<HostId, (MachineId, Message)>,
 }
 
 impl World {

@@ -204,6 +204,7 @@ impl World {
     fn send(&mut self, id: MachineId, to: HostId, message: Message) {
         let (now, from) = (self.now(), self.machines[id].host);
         let machine = self.route(id, to);
+        self.replay_answer_to_fence(id, to, &message);
         match self.network.carry(now, from, to, &message, &mut self.dice) {
             Passage::Arrives { mut at, repeated } => {
                 if let Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }) = message
