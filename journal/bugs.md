@@ -85,6 +85,7 @@
 | With the coordinator log, a commit was lost if its server came back in the plain style before the host crashed. And a chained transaction could commit without an inherited lock. Neither was ever released | reading, then the model `fence` and a story each | [a restart holds any redo of a trusted birth host in doubt, and only a vote that answers `Prepare` outlives its server](coordinator-log.md#what-we-guessed-wrong) |
 | Retries that needed only healthy hosts waited 4 s to begin, because those that called a dead host had emptied the retry budget | the audit's `blackout_leaves_one_down` | a retry that meets a failure gives its token back |
 | `transact` ran its work 4,000 times a second while that failed for a reason which the daemon had not seen | the audit's `tower_under_kills`, then `sdk/owners.rs` | both SDKs pause between tries again |
+| A cycle stood across a partition until its deadlines. Each member held a lock on the other side by an implicit vote, which could not let go, and neither root had a call outstanding there | the simulator's `BrokenInTime`, once in 30,000 seeds | a transaction that may be waiting aborts when a subordinate is down, whether or not that has voted |
 
 ## Open
 **Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of

@@ -108,6 +108,21 @@ fn one_that_is_cut_off_from_the_root_alone_has_it_abort_through_its_guardians() 
 }
 
 #[test]
+fn a_transaction_that_waits_does_not_keep_locks_beyond_a_partition() {
+    for is_deep in [false, true] {
+        let (mut stage, owner, [_, far]) = two_stores();
+        let [relay, slow] = [1, 2].map(|host| stage.server(host, "store"));
+        let txn = stage.begin(owner);
+        [relay, far].into_iter().for_each(|it| stage.offer(it, txn, Vote::Recoverable));
+        stage.call(txn, &if is_deep { vec![owner, relay, far] } else { vec![owner, far] });
+        stage.send_call(owner, None, txn, slow);
+        stage.lose(|from, to, _| (from < 8) != (to < 8));
+        stage.pass_ms(2500);
+        assert_eq!(stage.returned(owner), Err(Reason::Failure), "deep: {is_deep}");
+    }
+}
+
+#[test]
 fn prepare_goes_only_to_a_host_that_has_not_voted() {
     let (mut stage, owner, [store, _]) = two_stores();
     let plain = stage.server(8, "plain");

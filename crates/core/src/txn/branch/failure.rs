@@ -299,8 +299,15 @@ impl Branch {
         } else {
             let is_down =
                 |&host: &HostId| cx.peers.watch(cx.now, host, self.moved_at) == Health::Down;
-            self.awaited().find(is_down).map(unreachable)
+            self.awaited().chain(self.holders()).find(is_down).map(unreachable)
         }
+    }
+
+    /// Its subordinates, while the transaction may be waiting for a lock. One that is cut off keeps its
+    /// own and cannot object, so a cycle through it would stand. Only the root knows that nothing waits.
+    fn holders(&self) -> impl Iterator<Item = HostId> {
+        let may_wait = !(self.is_late || self.is_root() && self.calls.is_empty());
+        self.subordinates.iter().filter(move |_| may_wait).map(|below| below.host)
     }
 
     fn give_up_on_decision(&mut self, cx: &mut Context) {
