@@ -235,6 +235,27 @@ fn a_guardian_that_holds_a_handover_is_no_good_disk() {
 }
 
 #[test]
+fn no_record_follows_a_handover_in_its_epoch() {
+    let mut stage = Stage::new(8);
+    let server = stage.server(0, "s");
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { group: 0, body: Some(Body::Appended(_)), .. }))
+    });
+    move_guardian(&mut stage, 1, 6);
+    let holds_handover = |stage: &Stage| !stage.status(2).caught_up();
+    assert!(holds_handover(&stage));
+    stage.ask(server, Write { lsn: 0, txn: None, data: "late".into() });
+    stage.ask(server, Force { tag: 1 });
+    stage.pass_ms(200);
+    assert!(holds_handover(&stage), "it is still the last entry");
+
+    stage.deliver_lost();
+    stage.pass_ms(1000);
+    hears!(stage, server, Forced);
+    assert_eq!(members(&mut stage, 0), [0, 6, 2, 3]);
+}
+
+#[test]
 fn a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes() {
     let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));
     let (txn, leaf) = leave_in_doubt(&mut stage);

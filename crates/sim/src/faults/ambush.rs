@@ -121,7 +121,10 @@ impl World {
             stages.push(vec![self.jobs.add(Job::plain(voter, Service::Stock, key, writes))]);
         }
         let dawdle = self.dice.span(ms(50), ms(1500));
-        let idle = Job { dawdle, ..Job::plain(birth, Service::Stock, IDLE_KEY, false) };
+        // With no lock of its own, a root has only the votes of others to confirm.
+        let has_stateless = self.mix.workload.services.contains(&Service::Stateless);
+        let service = if has_stateless { Service::Stateless } else { Service::Stock };
+        let idle = Job { dawdle, ..Job::plain(birth, service, IDLE_KEY, false) };
         stages.push(vec![self.jobs.add(idle)]);
         let mut script = Script::plain(stages);
         if self.dice.chance(200) {
@@ -172,6 +175,8 @@ impl World {
             }
             3 => {
                 let kind = self.dice.pick(&[Kind::KillDaemon, Kind::PauseDaemon, Kind::Isolate]);
+                // For long enough that its guardians may take over, and answer a fence without it.
+                self.nemesis.horizon = self.now() + self.dice.span(ms(200), ms(2000));
                 self.strike(kind, self.current[birth as usize]);
             }
             _ => {
