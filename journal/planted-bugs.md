@@ -10,8 +10,9 @@ A campaign that finds nothing says little until it has been shown to find someth
 | a mutation tool | thousands of mutants at a minute each, few of them mistakes that a designer would make |
 | **a line to find, and its replacement** | of the first 22, one went stale when the commit path was rewritten for speed |
 
-The test command checks that each still fits the code (`--check`), though not that it compiles. A full run tries the 2,000 seeds of `cargo test` first, and the
-other tests only if those pass. That takes about 10 minutes on 12 cores, in three shares; with every test for every bug it was over a minute each.
+The test command checks that each still fits the code (`--check`), though not that it compiles. A run puts a faulty copy of each function behind a switch, in the scratch
+copy only, so one build serves every bug; a build for each took over a minute. It then tries the scripted tests, and the 2,000 seeds of `cargo test`
+(with `--quick`, only for what those miss). The 30 bugs of the last table take about 7 minutes on 8 cores.
 A capitalised word names the simulator's judge that caught a bug, and a long name a scripted test.
 These are the first 46, a third of them at `c3c575b` and the rest at `b42fdb1`:
 
@@ -98,3 +99,57 @@ The first 46 still fit the code there, but were not planted again.
 
 The 2,000 seeds are blind to what needs three faults within one round trip, or an old copy at one exact step. For those the
 scripted stories are the real guard, and a clean campaign is weak evidence.
+
+## The coordinator log
+Six bugs went with the witnesses and the pressed hosts, 25 were fitted to the new transaction manager, and [the coordinator log](coordinator-log.md) brought 30.
+These are the 30, planted just before `b8e5598`. A seed's course changes with the code, so the numbers say only how rare a catch is.
+
+| planted bug | scripted test | simulator |
+| --- | --- | --- |
+| A host votes implicitly before its trust is forced | `no_vote_counts_until_the_trust_in_its_birth_host_is_forced` | Durability, seed 15 |
+| Trust in one term of a birth host is taken for trust in its later terms | `nor_does_one_for_a_later_term_of_the_birth_host` | Durability, seed 1236 |
+| Trust that is granted again counts at once, since the ledger has yet to see its withdrawal | `nor_does_trust_that_is_granted_again_while_its_withdrawal_is_under_way` | - |
+| A decision is logged without the redo of its votes | `a_commit_needs_nobody_but_the_birth_group` | Durability, seed 0 |
+| A host's vote stands although its later ballot has none | `late_work_voids_a_vote_and_a_late_joiner_votes_too` | Durability, seed 1 |
+| The ballot that arrives last counts, though it was cast earlier | `and_an_earlier_one_that_comes_after_it_does_not` | Durability, seed 86 |
+| A vote counts although there was no room for its redo | `redo_that_does_not_fit_the_decision_is_forced_by_its_own_host` | Durability, seed 83 |
+| A host that starts fences nobody | `a_read_lock_that_came_by_a_second_path_needs_proof_too` | Durability, seed 0 |
+| A birth host answers a fence, and still counts the votes behind it | `a_read_lock_that_came_by_a_second_path_needs_proof_too` | Serializability, seed 148 |
+| Only votes with redo are fenced | `nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still` | Serializability, seed 148 |
+| The root of a reader does not confirm that it still leads | `a_reader_whose_root_was_deposed_unawares_does_not_commit` | - |
+| A host releases its redo before its own ledger has it | `and_not_before` | Durability, seed 22 |
+| A birth host never asks a quiet host whether it has logged its redo | `the_birth_host_drops_redo_once_its_own_host_has_logged_it` | Rest, seed 0 |
+| A host agrees to forget outcomes before it has collected its redo | `nothing_is_forgotten_while_a_host_has_yet_to_collect_it` | - |
+| Trust is withdrawn without logging the votes that stand | `after_a_withdrawal_a_successor_takes_the_write_locks_again` | Durability, seed 9 |
+| A withdrawal does not name the servers that hold read locks | `and_keeps_a_server_closed_whose_locks_it_could_not` | Serializability, seed 1378 |
+| A store opens before the fence is answered | `a_fence_waits_for_a_decision_that_holds_its_redo` | Durability, seed 22 |
+| A restart aborts the records of an implicit vote | `a_vote_stands_although_its_server_has_come_back_as_a_plain_one` | Durability, seed 1 |
+| A guardian answers a fence although the trusted term is still open | `a_reader_whose_root_was_deposed_unawares_does_not_commit` | Durability, seed 208 |
+| A fence is answered while a decision with its redo is under way | `a_fence_waits_for_a_decision_that_holds_its_redo` | Durability, seed 112 |
+| A restart collects only the first page of its redo | `much_redo_comes_back_in_pages` | Durability, seed 1065 |
+| The answer to an earlier run's fence is taken for this one's | `the_answer_to_an_earlier_runs_fence_opens_nothing` | Durability, seed 144 |
+| A store replays a collected commit before it knows the end of an earlier record | `a_server_never_finds_a_commit_above_a_record_whose_end_was_lost` | Durability, seed 1079 |
+| Collected records are logged in the order of their ids, and not of their LSNs | `redo_that_was_never_forced_comes_back_in_the_order_of_its_locks` | Durability, seed 956 |
+| A server that died with read locks starts again while its vote stands | `a_server_that_dies_with_read_locks_stays_closed_until_its_vote_is_spent` | Serializability, seed 1183 |
+| A root dismisses hosts that have written | `a_deep_tree_commits_and_a_reader_hears_no_more` | Rest, seed 613 |
+| A guardian passes on a question, but not the objection in it | `one_that_is_cut_off_from_the_root_alone_has_it_abort_through_its_guardians` | - |
+| A host aborts alone although its implicit vote stands | `a_host_that_has_voted_never_aborts_alone` | Atomicity, seed 1 |
+| After a late call, a chained transaction inherits a lock that is lost | `a_lock_that_is_lost_between_a_late_call_and_prepare_is_not_inherited` | - |
+| A record that comes after the vote counts, though it is in no redo | `a_record_that_comes_after_the_vote_aborts` | - |
+
+The simulator got these ingredients for them (`faults/ambush.rs`, `truth/cells.rs`):
+
+- **SIGTERM**, and a host that is closed and then resumes. Trust was withdrawn only for idleness or silence before.
+- **An ambush**: several faults in a row at a host whose votes stand, while its objections, its outcomes or its appends are lost.
+- **A judge of locks.** Nobody may overwrite what a transaction has read before that asks to commit, if it then commits. Eras abort a reader that
+  is shown anything that came of its lost lock, so the judge of serializability has little chance to see such a loss.
+- **A judge of held redo.** At the end of a run no member of a living host's group holds any. Its first version also accused learners whose move had been abandoned,
+  which hear no more and are dropped whole.
+- **A decision without room, and the late answer to an earlier fence.** Each bug passed 2,000 seeds until the simulator aimed at it, and then fell within 150.
+
+Six of the 30 still pass 2,000 seeds, and stories alone guard them. Two cannot show there: no simulated server writes after its offer, and no promise says
+how soon an objection arrives. Trust that is granted again was caught once, by an earlier version of the ambush. The other three need three faults at exact steps; for
+the reader's root we tried slow readers without a lock of their own, in vain. Four bugs had no story at first, and got one.
+
+The 74 older bugs were planted again too, and two survived. The story of a guardian that holds a handover had gone with the witnesses, and is back without them.
+A ward that writes on after a handover had only ever been caught by one lucky seed, and now has `no_record_follows_a_handover_in_its_epoch`.
