@@ -15,7 +15,7 @@ bitflags::bitflags! {
         const THRASHING = 8;
         /// It is a retry.
         const RETRY = 16;
-        /// One of the locks that it blocks keeps changing hands.
+        /// One of the locks that it blocks has changed hands lately.
         const BLOCKS_BUSY_LOCK = 32;
         /// It has had to wait for a lock.
         const WAITED = 64;

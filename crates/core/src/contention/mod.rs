@@ -10,7 +10,7 @@
 //!    up decides for itself if its superior is silent.
 //! 3. An owner without tries to spare would lose its work, so its blocker yields only to a silent host.
 //!    If it blocks a busy lock, and is stuck behind others who wait too, locks are *thrashing*. Its host
-//!    then marks new work, which lock tables turn away from long queues as if it could yield.
+//!    then marks new work, which lock tables keep out of the queues for busy locks.
 //!
 //! None of this bears on safety. Every abort is an ordinary one, which `txn` may also decline.
 

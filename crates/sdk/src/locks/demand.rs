@@ -3,8 +3,9 @@
 //! Long queues grow together into cycles, and in a cycle no blocker may yield. So whoever has tries to
 //! spare joins only a short queue, and otherwise waits for its retry, holding nothing.
 //!
-//! Anybody else would lose its work. It is turned away from a *busy* lock, one that has gone to several
-//! waiters lately, while its birth host sees thrashing. And it is from an *overloaded* lock, which has
+//! Anybody else would lose its work. While its birth host sees thrashing, it joins no queue for a
+//! *busy* lock, one that has gone to a waiter lately.
+//! It is also turned away from an *overloaded* lock, which has
 //! kept changing hands for a second or more while it fell far behind. A convoy is left alone, since its
 //! queue grows only while the lock stands still, and so is a crowd that came at once.
 
@@ -13,7 +14,7 @@ use std::{hash::BuildHasher, time::Duration};
 use amalgam_wire::Marks;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-/// A queue is short while it has fewer turns than this. A lock is busy after as many.
+/// A queue is short while it has fewer turns than this.
 const TURNS_MAX: usize = 3;
 /// A key is forgotten when it has not gone to a waiter for this long, or up to twice as long.
 const MEMORY: Duration = Duration::from_secs(4);
@@ -35,7 +36,6 @@ pub(super) struct Demand {
 
 #[derive(Debug, Default)]
 struct Key {
-    handovers: usize,
     is_recent: bool,
     period: Period,
     /// The sum of the last periods, in each of which more came than it served.
@@ -66,12 +66,12 @@ struct Overload {
 impl Demand {
     pub fn note_handover(&mut self, key: &[u8]) {
         let key = self.keys.entry(FxBuildHasher.hash_one(key)).or_default();
-        (key.handovers, key.is_recent) = (key.handovers + 1, true);
+        key.is_recent = true;
         key.period.served += 1;
     }
 
     pub fn is_busy(&self, key: &[u8]) -> bool {
-        self.keys.get(&FxBuildHasher.hash_one(key)).is_some_and(|key| key.handovers >= TURNS_MAX)
+        self.keys.contains_key(&FxBuildHasher.hash_one(key))
     }
 
     pub fn tidy(&mut self, now: Duration) {
@@ -84,16 +84,17 @@ impl Demand {
 
     /// For a newcomer that would have to wait, with so many turns before its own.
     pub fn turns_away(&mut self, now: Duration, key: &[u8], turns: usize, marks: Marks) -> bool {
+        if marks.contains(Marks::THRASHING) && turns > 0 && self.is_busy(key) {
+            return true;
+        }
         // A backlog only keeps the lock at work, so fresh work is quick again as soon as a rush ends.
-        let is_behind =
-            |turns_max| turns >= if marks.contains(Marks::BACKLOG) { 1 } else { turns_max };
-        let must_be_short = marks.contains(Marks::CAN_YIELD)
-            || marks.contains(Marks::THRASHING) && self.is_busy(key);
+        let is_backlog = marks.contains(Marks::BACKLOG);
+        let is_behind = |turns_max| turns >= if is_backlog { 1 } else { turns_max };
         let key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
         let overload =
             key.and_then(|key| key.note_arrival(now)).filter(|it| is_behind(it.turns_max));
         let is_shed = overload.map(|overload| overload.until = now + PERIODS * PERIOD).is_some();
-        is_shed || must_be_short && is_behind(TURNS_MAX)
+        is_shed || marks.contains(Marks::CAN_YIELD) && is_behind(TURNS_MAX)
     }
 }
 

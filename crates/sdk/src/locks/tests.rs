@@ -277,7 +277,7 @@ fn thrashing_keeps_only_the_queues_of_busy_locks_short() {
         (0..=handovers).for_each(|who| _ = release(&mut table, who));
         (100..200).filter(|&who| ask(&mut table, at_ms, who, Marks::THRASHING)).count()
     };
-    assert_eq!([let_in(2, 100), let_in(3, 100), let_in(3, 10_000)], [100, 4, 100]);
+    assert_eq!([let_in(0, 100), let_in(1, 100), let_in(1, 10_000)], [100, 2, 100]);
 }
 
 #[test]
