@@ -82,9 +82,10 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [One rule for jams](one-rule-for-jams.md) | Can a jam be ended without aborting a waiter? | Yes: nobody joins the queue of a busy lock that has fallen behind |
 | [**Far behind**](far-behind.md) | Where did the late decisions come from? | From our own recorder, and from hosts that took slowness for trouble |
 | [Gridlock](gridlock.md) | Why did everything stop past the hot keys' limit? | The locks that looked quiet fed the jam |
-| [**Twice the load**](twice-the-load.md) | Why did goodput fall to a third, and stay there? | The window saw nothing, and the backlog kept fresh work out |
-| [**Clogs**](clogs.md) | How can a lock refuse early, and spare an honest convoy? | Count the waiters that block a busy lock, and first refuse owners who can retry |
-| [**Failover**](failover.md) | What does an outage add to the p99 of everybody? | Mostly our own caution. The retries that waited now go sooner, oldest first |
+| [Twice the load](twice-the-load.md) | Why did goodput fall to a third, and stay there? | The window saw nothing, and the backlog kept fresh work out |
+| [Clogs](clogs.md) | How can a lock refuse early, and spare an honest convoy? | Count the waiters that block a busy lock, and first refuse owners who can retry |
+| [Failover](failover.md) | What does an outage add to the p99 of everybody? | Mostly our own caution. The retries that waited now go sooner, oldest first |
+| [**Blockers**](blockers.md) | Can one rule and one limit replace all that? | Blockers go first, queues stay short, and a stuck blocker yields. Without any one of the three, real machines jam |
 
 ## Processes, packets and CPU
 | entry | question | answer |

@@ -94,13 +94,6 @@ thousands of readers that hold awaited locks, or several flooded servers of one 
 **A restart takes longer the more is on the host's own disk.** The daemon reads its whole log before it listens, and until then it is no part of any majority
 ([backfill.md](backfill.md#measured)). It could start from its newest snapshots, and treat older segments as gaps that it fills from its own disk.
 
-**One key at three times its rate no longer recovers in 2 s** (`scripts/measure SEED hot-rush:750`, at b3f7851). `amalgam sim-load` shows the same with such a
-trace. Since [clogs](clogs.md), an overrun key refuses nobody until its queue is about 8 s long. From the first refusal on it refuses *everybody*, even after the
-rush, while that queue drains. By reading, that second part is `ClogGauge::note_abort`, which takes a refused owner that cannot yield for a jam, with no clog at all.
-The rule before clogs refused as soon as a moving queue kept growing, and recovered at once.
-
-**From reading, not reproduced.** One use by a host whose clock is far ahead can keep a key from counting as busy (`locks/demand.rs`).
-
 ## Told elsewhere
 Bugs that were found while a part was being built are with that part.
 

@@ -1,6 +1,8 @@
 # Clogs, and owners who can yield
 
-This is the rule for jams as it stands. [Lock jams](lock-jams.md), [stalls](stalls.md), [one rule](one-rule-for-jams.md) and
+> **Superseded** by [blockers](blockers.md). Owners still say whether they can yield.
+
+[Lock jams](lock-jams.md), [stalls](stalls.md), [one rule](one-rule-for-jams.md) and
 [gridlock](gridlock.md) tell how we got here.
 
 ## The problem

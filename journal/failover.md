@@ -1,5 +1,7 @@
 # The p99 of everybody, while a host is away
 
+> **Superseded** by [blockers](blockers.md): retries now have one pause and one budget in place of the lanes.
+
 ## The problem
 When one host of 8 to 40 is away for 2 s, over 1% of all transactions need it. The p99 of the whole run is then the outage, plus our
 recovery, plus the wait of each retry. And whoever runs out of tries never commits. We had only ever watched the bystanders.

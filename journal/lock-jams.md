@@ -1,6 +1,6 @@
 # Lock jams: why one stall never ended, and what ends it now
 
-> **Superseded** by [one rule](one-rule-for-jams.md), and that by [clogs](clogs.md), which is the rule now. Two things from here still
+> **Superseded** by [one rule](one-rule-for-jams.md), and that by [clogs](clogs.md), and that by [blockers](blockers.md). Two things from here still
 > stand: queues are in order of age, and a jam is ended by turning newcomers away.
 
 ## The problem

@@ -1,7 +1,6 @@
 # A host comes back, and its backlog jams the fleet
 
-> **Partly superseded.** The lanes stand, but [failover](failover.md) has changed their rates and their order. The figures here were taken under
-> earlier rules for jams, which [clogs](clogs.md) has replaced. [Twice the load](twice-the-load.md) has what happens to a backlog now.
+> **Superseded** by [failover](failover.md), and that by [blockers](blockers.md).
 
 ## The problem
 On 100 VMs, four hosts were killed for 3 s. Transactions that had nothing to do with them had a p99 of 977 ms, and the

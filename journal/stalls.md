@@ -1,7 +1,6 @@
 # One stall, and a cluster that never recovered
 
-> **Partly superseded.** No holder of a lock is aborted for a jam any more: [clogs](clogs.md) has the rule now. Haste and the budgets
-> of messages still stand, and so do the tokens for retries, which have since been [split into lanes](retries.md).
+> **Superseded** by [blockers](blockers.md), but for the budgets of messages.
 
 ## The problem
 Our first run on real machines (8 VMs of 8 cores, 32 hosts, 4,800 a second) was healthy for five seconds. Then one VM stood

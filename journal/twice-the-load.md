@@ -1,5 +1,7 @@
 # Twice the load: why it fell, and why it stayed down
 
+> **Superseded** by [blockers](blockers.md), whose one limit keeps the idea of a usual call time, and the backlog.
+
 > The window's rules were [changed once more](#it-held-back-where-that-cured-nothing) after the main results here: tangles now count only while calls
 > queue for processors.
 

@@ -6,7 +6,7 @@ from math import inf
 from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
 
 BROKEN_WITHIN = 3 * SECOND
-STUCK_AFTER = 49 * MS
+STUCK_AFTER = 24 * MS
 
 
 def pending_until(attempt, op):

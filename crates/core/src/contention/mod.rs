@@ -32,20 +32,24 @@ use crate::{SessionId, Time, context::Context, deadlock::Detector, peers::Health
 /// Most blockers are gone before they have been looked at twice, and cost no message.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a blocker may stand still. One whose owner cannot yield has twice as long.
-const STUCK_AFTER: Duration = Duration::from_millis(50);
+const STUCK_AFTER: Duration = Duration::from_millis(25);
 /// Long work is not thrown away for a short wait: it may stand still for this share of its age.
 const AGE_SHARE: f64 = 0.25;
 /// An older retry has had its chances, and lock tables prefer fresh work to it.
 const BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// For so long after a sign of thrashing, new transactions are marked.
 const THRASHING_TIME: Duration = Duration::from_secs(2);
+/// The same for those that can yield, after one of them could not be cleared. That happens now and then.
+const UNCLEARED_TIME: Duration = Duration::from_millis(200);
 /// A clearance that takes longer is dropped, since a cycle could have formed and stood meanwhile.
 const CLEARANCE_TIME_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Contention {
     blockers: BTreeMap<TxnId, Blocker>,
+    /// As seen by blockers that cannot yield, and by those that can but are not cleared.
     thrashing_until: Time,
+    uncleared_until: Time,
     look_at: Time,
 }
 
@@ -71,7 +75,8 @@ impl Contention {
     pub fn handle_begun(&mut self, cx: &mut Context, txn: TxnId, begin: Begin) {
         let mut marks = Marks::empty();
         marks.set(Marks::CAN_YIELD, begin.can_yield());
-        marks.set(Marks::THRASHING, cx.now < self.thrashing_until);
+        let is_uncleared = begin.can_yield() && cx.now < self.uncleared_until;
+        marks.set(Marks::THRASHING, is_uncleared || cx.now < self.thrashing_until);
         marks.set(Marks::RETRY, begin.age.is_some());
         marks.set(
             Marks::BACKLOG,
@@ -151,8 +156,9 @@ impl Contention {
                 }
                 Verdict::Entangled => {
                     cx.out.count("clearances_failed");
-                    if !cx.marks.get(txn).contains(Marks::CAN_YIELD) {
-                        self.thrashing_until = cx.now + THRASHING_TIME;
+                    match cx.marks.get(txn).contains(Marks::CAN_YIELD) {
+                        true => self.uncleared_until = cx.now + UNCLEARED_TIME,
+                        false => self.thrashing_until = cx.now + THRASHING_TIME,
                     }
                 }
             }

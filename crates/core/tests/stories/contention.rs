@@ -154,7 +154,7 @@ fn a_stuck_blocker_yields() {
     let mut stage = Stage::new(8);
     let (blocker, (waiter, _), lock) = blocker(&mut stage, true, false);
     join_convoy(&mut stage, blocker);
-    assert_yields_between(&mut stage, blocker.0, 49, 65);
+    assert_yields_between(&mut stage, blocker.0, 24, 40);
     assert!(!stage.ended(lock.server));
     assert_eq!(stage.next(waiter), None);
 }

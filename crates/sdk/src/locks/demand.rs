@@ -84,7 +84,10 @@ impl Demand {
 
     /// For a newcomer that would have to wait, with so many turns before its own.
     pub fn turns_away(&mut self, now: Duration, key: &[u8], turns: usize, marks: Marks) -> bool {
-        if marks.contains(Marks::THRASHING) && turns > 0 && self.is_busy(key) {
+        if marks.contains(Marks::THRASHING)
+            && turns > 0
+            && (marks.contains(Marks::CAN_YIELD) || self.is_busy(key))
+        {
             return true;
         }
         // A backlog only keeps the lock at work, so fresh work is quick again as soon as a rush ends.

@@ -11,7 +11,7 @@ use crate::{actors::JobId, dice::ms};
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
 /// No blocker yields sooner.
-const STUCK_MIN: Duration = ms(50);
+const STUCK_MIN: Duration = ms(25);
 
 /// Who shows how a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
