@@ -86,8 +86,16 @@
 | Retries that needed only healthy hosts waited 4 s to begin, because those that called a dead host had emptied the retry budget | the audit's `blackout_leaves_one_down` | a retry that meets a failure gives its token back |
 | `transact` ran its work 4,000 times a second while that failed for a reason which the daemon had not seen | the audit's `tower_under_kills`, then `sdk/owners.rs` | both SDKs pause between tries again |
 | A cycle stood across a partition until its deadlines. Each member held a lock on the other side by an implicit vote, which could not let go, and neither root had a call outstanding there | the simulator's `BrokenInTime`, once in 30,000 seeds | a transaction that may be waiting aborts when a subordinate is down, whether or not that has voted |
+| One key at three times its limit refused nobody until its queue was 8 s long, and then everybody | `scripts/measure SEED hot-rush:750`; then `locks::tests` | it sheds once it is 1.5 s behind ([blockers.md](blockers.md)) |
+| A reader that waited to upgrade counted as its own blocker, and yielded | the simulator's judge `Reasons`; then `a_reader_that_waits_to_upgrade_is_no_blocker` | a report is read as a whole |
+| A convoy that drained a little too slowly was taken for an overloaded key | the audit's `convoys_with_quitters` | the excess must be 1.5 s of work |
 
 ## Open
+**In a gridlock of tens of thousands of waits, a cycle stood for over 3 s** (promise 3), on 16 VMs at four times the standard load, and with parts of the rule
+for contention switched off. One run since blockers that cannot be cleared stop new waits had no gridlock, but the detector is no faster ([blockers.md](blockers.md#what-is-left)).
+
+**The audit's `healthy_contention` can still end in `overload`** on a machine that loses much of its CPU ([blockers.md](blockers.md#what-is-left)).
+
 **Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of
 thousands of readers that hold awaited locks, or several flooded servers of one user, can pass the limit. The loss is then reported. See [push-back.md](push-back.md#every-limit).
 

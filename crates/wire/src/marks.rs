@@ -11,7 +11,7 @@ bitflags::bitflags! {
         const CAN_YIELD = 2;
         /// It is a retry that has been failing for long, and must not keep fresh work out.
         const BACKLOG = 4;
-        /// Its birth host sees lock thrashing among transactions that cannot yield.
+        /// Its birth host sees lock thrashing.
         const THRASHING = 8;
         /// It is a retry.
         const RETRY = 16;

@@ -6,8 +6,8 @@
 //! 1. A transaction is a *blocker* once a server has reported a wait for one of its locks. The mark
 //!    rides on its calls and returns, and lock tables serve marked calls first.
 //! 2. A blocker that stands still, waiting for a lock or for a silent host, is aborted as `conflict`.
-//!    Its root decides that, once the detector has cleared it of being in a cycle. A host that it holds
-//!    up decides for itself if its superior is silent.
+//!    Its root decides that, once the detector has cleared it of being in a cycle.
+//!    If it cannot be cleared, its host marks new tries that can yield, and they wait for no lock.
 //! 3. An owner without tries to spare would lose its work, so its blocker yields only to a silent host.
 //!    If it blocks a busy lock, and is stuck behind others who wait too, locks are *thrashing*. Its host
 //!    then marks new work, which lock tables keep out of the queues for busy locks.
@@ -31,7 +31,7 @@ use crate::{SessionId, Time, context::Context, deadlock::Detector, peers::Health
 
 /// Most blockers are gone before they have been looked at twice, and cost no message.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
-/// How long a blocker may stand still. One whose owner cannot yield has twice as long.
+/// How long a blocker may stand still. One whose owner cannot yield has four times as long.
 const STUCK_AFTER: Duration = Duration::from_millis(25);
 /// Long work is not thrown away for a short wait: it may stand still for this share of its age.
 const AGE_SHARE: f64 = 0.25;
@@ -146,7 +146,10 @@ impl Contention {
         self.look_at = cx.now + LOOK_INTERVAL;
         let mut yielding = Vec::new();
         for (&txn, blocker) in &mut self.blockers {
-            blocker.tell_root(cx, txn);
+            if txn.birth != cx.config.host {
+                blocker.tell_root(cx, txn);
+                continue;
+            }
             match blocker.look(cx, txns, detector, txn) {
                 Verdict::Stays => {}
                 Verdict::Yields(abort) => {
@@ -174,7 +177,7 @@ impl Contention {
 impl Blocker {
     fn tell_root(&mut self, cx: &mut Context, txn: TxnId) {
         let is_due = self.untold_since.take_if(|since| cx.now.since(*since) >= LOOK_INTERVAL);
-        if is_due.is_some() && txn.birth != cx.config.host {
+        if is_due.is_some() {
             cx.out.count("roots_told_of_blocking");
             cx.send(txn.birth, Blocking { txn, marks: cx.marks.of(txn) });
         }
@@ -197,12 +200,11 @@ impl Blocker {
             return Verdict::Stays;
         }
         // Pings begin early, so that a silent host is known for one when patience ends.
-        let awaited = txns.superior(txn).map_or_else(|| txns.awaited(txn), |above| vec![above]);
-        let silent = silent_among(cx, &awaited, since);
+        let silent = silent_among(cx, &txns.awaited(txn), since);
         match silent.first() {
             _ if still < patience => Verdict::Stays,
             _ if txns.is_active(txn) => self.clear(cx, detector, txn),
-            // A transaction that is cut in two, or has asked to commit, is in no cycle that could be confirmed.
+            // A transaction that has asked to commit is in no cycle.
             Some(&host) => yield_to_silence(host),
             None => Verdict::Stays,
         }
@@ -254,13 +256,12 @@ fn patience(cx: &Context, txns: &Table, txn: TxnId) -> Option<(Time, Duration)> 
     let marks = cx.marks.get(txn);
     let least = match marks.contains(Marks::CAN_YIELD) {
         true => STUCK_AFTER,
-        false if marks.contains(Marks::BLOCKS_BUSY_LOCK) => 2 * STUCK_AFTER,
+        false if marks.contains(Marks::BLOCKS_BUSY_LOCK) => 4 * STUCK_AFTER,
         false => return None,
     };
     let (since, age) = (txns.still_since(txn)?, txns.age(txn)?);
-    // An age is by the root's clock. A retry with tries to spare has lost its earlier work already.
-    let is_at_stake =
-        txn.birth == cx.config.host && !marks.contains(Marks::CAN_YIELD | Marks::RETRY);
+    // A retry with tries to spare has lost its earlier work already.
+    let is_at_stake = !marks.contains(Marks::CAN_YIELD | Marks::RETRY);
     let worked = if is_at_stake { since.since(Time(age)) } else { Duration::ZERO };
     Some((since, least.max(worked.mul_f64(AGE_SHARE))))
 }

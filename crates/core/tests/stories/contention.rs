@@ -188,6 +188,26 @@ fn a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash() {
 }
 
 #[test]
+fn a_blocker_that_cannot_be_cleared_stays_and_marks_new_tries_that_can_yield() {
+    let mut stage = Stage::new(8);
+    let ((stuck, ..), idler) = (blocker(&mut stage, true, true), begin(&mut stage, 2, false));
+    let (mut lock, server) = (Lock::held_by(&mut stage, 5, idler), stage.server(6, "s"));
+    for _ in 0..100 {
+        let ahead = begin(&mut stage, 3, false);
+        lock.block(&mut stage, idler.1, ahead);
+    }
+    lock.block(&mut stage, idler.1, stuck);
+    stage.pass_ms(100);
+    assert_eq!(stage.next(stuck.0), None);
+    for can_yield in [true, false] {
+        let (owner, txn) = begin(&mut stage, 0, can_yield);
+        stage.send_call(owner, None, txn, server);
+        let marks = Marks::from(hears!(stage, server, Invoke).marks);
+        assert_eq!(marks.contains(Marks::THRASHING), can_yield);
+    }
+}
+
+#[test]
 fn a_convoy_loses_neither_its_waiters_nor_a_holder_whose_server_is_slow() {
     let mut stage = Stage::new(8);
     let ((owner, txn), _, mut lock) = blocker(&mut stage, true, true);
@@ -280,7 +300,6 @@ fn a_blocker_that_has_voted_does_not_let_go_alone_when_its_root_falls_silent() {
     stage.vote(lock.server, Vote::Volatile);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     stage.pass_ms(5000);
-    assert!(stage.counter(4, "blockers_yielded") > 0);
     while let Some(notice) = stage.next(lock.server) {
         assert!(!matches!(notice, Notice::End(end) if end.txn == txn), "it has not heard");
     }

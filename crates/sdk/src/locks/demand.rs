@@ -1,11 +1,11 @@
 //! Who is turned away from a lock instead of joining its queue.
 //!
 //! Long queues grow together into cycles, and in a cycle no blocker may yield. So whoever has tries to
-//! spare joins only a short queue, and otherwise waits for its retry, holding nothing.
+//! spare joins only a short queue, or none while its birth host sees thrashing. It waits for its retry
+//! instead, holding nothing.
 //!
-//! Anybody else would lose its work. While its birth host sees thrashing, it joins no queue for a
-//! *busy* lock, one that has gone to a waiter lately.
-//! It is also turned away from an *overloaded* lock, which has
+//! Anybody else would lose its work. In thrashing it queues behind nobody for a *busy* lock, one that
+//! has gone to a waiter lately. Otherwise it is turned away only from an *overloaded* lock, which has
 //! kept changing hands for a second or more while it fell far behind. A convoy is left alone, since its
 //! queue grows only while the lock stands still, and so is a crowd that came at once.
 
@@ -84,10 +84,8 @@ impl Demand {
 
     /// For a newcomer that would have to wait, with so many turns before its own.
     pub fn turns_away(&mut self, now: Duration, key: &[u8], turns: usize, marks: Marks) -> bool {
-        if marks.contains(Marks::THRASHING)
-            && turns > 0
-            && (marks.contains(Marks::CAN_YIELD) || self.is_busy(key))
-        {
+        let can_yield = marks.contains(Marks::CAN_YIELD);
+        if marks.contains(Marks::THRASHING) && (can_yield || turns > 0 && self.is_busy(key)) {
             return true;
         }
         // A backlog only keeps the lock at work, so fresh work is quick again as soon as a rush ends.
@@ -97,7 +95,7 @@ impl Demand {
         let overload =
             key.and_then(|key| key.note_arrival(now)).filter(|it| is_behind(it.turns_max));
         let is_shed = overload.map(|overload| overload.until = now + PERIODS * PERIOD).is_some();
-        is_shed || marks.contains(Marks::CAN_YIELD) && is_behind(TURNS_MAX)
+        is_shed || can_yield && is_behind(TURNS_MAX)
     }
 }
 
