@@ -92,7 +92,7 @@
 
 ## Open
 **In a gridlock of tens of thousands of waits, a cycle stood for over 3 s** (promise 3), on 16 VMs at four times the standard load, and with parts of the rule
-for contention switched off. One run since blockers that cannot be cleared stop new waits had no gridlock, but the detector is no faster ([blockers.md](blockers.md#what-is-left)).
+for contention switched off. Blockers that cannot be cleared now shorten new queues, but no checked run at that load shows that this is enough, and the detector is no faster ([blockers.md](blockers.md#what-is-left)).
 
 **The audit's `healthy_contention` can still end in `overload`** on a machine that loses much of its CPU ([blockers.md](blockers.md#what-is-left)).
 

@@ -7,7 +7,7 @@
 //!    rides on its calls and returns, and lock tables serve marked calls first.
 //! 2. A blocker that stands still, waiting for a lock or for a silent host, is aborted as `conflict`.
 //!    Its root decides that, once the detector has cleared it of being in a cycle.
-//!    If it cannot be cleared, its host marks new tries that can yield, and they wait for no lock.
+//!    If it cannot be cleared, its host marks new tries that can yield, and they queue behind nobody.
 //! 3. An owner without tries to spare would lose its work, so its blocker yields only to a silent host.
 //!    If it blocks a busy lock, and is stuck behind others who wait too, locks are *thrashing*. Its host
 //!    then marks new work, which lock tables keep out of the queues for busy locks.

@@ -1,8 +1,8 @@
 //! Who is turned away from a lock instead of joining its queue.
 //!
 //! Long queues grow together into cycles, and in a cycle no blocker may yield. So whoever has tries to
-//! spare joins only a short queue, or none while its birth host sees thrashing. It waits for its retry
-//! instead, holding nothing.
+//! spare joins only a short queue, and an empty one while its birth host sees thrashing. It waits for its
+//! retry instead, holding nothing.
 //!
 //! Anybody else would lose its work. In thrashing it queues behind nobody for a *busy* lock, one that
 //! has gone to a waiter lately. Otherwise it is turned away only from an *overloaded* lock, which has
@@ -85,7 +85,7 @@ impl Demand {
     /// For a newcomer that would have to wait, with so many turns before its own.
     pub fn turns_away(&mut self, now: Duration, key: &[u8], turns: usize, marks: Marks) -> bool {
         let can_yield = marks.contains(Marks::CAN_YIELD);
-        if marks.contains(Marks::THRASHING) && (can_yield || turns > 0 && self.is_busy(key)) {
+        if marks.contains(Marks::THRASHING) && turns > 0 && (can_yield || self.is_busy(key)) {
             return true;
         }
         // A backlog only keeps the lock at work, so fresh work is quick again as soon as a rush ends.
