@@ -29,7 +29,6 @@ use rustc_hash::FxHashSet;
 pub(crate) use self::marks::MarkTable;
 use crate::{SessionId, Time, context::Context, deadlock::Detector, peers::Health, txn::Table};
 
-const NOBODY_YIELDS: bool = true;
 /// Most blockers are gone before they have been looked at twice, and cost no message.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a blocker may stand still. One whose owner cannot yield has four times as long.
@@ -147,7 +146,7 @@ impl Contention {
         self.look_at = cx.now + LOOK_INTERVAL;
         let mut yielding = Vec::new();
         for (&txn, blocker) in &mut self.blockers {
-            if txn.birth != cx.config.host || NOBODY_YIELDS {
+            if txn.birth != cx.config.host {
                 blocker.tell_root(cx, txn);
                 continue;
             }

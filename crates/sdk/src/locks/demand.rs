@@ -95,7 +95,7 @@ impl Demand {
         let overload =
             key.and_then(|key| key.note_arrival(now)).filter(|it| is_behind(it.turns_max));
         let is_shed = overload.map(|overload| overload.until = now + PERIODS * PERIOD).is_some();
-        is_shed || can_yield && !marks.contains(Marks::BLOCKER) && is_behind(2)
+        is_shed || can_yield && is_behind(TURNS_MAX)
     }
 }
 
