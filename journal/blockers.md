@@ -1,4 +1,96 @@
 # Blockers first, short queues, and a stuck blocker yields
 
 This is the rule for lock contention, and the limit for processors, as they stand. They replace [clogs](clogs.md), haste, the
-[window](twice-the-load.md) and the [lanes](failover.md).
+[window](twice-the-load.md) and the [lanes](failover.md). [The tour](../docs/architecture.md#under-load) says how they work.
+
+## The problem
+Ten mechanisms with 75 constants lived inside `txn`, and a retry could wait in five places. They won nothing on real machines, and Python and PostgreSQL
+had no rule at all. In a simple model one rule beat a dozen others: *blockers* go first, and one that is stuck yields. The runner-up served blockers
+first too, and refused others behind two waiters. We wanted the winner, with one condition: a real cycle must still end as `deadlock`.
+
+## How to know that a blocker is in no cycle
+| option | |
+| --- | --- |
+| yield at once, and name the reason afterwards (reasoned) | the waits are gone by then |
+| yield only in a wait against the order of age (reasoned) | a cycle has waits of both kinds |
+| trust the quick search (reasoned) | it skips what is costly, so its silence proves nothing |
+| **a clearance: a search that skips nothing, and fails if the graph is large** | about 150 lines, and no timers of its own |
+
+**That condition broke the model's winner.** Once queues are long they grow together into cycles, nobody can be cleared, and the jam is for good.
+`amalgam sim-load --hosts 16 --rate 2400 --services 30 --seconds 4 --tail-ms 10`, with the older commit; p99 in ms (tries aborted, of 9,762):
+
+| | `--round-trip-ms 3` | bystanders, at 2 ms with a pause of 0.5 s |
+| --- | --- | --- |
+| the ten mechanisms | 123 (880) | 74 (939) |
+| yield with no clearance, which mislabels cycles | 307 (418) | 238 (753) |
+| yield once cleared, with or without a budget of questions | gridlock | gridlock |
+| the runner-up | 121 (1,029) | 240 (1,315) |
+| **yield once cleared, and queues of three turns** | 119 (650) | 81 (851) |
+| the same with two turns, or six | 111 (846), 191 (564) | 74 (978), 129 (641) |
+| the same, and blockers do not go first | 153 (986) | 96 (1,006) |
+
+So we need both: short queues keep the graph small enough to clear, and yielding frees what is already stuck.
+
+## On real machines
+`scripts/series` on 16 VMs of 8 cores, 64 hosts, with the coordinator log and no LTO; 10 s after 3 s of warm-up. The variants were switches in one binary.
+The runner-up is `6e5ca62`. Each figure is one run. The hypervisor withheld 2 to 9% on average, and up to 47% from the worst machine, which
+moves p99 more than small changes do. So only collapses count. *Jams* means that it had not ended 20 s after the load. p99 in ms:
+
+| | 9,600 a second | `--hottest-rate 100` | a machine pauses twice for 0.5 s | 19,200, keys twice as hot |
+| --- | --- | --- | --- | --- |
+| **the rule** | 37 (bare: 9, 19) | 34, 49 | 457, 400 | p50 32, all commit |
+| with 50 ms in place of 25 | | 39, 48 | 551, 407 | |
+| the runner-up | 112 (bare: 19, 17) | 53, 28 | 959 | jams |
+| no rule | 38 (bare: 17, 25) | jams | jams | |
+| without short queues | | jams | jams | |
+| without yielding | | 21,534, jams | 618 | |
+| without blockers first | | 969, 7,146 | | |
+| without the budget for retries | | 46 | | jams |
+| without the limit | | | | p50 34, all commit |
+| without a rushed fsync for blockers | | 2,869, 42 | | |
+| a subordinate does not give up on a silent superior | | | 420, 445 | |
+
+The last was dropped: only a root makes its blocker yield. With the pauses and three retries 99.995% committed, those that needed the paused machine included.
+With no retries and one pause 98.9% did, and without the mark for thrashing 66%. The rushed fsync stays on thin evidence.
+
+In the last five minutes the hypervisor withheld 11 to 18% on average, and the keys were past their limit. We tried a harsher answer to a blocker that is not
+cleared: new tries wait for no lock at all (`fd772ab`). At 38,400 a second all committed with it, where the milder one had a little left at 20 s.
+At 19,200 it was the other way round. With it, hot keys had a p99 of 16 s, and the pauses lost 0.8%. We kept the milder one, and the question is open.
+
+## Owners without tries to spare
+We first let their blockers yield after 100 ms if they blocked a busy lock. The audit's `buried_cycles` and a test of PostgreSQL's knots both lost transactions
+to that which would have committed. Now their wait is never cut short, and is instead the sign of thrashing. The refusals that follow must be sharp. On the trace of
+`healthy_contention` with round trips of 3 ms, p99 was 9 s if new work could still queue behind two, and 146 ms if behind nobody.
+
+**One key at three times its limit** has no blocker that waits. It now sheds once it has kept changing hands for a second and is 1.5 s behind. In the model,
+offered 750 a second for 4 s where it serves 358, p99 was 56 ms in the second after and 11 ms in the next. With 16 retries it was 729 and 23 ms,
+because retries older than a second only fill an empty queue. The price is that a rush of some seconds loses work that it could have served within its deadline.
+
+## The limit, and retries
+Twice the load for 3 s on 8 hosts, `sim-load --round-trip-ms 0.3 --cpu-us 12`:
+
+| | commits in its third second | p99 in the two seconds after, ms |
+| --- | --- | --- |
+| before | 10,642 | 101, 22 |
+| no limit, and retries only pause | 905 | over 6,000 |
+| a limit from 4 ms of delay | 2,653 | over 5,000 |
+| and a budget for retries | 6,164 | over 4,000 |
+| from 1 ms of delay | 8,416 | 4,592, 36 |
+| **from twice the usual and 1 ms, and a connection queues 1,536 retries at most** | 11,662 | 30, 32 |
+
+So the limit stays for the model's sake, although the VMs, whose keys give out before their processors, did not miss it. The bound in the SDK is a second place in
+which a retry can wait, but only while the first is full. Without it refusals used up the backlog's tries, and last tries cannot yield.
+
+## What is left
+- There are about 30 constants, not 25, and the lock table still has three grounds for a refusal.
+- At 38,400 a second, before uncleared blockers shortened new queues, the fleet went into gridlock, and **a cycle stood for over 3 s**. So did one in two runs
+  with a part switched off. The detector is too slow for knots of tens of thousands.
+- `healthy_contention` had 307 false `overload`s in one of four runs on VMs, and the older code none in four. The sign of thrashing then came after 50 ms, and now
+  comes after 100; that has not been run. On a crowded machine both fail.
+- PostgreSQL's queues are neither short nor in our order, and those who wait ahead for a row count as blockers. Python's table knows only the first two rules.
+- A clearance takes no detour round a cut link, so a cycle beyond one can end as `conflict`.
+
+## Wrong guesses
+- That the daemon could tell a busy lock from reports alone. It can, but the table needs to know as well.
+- That a last try should never yield, nor give any sign. With three retries, last tries alone made a gridlock.
+- That retries could pause for just their age. Three times that saved a third of the aborts.
