@@ -75,6 +75,8 @@ impl Post {
         if let Some(Kind::Seek(seek)) = &letter.kind
             && letter.ahead == [seek.txn.birth]
             && letter.behind.len() < HOPS_MAX
+            // After a lost branch, two hosts can each be the superior of the other.
+            && letter.behind.iter().filter(|&&host| host == self.host).count() < 2
         {
             letter.ahead.extend(txns.superior(seek.txn).filter(|&host| host != seek.txn.birth));
         }
