@@ -304,6 +304,22 @@ def blackout_leaves_one_down(seed, groups):
 
 
 @scenario
+def cycles_across_a_partition(seed, groups):
+    """Each of two holds a lock on the other's side, and waits on its own. Both sides have their majorities."""
+    trace = Trace(seed, 8, 7)
+    draw, sides = trace.random, apart(trace, groups(8))
+    trace.fault("cut", SECOND, sides[0], 6 * SECOND)
+    for ring in range(60):
+        cells = [trace.fresh_cell(side) for side in sides]
+        for side, near, far in zip(sides, cells, cells[::-1]):
+            take = draw.choice([add(far, 1), read(trace.fresh_cell(side), add(far, 1))])
+            steps = [take, sleep(draw.uniform(500 * MS, 2500 * MS)), add(near, 1)]
+            trace.begin(600 * MS + ring * MS, steps, draw.choice(side), split_ring=ring)
+    strangers(trace, 300)
+    return trace
+
+
+@scenario
 def readers_outlive_their_locks(seed, groups):
     """A reader has voted with its reply, and its server or host restarts. In most rounds the birth host cannot hear of it."""
     trace = Trace(seed, 8, 25, needs={"lost locks": 100})

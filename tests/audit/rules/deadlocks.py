@@ -92,20 +92,21 @@ def cycles_are_broken(record):
             return
 
 
-def rings(record):
+def rings(record, mark="ring"):
     """The members of each cycle that the generator built on keys of its own."""
     members = defaultdict(list)
-    for plan, attempt in record.marked("ring"):
-        members[plan["ring"]].append(attempt)
+    for plan, attempt in record.marked(mark):
+        members[plan[mark]].append(attempt)
     return members.values()
 
 
 def rings_lose_only_victims(record):
-    """Also covers cycles through the order of a queue, which no history can prove."""
+    """Also covers cycles through the order of a queue, which no history can prove. A partition may end one as `failure`."""
     for ring in rings(record):
         for attempt in ring:
             if not committed(attempt) and attempt.get("reason") != "deadlock":
                 yield f"{name(attempt)} ended as {attempt.get('reason')}: {attempt.get('detail')}"
+    for ring in [*rings(record), *rings(record, "split_ring")]:
         closed = max((op["sent_us"] for attempt in ring for op in attempt["ops"]), default=0)
         if min(attempt["end_us"] for attempt in ring) > closed + BROKEN_WITHIN:
             yield f"the ring of {name(ring[0])} stood for over 3 s"
