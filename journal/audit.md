@@ -259,10 +259,11 @@ Somebody who had written none of it read every change to an existing test, judge
 | A ward that a reopening left out may stop as replaced | nearly: only while it still holds an epoch from before that reopening | New behaviour |
 | **Checkers.** A birth host that is cut off, or one silent host, excuses no late decision (`one_silent_host_is_no_excuse…`), and only a fault on its own calls excuses a cycle | stricter | Yes: 14.5 s passed |
 | A recorder that can ask only its own machine's hosts is excused while a fault parts all those `informants` from the majority | looser than the row above, on several machines only, and never than ad7c76d for a cut of the birth host. Such a run says nothing about promise 2 for those commits | Yes: it timed the recorder's blindness |
+| A blocker may yield after 25 ms, not 50, in a story, `Reasons` and `only_blockers_yield`; one story no longer asks that a subordinate tried to yield | yes: they restate a constant, and only a root yields now | No, but the rule changed |
 | **Real processes.** `sdk/crashes.rs`, `costs.rs` and Python's recovery run on both protocols | stricter | No |
 | A link is given up at 192 MiB unread, not 64 | yes: its test sends twice the limit, whatever that is. A peer that stalls can now cost three times the memory | No: calls are pushed back at 48 MiB, and logs need room above that |
 
-### Six more scenarios
+### Seven more scenarios
 A commit now rests on redo that only its birth group holds, and a reader votes with its reply. Random storms seldom catch a host with much of that, so
 `participants_forget`, `birth_host_and_participant_lost` and `blackout_leaves_one_down` slow the participant's disks to 200 ms just before it dies.
 `readers_outlive_their_locks`, `two_bad_disks` and `guardian_lacks_much` are the other three. We planted 13 bugs for them, with seed 1:
@@ -277,3 +278,6 @@ A commit now rests on redo that only its birth group holds, and a reader votes w
 
 Our wrong guess was that a reader which commits without its lock would show as write skew. But the write needs a call, and eras abort it at that call's reply.
 So other readers now commit with no further call, and `commits_kept_their_locks` asks that nobody had replaced what they read. That is more than the five promises say.
+
+A seventh came later. The simulator found that a cycle could stand across a partition, which `cycles_are_broken` excuses, since the cut parts each member from a lock that it holds.
+In `cycles_across_a_partition` 59 rings of 60 stood for over 3 s before the fix (208fa44), and none after.
