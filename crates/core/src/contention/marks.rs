@@ -17,11 +17,6 @@ impl MarkTable {
         self.get(txn).contains(Marks::BLOCKER)
     }
 
-    /// Whether others wait for it, or soon will, so that its decision is worth an fsync of its own.
-    pub fn is_urgent(&self, txn: TxnId) -> bool {
-        self.get(txn).intersects(Marks::BLOCKER | Marks::WAITED)
-    }
-
     pub fn len(&self) -> usize {
         self.0.len()
     }

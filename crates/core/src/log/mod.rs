@@ -174,11 +174,6 @@ impl SharedLog {
         }
     }
 
-    /// The next sync does not wait for the pace.
-    pub fn rush(&mut self) {
-        self.pace.rush();
-    }
-
     /// Reads frames, synced or not, of segments that are not released. [`LogEvent::Read`] follows.
     pub fn read(&mut self, token: u64, frames: Vec<Location>) {
         let oldest_segment = frames.iter().map(|frame| frame.segment).fold(self.head(), u64::min);

@@ -25,7 +25,6 @@ const SURVEY_MAX: u32 = 4096;
 pub struct Pace {
     least: Duration,
     started_at: Option<Time>,
-    is_rushed: bool,
     usual: Duration,
     /// Of the last survey, and since.
     best: Duration,
@@ -48,7 +47,7 @@ impl Survey {
 impl Pace {
     pub fn new(least: Duration) -> Self {
         let (usual, best, survey) = (Duration::ZERO, Duration::ZERO, Survey::new(SURVEY_MIN));
-        Self { least, started_at: None, is_rushed: false, usual, best, overlaps: false, survey }
+        Self { least, started_at: None, usual, best, overlaps: false, survey }
     }
 
     /// Whether a force may start before the last has ended.
@@ -59,7 +58,6 @@ impl Pace {
     /// When the next force may start, if so many are under way.
     pub fn next_at(&self, under_way: usize) -> Option<Time> {
         let gap = match under_way {
-            0 if self.is_rushed => Duration::ZERO,
             // The jitter of a disk with no queue stays below a third of the least pace.
             0 => (3 * self.queueing()).clamp(self.least, 3 * self.least),
             1..FORCES_MAX if self.overlaps => self.least.max(self.usual / FORCES_MAX as u32),
@@ -68,13 +66,8 @@ impl Pace {
         Some(self.started_at.map_or(Time::default(), |at| at + gap))
     }
 
-    /// The next force starts as soon as the disk is idle.
-    pub fn rush(&mut self) {
-        self.is_rushed = true;
-    }
-
     pub fn note_start(&mut self, now: Time) {
-        (self.started_at, self.is_rushed) = (Some(now), false);
+        self.started_at = Some(now);
     }
 
     pub fn note_end(&mut self, took: Duration) {

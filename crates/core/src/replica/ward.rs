@@ -26,11 +26,6 @@ impl Replicas {
         self.writer.force()
     }
 
-    /// Spends fsyncs to finish the force that was just asked for sooner.
-    pub fn rush(&mut self) {
-        self.writer.rush();
-    }
-
     /// Whether any record has yet to join a batch.
     pub fn has_gathered(&self) -> bool {
         self.writer.has_gathered()

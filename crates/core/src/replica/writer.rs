@@ -62,7 +62,6 @@ pub struct Writer {
     /// Among those records was something that is no part of a commit.
     has_written_news: bool,
     has_forced: bool,
-    is_rushed: bool,
 }
 
 impl Writer {
@@ -101,10 +100,6 @@ impl Writer {
         self.forces.push_back((ticket, batch));
         self.has_forced = true;
         ticket
-    }
-
-    pub fn rush(&mut self) {
-        self.is_rushed = true;
     }
 
     pub fn has_gathered(&self) -> bool {
@@ -156,10 +151,6 @@ impl Writer {
                 self.confirmations.push_back((ticket, group.poll_all(turn)));
             }
         }
-        if std::mem::take(&mut self.is_rushed) && self.has_proposed_all() {
-            turn.out.count("forces_rushed");
-            group.rush(turn);
-        }
         self.observe(group, turn);
     }
 
@@ -199,11 +190,6 @@ impl Writer {
         }
         let must_poll = self.open.is_some() && self.unpolled.is_some();
         self.gathered_until.into_iter().chain(must_poll.then_some(self.lease.begins_at)).min()
-    }
-
-    /// Every record so far is in the log, of which the ward is the leader.
-    fn has_proposed_all(&self) -> bool {
-        self.open.is_some() && self.gathered.is_empty() && self.proposed == self.sealed.len()
     }
 
     fn next_ticket(&mut self) -> Ticket {

@@ -281,7 +281,7 @@ impl Group {
     }
 
     /// False if nothing was held back from this guardian.
-    pub(super) fn send_gathered(&mut self, to: Seat, turn: &mut Turn) -> bool {
+    fn send_gathered(&mut self, to: Seat, turn: &mut Turn) -> bool {
         let asked = self.asked();
         let has_sent = self.thrift().is_some_and(|thrift| thrift.send_batch(to, asked));
         self.drain_thrift(turn);

@@ -7,7 +7,6 @@
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
 //! - [`lease`]: when it was last answered, and when it last followed;
 //! - [`thrift`]: asking only a majority promptly;
-//! - [`rush`]: sparing nothing when others wait for a transaction's locks;
 //! - [`pull`] and [`holder`]: copying a better log from another replica;
 //! - [`backfill`]: fetching afterwards the records that such a copy only names;
 //! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host;
@@ -26,7 +25,6 @@ mod mover;
 mod post;
 mod pull;
 mod route;
-mod rush;
 mod succession;
 mod survivor;
 mod thrift;

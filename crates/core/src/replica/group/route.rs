@@ -68,7 +68,6 @@ impl Group {
             _ if self.gate.is_some() => {}
             Body::Append(append) => self.handle_append(from, append, turn),
             Body::Appended(appended) => self.handle_appended(from, appended, turn),
-            Body::Rush(rush) => self.handle_rush(rush, turn),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass, turn),
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),

@@ -298,9 +298,6 @@ impl Branch {
             let holds_redo_of = redo.iter().map(|redo| redo.host).collect();
             cx.replicas.write(Decided { txn, redo }.into());
             let force = shared.proofs.force(cx, txn);
-            if cx.marks.is_urgent(txn) {
-                cx.replicas.rush();
-            }
             self.enter(cx.now, State::Deciding { force, holds_redo_of });
         } else if self.currency != Currency::Irrelevant || self.ballots.is_any_implicit() {
             // If a guardian has taken over, it may have answered a fence that this host never saw.
