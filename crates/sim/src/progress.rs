@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use amalgam_core::{Host, Time, replica::Standing};
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, TxnId};
 
 use crate::{
     dice::ms,
@@ -128,7 +128,7 @@ impl World {
         {
             let host = self.machines[process.machine].host;
             for (txn, since) in process.actor.iter().flat_map(|actor| actor.awaited()) {
-                let birth_is_lost = !self.are_in_touch(host, txn.birth);
+                let birth_is_lost = !self.reaches_root(host, txn);
                 let released = self.truth.released_at(txn).or(birth_is_lost.then_some(Time(0)));
                 let is_late = released.is_some_and(|released| {
                     now.since(released.max(since).max(steady_since)) > DECISION_TIME_MAX
@@ -196,6 +196,21 @@ impl World {
             && self.machine_of(replica).soundness != Soundness::Sound
             && others().any(|other| !self.are_in_touch(replica, other))
             && others().filter(vouches).count() < gate_quorum(group.len())
+    }
+
+    /// A transaction that is still running outlives a cut link that none of its calls took.
+    fn reaches_root(&self, mut host: HostId, txn: TxnId) -> bool {
+        for _ in 0..self.mix.hosts() {
+            if self.are_in_touch(host, txn.birth) {
+                return true;
+            }
+            let daemon = self.machine_of(host).daemon.as_ref();
+            match daemon.and_then(|it| it.host.superior(txn)) {
+                Some(superior) if self.are_in_touch(host, superior) => host = superior,
+                _ => break,
+            }
+        }
+        false
     }
 
     fn are_in_touch(&self, one: HostId, other: HostId) -> bool {

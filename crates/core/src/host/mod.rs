@@ -4,7 +4,7 @@ mod route;
 mod status;
 mod view;
 
-use amalgam_wire::{Abort, HostId, local::Call, replica::ReopeningOrder};
+use amalgam_wire::{Abort, HostId, TxnId, local::Call, replica::ReopeningOrder};
 use rustc_hash::FxHashSet;
 
 pub use self::route::Input;
@@ -180,6 +180,11 @@ impl Host {
     /// Whether it could stop now, and leave nobody waiting and nothing to recover.
     pub fn is_drained(&self) -> bool {
         self.txns.len() == 0 && self.cx.replicas.backlog_bytes() == 0
+    }
+
+    /// The host that first called this one for the transaction, while it has a branch here.
+    pub fn superior(&self, txn: TxnId) -> Option<HostId> {
+        self.txns.table().superior(txn)
     }
 
     /// What the driver must do.
