@@ -101,7 +101,7 @@ pub struct Config {
     /// The size of one file of the shared log.
     pub segment_bytes: u32,
     /// The least time from the start of one fsync to the start of the next, since each costs as
-    /// much CPU as a packet. While fsyncs meet a queue, the log waits up to three times as long.
+    /// much CPU as a packet. While fsyncs meet a queue, the log waits up to nine times as long.
     pub force_pace: Duration,
     /// A server is asked to checkpoint when its records have doubled, and grown by this much.
     pub checkpoint_bytes: u64,
@@ -127,7 +127,7 @@ impl Config {
             host,
             placement,
             segment_bytes: 4 << 20,
-            force_pace: Duration::from_micros(750),
+            force_pace: Duration::from_micros(250),
             checkpoint_bytes: 256 << 10,
             patience: Duration::from_secs(1),
             transactions_max: 4096,

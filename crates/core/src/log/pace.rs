@@ -15,6 +15,9 @@ use crate::Time;
 /// How many forces may be under way at once.
 pub const FORCES_MAX: usize = 4;
 
+/// A queue makes the pace at most so many times the least.
+const STRETCH_MAX: u32 = 9;
+
 /// On a quicker disk, overlapping would cost many fsyncs and save little.
 const SLOW: Duration = Duration::from_millis(2);
 
@@ -58,8 +61,7 @@ impl Pace {
     /// When the next force may start, if so many are under way.
     pub fn next_at(&self, under_way: usize) -> Option<Time> {
         let gap = match under_way {
-            // The jitter of a disk with no queue stays below a third of the least pace.
-            0 => (3 * self.queueing()).clamp(self.least, 3 * self.least),
+            0 => (3 * self.queueing()).clamp(self.least, STRETCH_MAX * self.least),
             1..FORCES_MAX if self.overlaps => self.least.max(self.usual / FORCES_MAX as u32),
             _ => return None,
         };
@@ -146,6 +148,6 @@ mod tests {
             pace.next_at(0).unwrap().since(Time(0))
         };
         assert_eq!(pace_after([MS, MS * 6 / 5]), LEAST);
-        assert_eq!(pace_after([MS / 5, 20 * MS]), 3 * LEAST);
+        assert_eq!(pace_after([MS / 5, 20 * MS]), STRETCH_MAX * LEAST);
     }
 }
