@@ -90,6 +90,7 @@
 | A reader that waited to upgrade counted as its own blocker, and yielded | the simulator's judge `Reasons`; then `a_reader_that_waits_to_upgrade_is_no_blocker` | a report is read as a whole |
 | A convoy that drained a little too slowly was taken for an overloaded key | the audit's `convoys_with_quitters` | the excess must be 1.5 s of work |
 | A detector's question climbed for long between two hosts that were each other's superior, and copies of it multiplied on the way | the simulator, whose seed 1530 ran out of memory on a draft of [blockers](blockers.md) | it stops climbing at a host that it has passed twice |
+| A detector's letter circled between two hosts that named each other as superior, up to its limit of hops. A network that repeats messages multiplied it without bound | two seeds of 19,000 that never ended | it climbs to no host a third time. It has no story yet |
 
 ## Open
 **In a gridlock of tens of thousands of waits, a cycle stood for over 3 s** (promise 3), on 16 VMs at four times the standard load, and with parts of the rule

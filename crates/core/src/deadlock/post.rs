@@ -78,7 +78,12 @@ impl Post {
             // After a lost branch, two hosts can each be the superior of the other.
             && letter.behind.iter().filter(|&&host| host == self.host).count() < 2
         {
-            letter.ahead.extend(txns.superior(seek.txn).filter(|&host| host != seek.txn.birth));
+            // Two hosts name each other as superior if one has lost its branch and was called back.
+            // A letter may pass its own sender once more on the way up, but no host more often.
+            let is_onward = |&host: &HostId| {
+                host != seek.txn.birth && letter.behind.iter().filter(|&&it| it == host).count() < 2
+            };
+            letter.ahead.extend(txns.superior(seek.txn).filter(is_onward));
         }
         letter.behind.push(sender);
         if let Some(next) = letter.ahead.pop() {
