@@ -195,6 +195,30 @@ That verdict has limits:
   ended, but 965 came before the first fault, nearly all in the first three seconds.
 - It had no rejections, checkpoints or changes of the fleet, and only 3 lost locks.
 
+## With the coordinator log
+Somebody who had written none of the system listed the promises again from the documents, and added [seven scenarios and a rule](audit.md#seven-more-scenarios).
+These are optimised builds without LTO, three clusters at a time, on 32 cores that others used too. No limit, timing or seed was changed after a failure.
+
+| commit | seed | scenarios | load average | broken |
+| --- | --- | --- | --- | --- |
+| `091b7bc` | 1 | the first six new ones | 50 to 62 | **20 probes of promise 2** in `blackout_leaves_one_down` |
+| `3723c5f` | 1 | all: 592,474 attempts, 740 faults | 48 to 84 | **29 such probes**; 2,230 `overload`s in `healthy_contention`; 996 commits of 1,000 in `tower_under_kills`; 2 faults that landed 32 and 72 ms late |
+| `50dc82e` | 1 | `blackout_leaves_one_down`, `birth_hosts_lost` | 41 | nothing |
+| `50dc82e` | 1, 2, 3 | `healthy_contention` | 36 to 40 | **1,230, 2,471 and 26 `overload`s**. Beside it ad7c76d had 186, 352 and 344 |
+| `6829fb3` | 2 | all: 579,142 attempts, 751 faults | 24 to 73 | nothing |
+| `6829fb3`, `bdf627f` | 1 | `cycles_across_a_partition`, twice on each | 18 to 20 | **59 rings of 60 stood for over 3 s** before 208fa44, and none after |
+| `afe1542` | 3 | all: 555,592 attempts, 731 faults | 8 to 16 | nothing |
+
+No run had a wrong answer. They found three faults of the system, and all three are mended:
+
+- **The late probes** had their locks within milliseconds, but had waited up to 4 s to begin. Retries that called a dead host had emptied the budget of all the others.
+- **`transact` did not pause**, and made 1,265 tries in 0.3 s, when its work failed for a reason that the daemon had not seen. No rule saw that; we read it in the history of `tower_under_kills`.
+  What failed that run was the audit's one Python driver, which fell 10 s behind.
+- **A jam outlasted its cause.** After one slow second some banks of `healthy_contention` stayed jammed until their members' deadlines. With every fsync slowed by 15 ms for one second,
+  6829fb3 did so in 4 runs of 6. Neither ad7c76d nor [the final rule for blockers](blockers.md) did in any of 6. The latter still refused up to 641 tries.
+
+Before these, `birth_hosts_lost` and `one_client_floods` had failed on debug builds at a load average of 80. Those failures were never diagnosed. Both scenarios passed in every run above.
+
 ## Longer runs
 **A million seeds** (`amalgam sim --seed 1000000 --runs 1000000`, at `8b66355`, shared among 50 machines) gave no wrong
 answer, lost commit, late decision or false victim. These did fail:
