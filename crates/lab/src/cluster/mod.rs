@@ -149,7 +149,8 @@ impl LocalCluster {
             let mut command = Command::new(&spec.binary);
             command.env("AMALGAM_SOCKET", self.socket(id)).env("AMALGAM_HOST", id.to_string());
             self.reaper.adopt(configure(&mut command));
-            Process::new(id, name, command, self.layout.host(id).join(format!("{name}.out")))
+            let output = self.layout.host(id).join(format!("{name}.out"));
+            Process::new(id, name, command, output, spec.cores_of(id))
         };
         let subcommand = if spec.rigged { "rigged-daemon" } else { "daemon" };
         let mut daemon = process("daemon", &|it| it.arg(subcommand).arg(self.layout.config(id)));

@@ -13,6 +13,7 @@ use amalgam_wire::HostId;
 use anyhow::{Context, Result};
 use nix::{
     libc,
+    sched::{CpuSet, sched_setaffinity},
     sys::{
         signal::{self, Signal},
         wait::{Id, WaitPidFlag, waitid},
@@ -51,6 +52,7 @@ pub struct Process {
     host: HostId,
     command: Command,
     output: PathBuf,
+    cores: Option<CpuSet>,
     /// Until it has been waited for, its id cannot pass to another process.
     child: Option<Child>,
     kills: u32,
@@ -60,9 +62,26 @@ pub struct Process {
 
 impl Process {
     /// Starts out as if killed.
-    pub fn new(host: HostId, name: &str, command: Command, output: PathBuf) -> Self {
+    pub fn new(
+        host: HostId,
+        name: &str,
+        command: Command,
+        output: PathBuf,
+        cores: Option<CpuSet>,
+    ) -> Self {
         let (name, exits) = (name.to_owned(), Vec::new());
-        Self { name, rig: None, host, command, output, child: None, kills: 1, pauses: 0, exits }
+        Self {
+            name,
+            rig: None,
+            host,
+            command,
+            output,
+            cores,
+            child: None,
+            kills: 1,
+            pauses: 0,
+            exits,
+        }
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -140,8 +159,8 @@ impl Process {
     fn spawn(&mut self) -> Result<Child> {
         let output = File::options().create(true).append(true).open(&self.output)?;
         let input = self.rig.as_mut().map_or(Ok(Stdio::null()), Controller::connect)?;
-        let child =
-            spawn_as_batch(self.command.stdin(input).stdout(output.try_clone()?).stderr(output));
+        self.command.stdin(input).stdout(output.try_clone()?).stderr(output);
+        let child = spawn_as_batch(&mut self.command, self.cores);
         // A command keeps its files open, and there may be more commands than files are allowed.
         self.command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(child?)
@@ -167,13 +186,14 @@ impl Process {
 /// The hosts share this machine's cores. Under the batch policy a process that is woken waits for
 /// its turn, so a daemon does not lose its core to the first of several whom it writes to.
 /// `journal/wake-ups.md` has the figures.
-fn spawn_as_batch(command: &mut Command) -> io::Result<Child> {
-    // A child inherits the policy of the thread that starts it.
+fn spawn_as_batch(command: &mut Command, cores: Option<CpuSet>) -> io::Result<Child> {
+    // A child inherits the policy and the cores of the thread that starts it.
     let spawn = || {
         // SAFETY: the call only reads a structure of integers, for which zeros are valid. If it
         // fails, the policy stays as it is, which is merely slower.
         #[allow(unsafe_code)]
         let _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+        cores.map_or(Ok(()), |cores| sched_setaffinity(Pid::from_raw(0), &cores))?;
         command.spawn()
     };
     thread::scope(|scope| scope.spawn(spawn).join().expect("it does not panic"))

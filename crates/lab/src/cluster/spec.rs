@@ -4,6 +4,10 @@ use std::path::PathBuf;
 
 use amalgam_daemon::Settings;
 use amalgam_wire::HostId;
+use nix::{
+    sched::{CpuSet, sched_getaffinity},
+    unistd::Pid,
+};
 
 /// How to start a [`super::LocalCluster`].
 #[derive(Clone, Debug)]
@@ -19,6 +23,8 @@ pub struct Spec {
     /// Run daemons whose disk and network can be interfered with. Some faults need that (see
     /// [`crate::faults::Fault::needs_rig`]); without it the daemons are the production ones.
     pub rigged: bool,
+    /// Give each host cores of its own, as it would have on a machine of its own.
+    pub pinned: bool,
     /// Written to the config of each new host.
     pub settings: Settings,
 }
@@ -32,6 +38,7 @@ impl Spec {
             hosts: Hosts::New { count: hosts, replicas: None },
             services: Vec::new(),
             rigged: false,
+            pinned: false,
             settings: Settings::default(),
         }
     }
@@ -41,6 +48,23 @@ impl Spec {
         let args = args.into_iter().map(Into::into).collect();
         self.services.push(Service { name: name.to_owned(), args });
         self
+    }
+
+    /// A host's equal part of the cores that we may use, and one at least. None unless it is pinned.
+    pub(super) fn cores_of(&self, host: HostId) -> Option<CpuSet> {
+        let (place, hosts) = match &self.hosts {
+            _ if !self.pinned => return None,
+            Hosts::New { count, .. } => (host as usize, *count as usize),
+            Hosts::Existing(hosts) => (hosts.iter().position(|&it| it == host)?, hosts.len()),
+        };
+        let allowed = sched_getaffinity(Pid::from_raw(0)).ok()?;
+        let all: Vec<_> =
+            (0..CpuSet::count()).filter(|&it| allowed.is_set(it) == Ok(true)).collect();
+        let mut cores = CpuSet::new();
+        for &core in all.chunks_exact((all.len() / hosts).max(1)).cycle().nth(place)? {
+            cores.set(core).ok()?;
+        }
+        Some(cores)
     }
 }
 
