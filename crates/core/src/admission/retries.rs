@@ -19,7 +19,7 @@ pub(super) const PAUSE_MAX: Duration = Duration::from_secs(1);
 const QUEUE_TIME: Duration = Duration::from_millis(30);
 const TROUBLE_TIME: Duration = Duration::from_millis(250);
 /// A retry costs one, which it gets back if it commits or meets a failure. Every commit earns this much.
-const EARNED_BY_COMMIT: f64 = 0.25;
+const EARNED_BY_COMMIT: f64 = 0.1;
 /// The backlog leaves half of it to fresh retries.
 const BUDGET_MAX: f64 = 16.0;
 /// Nobody says when an owner gives up, so the older half is forgotten whenever there are so many.

@@ -7,7 +7,7 @@
 //!    rides on its calls and returns, and lock tables serve marked calls first.
 //! 2. A blocker that stands still, waiting for a lock or for a silent host, is aborted as `conflict`.
 //!    Its root decides that, once the detector has cleared it of being in a cycle.
-//!    If it cannot be cleared, its host marks new tries that can yield, and they queue behind nobody.
+//!    If it stays uncleared, its host marks new tries that can yield, and they queue behind nobody.
 //! 3. An owner without tries to spare would lose its work, so its blocker yields only to a silent host.
 //!    If it blocks a busy lock, and is stuck behind others who wait too, locks are *thrashing*. Its host
 //!    then marks new work, which lock tables keep out of the queues for busy locks.
@@ -39,7 +39,8 @@ const AGE_SHARE: f64 = 0.25;
 const BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// For so long after a sign of thrashing, new transactions are marked.
 const THRASHING_TIME: Duration = Duration::from_secs(2);
-/// The same for those that can yield, after one of them could not be cleared. That happens now and then.
+/// The same for those that can yield, after one of them has stood uncleared for as long. A shorter
+/// wait is common on busy machines, where the refusals would only add retries.
 const UNCLEARED_TIME: Duration = Duration::from_millis(200);
 /// A clearance that takes longer is dropped, since a cycle could have formed and stood meanwhile.
 const CLEARANCE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -159,9 +160,10 @@ impl Contention {
                 }
                 Verdict::Entangled => {
                     cx.out.count("clearances_failed");
-                    match cx.marks.get(txn).contains(Marks::CAN_YIELD) {
-                        true => self.uncleared_until = cx.now + UNCLEARED_TIME,
-                        false => self.thrashing_until = cx.now + THRASHING_TIME,
+                    if !cx.marks.get(txn).contains(Marks::CAN_YIELD) {
+                        self.thrashing_until = cx.now + THRASHING_TIME;
+                    } else if cx.now.since(blocker.still_since) >= UNCLEARED_TIME {
+                        self.uncleared_until = cx.now + UNCLEARED_TIME;
                     }
                 }
             }

@@ -197,13 +197,15 @@ fn a_blocker_that_cannot_be_cleared_stays_and_marks_new_tries_that_can_yield() {
         lock.block(&mut stage, idler.1, ahead);
     }
     lock.block(&mut stage, idler.1, stuck);
-    stage.pass_ms(100);
-    assert_eq!(stage.next(stuck.0), None);
-    for can_yield in [true, false] {
-        let (owner, txn) = begin(&mut stage, 0, can_yield);
-        stage.send_call(owner, None, txn, server);
-        let marks = Marks::from(hears!(stage, server, Invoke).marks);
-        assert_eq!(marks.contains(Marks::THRASHING), can_yield);
+    for (ms, is_long) in [(100, false), (250, true)] {
+        stage.pass_ms(ms);
+        assert_eq!(stage.next(stuck.0), None);
+        for can_yield in [true, false] {
+            let (owner, txn) = begin(&mut stage, 0, can_yield);
+            stage.send_call(owner, None, txn, server);
+            let marks = Marks::from(hears!(stage, server, Invoke).marks);
+            assert_eq!(marks.contains(Marks::THRASHING), can_yield && is_long);
+        }
     }
 }
 
