@@ -228,7 +228,12 @@ impl Blocker {
                     return Verdict::Stays;
                 }
                 let can_yield = cx.marks.get(txn).contains(Marks::CAN_YIELD);
-                match (found.unanswered_callee(), found.locks()) {
+                let (callee, locks) = (found.unanswered_callee(), found.locks());
+                if callee.is_none() && detector.detour_clearance(txn) {
+                    self.rests_until = cx.now + STUCK_AFTER;
+                    return Verdict::Stays;
+                }
+                match (callee, locks) {
                     (Some(host), _) => yield_to_silence(host),
                     (None, 1..) if can_yield => {
                         let detail = "it waited for a lock, and held others up";

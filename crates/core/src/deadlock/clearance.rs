@@ -3,17 +3,23 @@
 //! A search may skip whatever is costly, since a sweep will come. A clearance skips nothing: it follows
 //! every claim that its origin waits for, and every claim that those wait for. If it cannot, because a
 //! queue or the graph is too large, it fails. So a cycle that had been reported when it began, and still
-//! stands, is either found or lies beyond a question that has no answer.
+//! stands, is either found or lies beyond a question that has no answer, not even by a detour.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{Queue, QueueId, Seek, Sighting},
+    deadlock::{Queue, QueueId, Route, Seek, Sighting},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{budget::Purpose, graph, knot::Knot, post::Post, routes::direct};
+use super::{
+    budget::Purpose,
+    graph,
+    knot::Knot,
+    post::Post,
+    routes::{self, Routes, direct},
+};
 
 /// Whoever is further from the source of a jam fails to be cleared, and is freed when those nearer yield.
 const QUESTIONS_MAX: usize = 64;
@@ -23,7 +29,9 @@ pub struct Clearance {
     id: u64,
     origin: TxnId,
     asked: FxHashSet<(HostId, TxnId)>,
-    unanswered: FxHashSet<(HostId, TxnId)>,
+    /// With the way to its informant, until it has been repeated that way.
+    unanswered: BTreeMap<(HostId, TxnId), Option<Route>>,
+    routes: Routes,
     active: FxHashSet<TxnId>,
     queues: FxHashMap<QueueId, Arc<Queue>>,
     /// Somebody whom the origin waits for has a wait in which the origin is ahead.
@@ -34,15 +42,14 @@ pub struct Clearance {
 impl Clearance {
     /// The hosts whose answers are missing, each once. Once there is none, the origin is in no cycle.
     pub fn unanswered(&self) -> Vec<HostId> {
-        let mut hosts: Vec<_> = self.unanswered.iter().map(|&(host, _)| host).collect();
-        hosts.sort_unstable();
+        let mut hosts: Vec<_> = self.unanswered.keys().map(|&(host, _)| host).collect();
         hosts.dedup();
         hosts
     }
 
     /// One of those, to which the origin itself has a call outstanding.
     pub fn unanswered_callee(&self) -> Option<HostId> {
-        self.unanswered.iter().filter(|(_, txn)| *txn == self.origin).map(|&(host, _)| host).min()
+        self.unanswered.keys().filter(|(_, txn)| *txn == self.origin).map(|&(host, _)| host).min()
     }
 
     /// For how many locks the origin waits, itself or through others.
@@ -50,37 +57,45 @@ impl Clearance {
         self.queues.len()
     }
 
-    fn ask(&mut self, host: HostId, txn: TxnId, post: &mut Post) {
+    fn ask(&mut self, host: HostId, txn: TxnId, informant: HostId, post: &mut Post) {
         if self.has_failed || !self.asked.insert((host, txn)) {
             return;
         }
         self.has_failed = self.asked.len() > QUESTIONS_MAX || !post.budget.spend(Purpose::Continue);
         if !self.has_failed {
-            self.unanswered.insert((host, txn));
-            post.send(
-                direct(host),
-                self.id,
-                Seek { txn, sweep: false, origin: None, whole: Some(true) },
-            );
+            self.unanswered.insert((host, txn), Some(self.routes.to(informant)));
+            post.send(self.routes.to(host), self.id, seek(txn));
         }
     }
 
-    /// Returns the knot that the origin is in, if this shows one.
-    fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) -> Option<Knot> {
-        let txn = seen.txn;
-        if !self.unanswered.remove(&(from, txn)) {
-            return None;
+    /// Repeats each unanswered question, once, by way of its informant. False if there was none left.
+    fn take_detours(&mut self, post: &mut Post) -> bool {
+        let mut has_sent = false;
+        for (&(host, txn), informant) in &mut self.unanswered {
+            let Some(informant) = informant.take() else { continue };
+            for route in routes::for_repeat(post.host(), informant, direct(host)) {
+                post.send(route, self.id, seek(txn));
+            }
+            has_sent = true;
         }
+        has_sent
+    }
+
+    /// Returns the knot that the origin is in, if this shows one.
+    fn handle_sighting(&mut self, way: Route, seen: Sighting, post: &mut Post) -> Option<Knot> {
+        let (from, txn) = (way.host, seen.txn);
+        self.unanswered.remove(&(from, txn))?;
+        self.routes.note(way);
         self.active.extend(seen.active.then_some(txn));
         if !self.active.contains(&txn) {
             return None;
         }
         self.has_failed |= seen.is_partial();
-        seen.callees.into_iter().for_each(|host| self.ask(host, txn, post));
+        seen.callees.into_iter().for_each(|host| self.ask(host, txn, from, post));
         for excerpt in seen.excerpts {
             for other in excerpt.claims.iter().map(|claim| claim.txn).filter(|&it| it != txn) {
                 self.has_come_round |= other == self.origin;
-                self.ask(other.birth, other, post);
+                self.ask(other.birth, other, from, post);
             }
             // A pool's only holder may be the waiter itself.
             self.has_come_round |= excerpt.pool;
@@ -97,6 +112,10 @@ impl Clearance {
     }
 }
 
+fn seek(txn: TxnId) -> Seek {
+    Seek { txn, sweep: false, origin: None, whole: Some(true) }
+}
+
 /// Those that are under way for transactions of this host.
 #[derive(Default)]
 pub(super) struct Clearances {
@@ -106,11 +125,20 @@ pub(super) struct Clearances {
 
 impl Clearances {
     pub fn begin(&mut self, id: u64, origin: TxnId, post: &mut Post) {
-        let (asked, unanswered, active, queues) = Default::default();
+        let (asked, unanswered, routes, active, queues) = Default::default();
         let (has_come_round, has_failed) = (false, false);
-        let mut clearance =
-            Clearance { id, origin, asked, unanswered, active, queues, has_come_round, has_failed };
-        clearance.ask(origin.birth, origin, post);
+        let mut clearance = Clearance {
+            id,
+            origin,
+            asked,
+            unanswered,
+            routes,
+            active,
+            queues,
+            has_come_round,
+            has_failed,
+        };
+        clearance.ask(origin.birth, origin, origin.birth, post);
         self.end(origin);
         if !clearance.has_failed {
             self.origins.insert(id, origin);
@@ -120,6 +148,10 @@ impl Clearances {
 
     pub fn get(&self, origin: TxnId) -> Option<&Clearance> {
         self.running.get(&origin)
+    }
+
+    pub fn take_detours(&mut self, origin: TxnId, post: &mut Post) -> bool {
+        self.running.get_mut(&origin).is_some_and(|it| it.take_detours(post))
     }
 
     pub fn end(&mut self, origin: TxnId) {
@@ -136,7 +168,7 @@ impl Clearances {
     pub fn handle_sighting(
         &mut self,
         id: u64,
-        from: HostId,
+        from: Route,
         seen: Sighting,
         post: &mut Post,
     ) -> Option<Knot> {

@@ -168,6 +168,12 @@ impl Detector {
         self.clearances.get(txn)
     }
 
+    /// The hosts that owe it answers are silent, but perhaps only towards this one. So it asks them by
+    /// way of others. False if it has done so already.
+    pub fn detour_clearance(&mut self, txn: TxnId) -> bool {
+        self.clearances.take_detours(txn, &mut self.post)
+    }
+
     /// Forgets it, finished or not.
     pub fn end_clearance(&mut self, txn: TxnId) {
         self.clearances.end(txn);
@@ -233,7 +239,7 @@ impl Detector {
             }
             Kind::AskLeads(ask) => post.send(from, topic, searches.leads(ask.id)),
             Kind::Sighting(sighting) if clearances.has(topic) => {
-                if let Some(knot) = clearances.handle_sighting(topic, from.host, sighting, post) {
+                if let Some(knot) = clearances.handle_sighting(topic, from, sighting, post) {
                     searches.break_knot(now, knot, (&Default::default(), "accusations"), post, out);
                 }
             }

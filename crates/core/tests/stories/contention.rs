@@ -255,6 +255,34 @@ fn a_stuck_blocker_in_a_cycle_ends_as_a_deadlock_however_long_the_queue() {
 }
 
 #[test]
+fn a_blocker_whose_cycle_lies_beyond_a_cut_link_ends_as_a_deadlock() {
+    let mut stage = Stage::new(8);
+    let (blocker, other) = (begin(&mut stage, 0, true), begin(&mut stage, 1, true));
+    let mut first = Lock::held_by(&mut stage, 4, blocker);
+    let mut second = Lock::held_by(&mut stage, 5, other);
+    stage.lose(|from, to, _| from + to == 1);
+    second.block(&mut stage, other.1, blocker);
+    first.block(&mut stage, blocker.1, other);
+    // Nobody confirms the cycle for a while, so both have every chance to yield.
+    stage.pass_ms(500);
+    let heard = (0..250).find_map(|_| {
+        [&first, &second].into_iter().for_each(|lock| lock.confirm(&mut stage));
+        stage.pass_ms(10);
+        [blocker, other].into_iter().find_map(|(owner, _)| stage.next(owner))
+    });
+    assert!(format!("{heard:?}").contains("reason: Deadlock"), "{heard:?}");
+}
+
+#[test]
+fn a_blocker_whose_holder_has_lost_its_host_still_yields() {
+    let mut stage = Stage::new(8);
+    let (blocker, ..) = blocker(&mut stage, true, false);
+    join_convoy(&mut stage, blocker);
+    stage.lose(|from, to, _| from == 2 || to == 2);
+    assert_yields_between(&mut stage, blocker.0, 50, 250);
+}
+
+#[test]
 fn a_blocker_does_not_yield_while_a_host_that_is_up_owes_its_answer() {
     let mut stage = Stage::new(8);
     let (blocker, ..) = blocker(&mut stage, true, true);
