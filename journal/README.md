@@ -44,7 +44,8 @@ small, and wrote the transaction manager anew around it. Ten mechanisms against 
 | entry | question | answer |
 | --- | --- | --- |
 | [The shared log](shared-log.md) | How is a torn tail told from damage, in files that are reused? | Each frame says how much was durable before it |
-| [The pace](pace.md) | Do fewer fsyncs shorten the tail? | No. A pause of 750 µs between them only spares the disk |
+| [The pace](pace.md) | Do fewer fsyncs shorten the tail? | No. A pause between them only spares the disk, so it is short unless they queue, and no force is rushed |
+| [Earlier benchmarks](earlier-benchmarks.md) | What did we measure before the coordinator log? | All of it, with the baseline and the first runs on many machines |
 | [The force path](force-path.md) | Who waits for the disk? | io_uring, where it is allowed. On a slow disk, forces overlap |
 | [Quiet hosts](quiet-hosts.md) | Why did a quiet host pay three times the packets? | Its timers suited a busy one. Now they are counts, or far longer |
 | [The replicated log](replicated-log.md) | Whose Raft? | The `raft` crate's, without its timers, storage or snapshots |

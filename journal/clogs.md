@@ -102,6 +102,6 @@ collapsed, with a median of 7 s, and once had a p99 of 46 ms. The new had 2.6 s,
 ## On real machines: no gain
 We then ran 400 hosts on 80 and 100 VMs that lost much CPU to their hypervisor, in turn with the build from before this work (and before the new
 window and lanes). The hottest keys were past their limit in both. At 30,000 a second p99 was 6.7 and 7.1 s, against 5.3 and 8.3 before; at 40,000,
-97.0% committed, against 99.5%. [The benchmarks](../docs/benchmarks.md#many-machines) have the runs. The model had promised a third of the p99 at the edge,
+97.0% committed, against 99.5%. [The benchmarks](earlier-benchmarks.md#many-machines) have the runs. The model had promised a third of the p99 at the edge,
 and no gain past it, which is where these machines were. What it did not show is the cost: more packets, twice the detector's messages, and more false
 `failure`s. In the model a retry costs the network nothing, and on these machines it may be what tips the next key over. That is a guess.

@@ -1,6 +1,6 @@
 # The log's pace
 
-> **Partly superseded.** 750 µs is now the least pace. It grows when the disk has a queue: see
+> **Partly superseded.** The least pace is [now 250 µs](#with-one-force-for-a-commit). It grows when the disk has a queue: see
 > [the force path](force-path.md#a-pace-that-follows-the-disk).
 
 ## The problem
@@ -40,3 +40,26 @@ At 40 hosts only the first round was undisturbed. In the others the hypervisor w
 The pace has since been made to [follow the disk](force-path.md). Its default is **750 µs**, between those two. Without a pace, a disk took
 about 900 fsyncs a second at the target load on separate machines, and the limit is 800. With it, the 8 hosts above make 1,100 a second
 instead of 1,600. Their p50 was 3.6 to 4.2 ms, against 3.3 to 3.5 without, but on another, noisier machine.
+
+## With one force for a commit
+The pace, and the [rushed forces](awaited-locks.md) that skipped it for a wanted lock, were tuned for three and a half forces a transaction.
+[The coordinator log](coordinator-log.md) leaves one. So we tried each without the other, on idle machines, in builds without link-time optimisation.
+The first four columns have three rounds, and the last two have one run on another machine. A star marks 3 to 10% of the CPU withheld.
+
+| p99, ms | 8 hosts at 3,000 | their fsyncs a second | 40 hosts at 6,000 | one key, commits a second | 30,000 a second; fsyncs | 25,000, locks in order |
+| --- | --- | --- | --- | --- | --- | --- |
+| 750 µs and the rush | 5.5, 5.2, 5.6 | 820 | 35\*, 6.9, 17\* | 697, 800, 714 | 45; 965 | 84 |
+| a rush that lets the guardian rest | 5.6, 5.0, 5.2 | 810 | 7.5, 7.3, 7.3 | 745, 748, 783 | | |
+| no rush | 6.2, 5.1, 6.4 | 800 | 84\*, 8.1, 7.6 | 635, 818, 673 | 38; 648 | 75 |
+| no pace | 5.8, 5.2, 5.2 | 960 | 28\*, 7.5, 6.7 | 696, 835, 651 | | |
+| neither | 5.2, 4.9, 5.1 | 960 | 8.6, 9.1, 6.8 | 729, 653, 770 | 32; 1,094 | 107 |
+| a pace only while fsyncs queue (without the rush in the last two) | 5.0, 5.9, 5.1 | 890 | 9.3\*, 6.7, 7.0 | 788, 784, 789 | 34; 668 | 60 |
+
+With fsyncs of 5 ms all had 15 to 16.5 ms, and CPU did not differ anywhere.
+
+- **The rush is gone,** with its message. Its gain is within the noise, and at a high rate it makes half as many fsyncs again.
+- **The pace stays for a disk that queues,** where it spares two fsyncs in five. The least pace is now 250 µs, about what a force takes, and a queue
+  stretches it as far as before. It is not zero, since the setting also serves to slow commits on purpose.
+
+**We guessed wrong** that the pace held one key back. Stamps on every input showed a turn of its lock to take 1.1 ms: 0.2 from the reply to the
+owner's request to commit, 0.5 to 0.6 until the ward's own force ends, 0.2 to 0.3 more for the guardians' answers, and 0.2 until the next reply. That is eight hops and a force, and nobody waits for a pace.
