@@ -247,6 +247,13 @@ class Rules(unittest.TestCase):
             story.history.append(story.history[id] | {"try": 1, "reason": "failure", "ops": ops, **times})
             self.assertEqual("no_false_alarm" in judge(Record(None, story.history)), is_false)
 
+    def test_a_machine_that_is_replaced_in_its_sleep_leaves_the_answer_to_the_others(self):
+        for only_paused, decided_ms, is_late in ((True, 4000, False), (True, 8010, True), (False, 4000, True)):
+            story = Story()
+            story.history[10].update(end_us=11 * SECOND, decided_us=decided_ms * MS)
+            beside(story, "kill", [0], at_s=3.01, only_paused=only_paused)
+            self.assertEqual("decided_in_5_s" in story.broken_rules(), is_late)
+
     def test_a_decision_may_wait_for_a_majority(self):
         story = Story()
         story.history[10].update(end_us=12 * SECOND)

@@ -59,7 +59,7 @@ async def remove_dead(cluster, host):
 async def replace(cluster, host, only_paused, in_secret=False):
     """A machine that was only paused wakes up beside its successor, with owners and services of its own."""
     async with cluster.busy[host]:
-        old, death = cluster.machines[host], cluster.note("kill", host)
+        old, death = cluster.machines[host], cluster.note("kill", host, only_paused=only_paused)
         old.signal(signal.SIGSTOP) if only_paused else await old.kill()
         if in_secret:  # Its links end before any news can be left in them.
             await asyncio.gather(*(cluster.strike("kill_manager", each, 0.05) for each in cluster.machines if each != host))

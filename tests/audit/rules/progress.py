@@ -14,7 +14,7 @@ def longest_gap(start, end, excused):
 def daemon_stood_still(record, attempt):
     """Then it is enough that another host knew the outcome, which the audit's own driver notes as `decided_us`."""
     faults = record.faults_on({attempt["from"]}, attempt["commit_us"], attempt["end_us"])
-    return "on_old_copy" in attempt or any(fault["fault"] == "pause" for fault in faults)
+    return "on_old_copy" in attempt or any(fault["fault"] == "pause" or fault.get("only_paused") for fault in faults)
 
 
 def nobody_to_ask(record, attempt):
