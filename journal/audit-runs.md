@@ -197,7 +197,7 @@ That verdict has limits:
 
 ## With the coordinator log
 Somebody who had written none of the system listed the promises again from the documents, and added [seven scenarios and a rule](audit.md#seven-more-scenarios).
-These are optimised builds without LTO, three clusters at a time, on 32 cores that others used too. No limit, timing or seed was changed after a failure.
+These are optimised builds without LTO, three clusters at a time, on 32 cores that others used too. No limit, timing or seed was changed after a failure, and one rule was, as told below.
 
 | commit | seed | scenarios | load average | broken |
 | --- | --- | --- | --- | --- |
@@ -208,6 +208,8 @@ These are optimised builds without LTO, three clusters at a time, on 32 cores th
 | `6829fb3` | 2 | all: 579,142 attempts, 751 faults | 24 to 73 | nothing |
 | `6829fb3`, `bdf627f` | 1 | `cycles_across_a_partition`, twice on each | 18 to 20 | **59 rings of 60 stood for over 3 s** before 208fa44, and none after |
 | `afe1542` | 3 | all: 555,592 attempts, 731 faults | 8 to 16 | nothing |
+| `2249f4d` | 1 | all: 557,990 attempts, 743 faults | 9 to 16 | **one late decision** in `old_copies_wake`, by the recorder's mistake |
+| `fdae5dd` | 1 | all: 568,448 attempts, 738 faults | 9 to 34 | no promise, but **only 8 lost locks of 10** in `tower_hears_late` |
 
 No run had a wrong answer. They found three faults of the system, and all three are mended:
 
@@ -216,6 +218,14 @@ No run had a wrong answer. They found three faults of the system, and all three 
   What failed that run was the audit's one Python driver, which fell 10 s behind.
 - **A jam outlasted its cause.** After one slow second some banks of `healthy_contention` stayed jammed until their members' deadlines. With every fsync slowed by 15 ms for one second,
   6829fb3 did so in 4 runs of 6. Neither ad7c76d nor [the final rule for blockers](blockers.md) did in any of 6. The latter still refused up to 641 tries.
+  At fdae5dd, beside a whole run, three more such runs refused 1,440, 5,580 and no tries, and the second ended 3 s late. So a busy machine still sheds honest work.
+
+**The late decision was made in 1.8 s**, when another host told the outcome. Its owner heard after 7.8 s, because its daemon had been stopped 0.3 ms after the request, for a
+replacement that took two tries. The rule has always taken the other hosts' answer when a daemon is paused, but the recorder noted that stop as a kill. It now notes `only_paused`.
+With that note the same history passes. The last run is of a later commit, and with the mended recorder.
+
+**`tower_hears_late` now tries too little**, and that is open. Its lost locks fell from 67 to 37, 26, 11 and 8 over the five whole runs. Most likely a restarted host's stores stay closed
+until the paused host that it trusted answers, since that scenario's patience is 2.5 s, so few writers get at a lost lock in time. That is read from one history, and not shown.
 
 Before these, `birth_hosts_lost` and `one_client_floods` had failed on debug builds at a load average of 80. Those failures were never diagnosed. Both scenarios passed in every run above.
 

@@ -261,6 +261,7 @@ Somebody who had written none of it read every change to an existing test, judge
 | A recorder that can ask only its own machine's hosts is excused while a fault parts all those `informants` from the majority | looser than the row above, on several machines only, and never than ad7c76d for a cut of the birth host. Such a run says nothing about promise 2 for those commits | Yes: it timed the recorder's blindness |
 | A blocker may yield after 25 ms, not 50, in a story, `Reasons` and `only_blockers_yield`; one story no longer asks that a subordinate tried to yield | yes: they restate a constant, and only a root yields now | No, but the rule changed |
 | **Simulator.** A birth host is not lost to a branch that reaches it through its superiors | for a transaction that is still running, looser. Once its owner has asked to commit or is gone, the 5 s stand | Yes: it asked for the end of a transaction that nothing hindered |
+| A blocker that is not cleared marks new tries after 200 ms; the pace may stretch ninefold; Python's lock table is tried with ages and marks; `RARE_PATHS` loses the paths that are gone | yes: still exact, and the first has both sides | No, but the rules changed |
 | **Real processes.** `sdk/crashes.rs`, `costs.rs` and Python's recovery run on both protocols | stricter | No |
 | A link is given up at 192 MiB unread, not 64 | yes: its test sends twice the limit, whatever that is. A peer that stalls can now cost three times the memory | No: calls are pushed back at 48 MiB, and logs need room above that |
 

@@ -93,6 +93,8 @@
 | A detector's letter circled between two hosts that named each other as superior, up to its limit of hops. A network that repeats messages multiplied it without bound | two seeds of 19,000 that never ended | it climbs to no host a third time. It has no story yet |
 
 ## Open
+**The audit's `tower_hears_late` can have too few lost locks**, and then fails the run although no promise is broken ([audit-runs.md](audit-runs.md#with-the-coordinator-log)).
+
 **In a gridlock of tens of thousands of waits, a cycle stood for over 3 s** (promise 3), on 16 VMs at four times the standard load, and with parts of the rule
 for contention switched off. Blockers that cannot be cleared now shorten new queues, but no checked run at that load shows that this is enough, and the detector is no faster ([blockers.md](blockers.md#what-is-left)).
 
