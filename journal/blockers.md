@@ -51,11 +51,31 @@ moves p99 more than small changes do. So only collapses count. *Jams* means that
 | a subordinate does not give up on a silent superior | | | 420, 445 | |
 
 The last was dropped: only a root makes its blocker yield. With the pauses and three retries 99.995% committed, those that needed the paused machine included.
-With no retries and one pause 98.9% did, and without the mark for thrashing 66%. The rushed fsync stays on thin evidence.
+With no retries and one pause 98.9% did, and without the mark for thrashing 66%. The rushed fsync [went later](pace.md).
 
 In the last five minutes the hypervisor withheld 11 to 18% on average, and the keys were past their limit. We tried a harsher answer to a blocker that is not
 cleared: new tries wait for no lock at all (`fd772ab`). At 38,400 a second all committed with it, where the milder one had a little left at 20 s.
 At 19,200 it was the other way round. With it, hot keys had a p99 of 16 s, and the pauses lost 0.8%. We kept the milder one, and the question is open.
+
+### On machines that are past the keys' limit
+A later draw of 16 VMs lost 10 to 16% of its time on average, and 25 to 45% on the worst machine. The bare pattern had a p50 of 9 to 12 ms there, so the hottest
+keys were held for longer than the gap between their callers. All of the load still ended, but a fifth of the tries were refused, and p99 was seconds. Runs of 9 s at 9,600 a second;
+p99 in ms (thousands of tries refused, for 115,000 transactions). The second round was calmer.
+
+| | first round | second |
+| --- | --- | --- |
+| the rule, as it then was | 4,725 (29) | 223 (7) |
+| a blocker that is not cleared marks nobody | 931 (18) | 93 (3) |
+| that, and queues of two turns | 696 (20) | 199 (11) |
+| that, and queues of six | 1,945 (23) | **gridlock**, with cycles that stood for over 3 s |
+| that, and a commit earns 0.08 of a retry, not 0.25 | 232 (8) | 131 (5) |
+
+In single runs before those, it was worse to let more retries through, to yield after 75 ms, to send every force to all guardians, to let the daemon spin, and to raise its
+priority. **Whatever added work made it worse**, since the slowest machines were short of CPU. Giving each host two cores of its own (`bench --pin`) gave the best run of both series
+that had it, 217 and 66 ms, and saved a tenth of the CPU. That is how the lab shares a machine, and no change to the system.
+
+The mark guards against gridlock, so we kept it, but it now comes only after a blocker has stood for 200 ms. And a commit earns a tenth of a retry. In turn with the rule before, on calmer
+machines, p99 was 80 against 77 ms, and 53 against 66, with a quarter and three quarters fewer refusals. At twice and four times the load everything committed, and the checker passed.
 
 ## Owners without tries to spare
 We first let their blockers yield after 100 ms if they blocked a busy lock. The audit's `buried_cycles` and a test of PostgreSQL's knots both lost transactions
@@ -84,11 +104,11 @@ which a retry can wait, but only while the first is full. Without it refusals us
 ## What is left
 - There are about 30 constants, not 25, and the lock table still has three grounds for a refusal.
 - At 38,400 a second, before uncleared blockers shortened new queues, the fleet went into gridlock, and **a cycle stood for over 3 s**. So did one in two runs
-  with a part switched off. The detector is too slow for knots of tens of thousands.
+  with a part switched off. The detector is too slow for knots of tens of thousands. The present rule kept clear of that in one run at 38,400.
 - `healthy_contention` had 307 false `overload`s in one of four runs on VMs, and the older code none in four. The sign of thrashing then came after 50 ms, and now
   comes after 100; that has not been run. On a crowded machine both fail.
 - PostgreSQL's queues are neither short nor in our order, and those who wait ahead for a row count as blockers. Python's table knows only the first two rules.
-- A clearance takes no detour round a cut link, so a cycle beyond one can end as `conflict`.
+- A clearance gives a detour round a cut link 25 ms. If that is too short, a cycle beyond the cut can still end as `conflict`.
 
 ## Wrong guesses
 - That the daemon could tell a busy lock from reports alone. It can, but the table needs to know as well.
