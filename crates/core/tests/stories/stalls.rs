@@ -5,6 +5,7 @@ use amalgam_wire::{
     Outcome, TxnId, Vote,
     deadlock::{Change, Claim, Open, Report, Standing, ToDetector},
     local,
+    peer::Message,
 };
 
 use crate::stage::{Process, Stage, hears};
@@ -102,5 +103,16 @@ fn a_host_that_stays_silent_is_given_up_even_if_nobody_waits() {
     stage.send_call(other, None, txn, local_store);
     stage.pass_ms(1300);
     assert_eq!(stage.returned(other), Err(amalgam_wire::Reason::Failure));
+    assert!(!stage.ended(store));
+}
+
+#[test]
+fn a_blocker_does_not_wait_long_for_a_birth_host_that_answers_only_pings() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    report_wait(&mut stage, store, txn);
+    stage.lose(|_, _, message| matches!(message, Message::Inquire(_)));
+    stage.pass_ms(1500);
     assert!(!stage.ended(store));
 }

@@ -29,6 +29,8 @@ const ASK_WHEN_DUE: Duration = Duration::from_millis(250);
 const ASK_WHILE_WORKING: Duration = Duration::from_secs(1);
 /// A birth host that answers pings but not these has lost its majority, or has restarted.
 const UNANSWERED_MAX: u32 = 12;
+/// A blocker may be in a cycle that no root is left to break, so it asks sooner and gives up sooner.
+const BLOCKER_UNANSWERED_MAX: u32 = 6;
 /// How long an owner waits for a decision before it hears that there is none yet: when the host
 /// knows that it has no majority, and at most.
 const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
@@ -286,11 +288,13 @@ impl Branch {
 
     fn find_fault(&self, cx: &mut Context, is_overdue: bool) -> Option<Abort> {
         let failure = |detail: String| Some(Abort::new(Reason::Failure, detail));
+        let unanswered_max =
+            if cx.marks.is_blocker(self.txn) { BLOCKER_UNANSWERED_MAX } else { UNANSWERED_MAX };
         if self.failure().is_some() {
             None
         } else if self.is_proving() && cx.replicas.standing() == Standing::NoMajority {
             failure(format!("host {} cannot reach a majority of its replicas", cx.config.host))
-        } else if self.inquiry.unanswered >= UNANSWERED_MAX {
+        } else if self.inquiry.unanswered >= unanswered_max {
             failure(format!("host {} no longer answers for it", self.txn.birth))
         } else if is_overdue {
             let what =
@@ -337,7 +341,7 @@ impl Branch {
         } else if is_silent || is_objecting {
             self.inquire(cx, shared, ASK_WHEN_DUE, false);
         } else {
-            let interval = if self.is_late { ASK_WHEN_DUE } else { ASK_WHILE_WORKING };
+            let interval = if self.is_late || is_urgent { ASK_WHEN_DUE } else { ASK_WHILE_WORKING };
             if cx.now.since(self.moved_at) >= interval {
                 self.inquire(cx, shared, interval, false);
             }
