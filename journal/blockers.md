@@ -75,7 +75,7 @@ priority. **Whatever added work made it worse**, since the slowest machines were
 that had it, 217 and 66 ms, and saved a tenth of the CPU. That is how the lab shares a machine, and no change to the system.
 
 The mark guards against gridlock, so we kept it, but it now comes only after a blocker has stood for 200 ms. And a commit earns a tenth of a retry. In turn with the rule before, on calmer
-machines, p99 was 80 against 77 ms, and 53 against 66, with a quarter and three quarters fewer refusals. At twice and four times the load everything committed, and the checker passed.
+machines, p99 was 80 against 77 ms, 53 against 66, and 74 against 71, so it showed no clear gain there. At twice and four times the load everything committed, and the checker passed.
 
 ## Owners without tries to spare
 We first let their blockers yield after 100 ms if they blocked a busy lock. The audit's `buried_cycles` and a test of PostgreSQL's knots both lost transactions
@@ -106,7 +106,7 @@ which a retry can wait, but only while the first is full. Without it refusals us
 - At 38,400 a second, before uncleared blockers shortened new queues, the fleet went into gridlock, and **a cycle stood for over 3 s**. So did one in two runs
   with a part switched off. The detector is too slow for knots of tens of thousands. The present rule kept clear of that in one run at 38,400.
 - `healthy_contention` had 307 false `overload`s in one of four runs on VMs, and the older code none in four. The sign of thrashing then came after 50 ms, and now
-  comes after 100; that has not been run. On a crowded machine both fail.
+  comes after 100; that has passed the audit on one machine, and has not been run on VMs. On a crowded machine both fail.
 - PostgreSQL's queues are neither short nor in our order, and those who wait ahead for a row count as blockers. Python's table knows only the first two rules.
 - A clearance gives a detour round a cut link 25 ms. If that is too short, a cycle beyond the cut can still end as `conflict`.
 

@@ -91,12 +91,21 @@
 | A convoy that drained a little too slowly was taken for an overloaded key | the audit's `convoys_with_quitters` | the excess must be 1.5 s of work |
 | A detector's question climbed for long between two hosts that were each other's superior, and copies of it multiplied on the way | the simulator, whose seed 1530 ran out of memory on a draft of [blockers](blockers.md) | it stops climbing at a host that it has passed twice |
 | A detector's letter circled between two hosts that named each other as superior, up to its limit of hops. A network that repeats messages multiplied it without bound | two seeds of 19,000 that never ended | it climbs to no host a third time. It has no story yet |
+| With one link cut, a cycle among owners that can yield ended as `conflict`, since the host beyond the cut looked silent | reading; then `a_blocker_whose_cycle_lies_beyond_…` | a clearance asks by a detour before it gives up on a host |
+| A cycle among the orphans of a host that was stuck at its gate stood for over 3 s, once patience was a second | the simulator, seed 70242796 | [a blocker gives up sooner](slow-is-not-dead.md#what-we-guessed-wrong) |
 
 ## Open
 **The audit's `tower_hears_late` can have too few lost locks**, and then fails the run although no promise is broken ([audit-runs.md](audit-runs.md#with-the-coordinator-log)).
+**Three seeds of a million still fail** at `dd37584` (70,000,000 to 70,999,999; a fourth is mended above). None shows a wrong answer. Each is a stall, and we have read only part of its trace.
+
+| seed | what happens | a first look |
+| --- | --- | --- |
+| 70137922 | `DecidedInTime` (promise 2): an abort is not learnt within 5 s | The ward is cut off just as it commits the handover that drops a removed guardian. Its two other old guardians do not know that, and are no majority of the old roster, while the judge counts by the new one |
+| 70327647 | `Rest`: a replaced host has not opened after 14 s | It leads with one follower. Another answers `Outdated`, for an old copy's knock, and the third does not answer. It may outbid a rival only once a majority follows it |
+| 70295185 | the run had not ended after minutes | A host and its old copy keep stopping each other as "replaced", and are started again. The simulator has no limit on a seed's real time, so the report on the 15,624 seeds beside it was lost; they were run again, and only ended in time |
 
 **In a gridlock of tens of thousands of waits, a cycle stood for over 3 s** (promise 3), on 16 VMs at four times the standard load, and with parts of the rule
-for contention switched off. Blockers that cannot be cleared now shorten new queues, but no checked run at that load shows that this is enough, and the detector is no faster ([blockers.md](blockers.md#what-is-left)).
+for contention switched off. Blockers that stay uncleared now shorten new queues, and one checked run at that load was clean. But the detector is no faster, and such a gridlock also ended 100,000 tries as `failure` ([blockers.md](blockers.md#what-is-left)).
 
 **The audit's `healthy_contention` can still end in `overload`** on a machine that loses much of its CPU ([blockers.md](blockers.md#what-is-left)).
 

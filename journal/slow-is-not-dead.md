@@ -29,6 +29,9 @@ somebody wants them: then [it yields](blockers.md).
 A restarting host at first sent its fence to every replica of each trusted group. But a guardian that is asked doubts its ward, so a restart
 could depose the healthy hosts that it had trusted. It now asks the guardians only once that host is down, or its answer overdue.
 
+And a second's patience stretched another wait that we had not thought of. An orphan whose birth host answers pings but no inquiries gave up after twelve of those, which now took
+over 3 s, so a cycle among such orphans broke promise 3. One seed in a million showed it. A blocker now asks sooner, and gives up after six.
+
 ## Not done
 Round trips are still estimated in two places: for peers, and for [resting guardians](thrift.md). They share the estimator
 (`hedge.rs`), but time different things. A guardian's answer includes an fsync, and a ping does not.
