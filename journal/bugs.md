@@ -96,13 +96,16 @@
 
 ## Open
 **The audit's `tower_hears_late` can have too few lost locks**, and then fails the run although no promise is broken ([audit-runs.md](audit-runs.md#with-the-coordinator-log)).
+
 **Three seeds of a million still fail** at `dd37584` (70,000,000 to 70,999,999; a fourth is mended above). None shows a wrong answer. Each is a stall, and we have read only part of its trace.
 
 | seed | what happens | a first look |
 | --- | --- | --- |
 | 70137922 | `DecidedInTime` (promise 2): an abort is not learnt within 5 s | The ward is cut off just as it commits the handover that drops a removed guardian. Its two other old guardians do not know that, and are no majority of the old roster, while the judge counts by the new one |
 | 70327647 | `Rest`: a replaced host has not opened after 14 s | It leads with one follower. Another answers `Outdated`, for an old copy's knock, and the third does not answer. It may outbid a rival only once a majority follows it |
-| 70295185 | the run had not ended after minutes | A host and its old copy keep stopping each other as "replaced", and are started again. The simulator has no limit on a seed's real time, so the report on the 15,624 seeds beside it was lost; they were run again, and only ended in time |
+| 70295185 | the run had not ended after minutes | A host and its old copy keep stopping each other as "replaced", and are started again. The simulator has no limit on a seed's real time |
+
+Another 200,000, from 80,000,000, passed after the last fix. That fix may have changed the course of these three.
 
 **In a gridlock of tens of thousands of waits, a cycle stood for over 3 s** (promise 3), on 16 VMs at four times the standard load, and with parts of the rule
 for contention switched off. Blockers that stay uncleared now shorten new queues, and one checked run at that load was clean. But the detector is no faster, and such a gridlock also ended 100,000 tries as `failure` ([blockers.md](blockers.md#what-is-left)).
