@@ -210,6 +210,7 @@ These are optimised builds without LTO, three clusters at a time, on 32 cores th
 | `afe1542` | 3 | all: 555,592 attempts, 731 faults | 8 to 16 | nothing |
 | `2249f4d` | 1 | all: 557,990 attempts, 743 faults | 9 to 16 | **one late decision** in `old_copies_wake`, by the recorder's mistake |
 | `fdae5dd` | 1 | all: 568,448 attempts, 738 faults | 9 to 34 | no promise, but **only 8 lost locks of 10** in `tower_hears_late` |
+| `2988632`, after the last fix, without link-time optimisation | 1 | all: 558,171 attempts, 744 faults | 2 to 6 | nothing; `tower_hears_late` had 13 lost locks |
 
 No run had a wrong answer. They found three faults of the system, and all three are mended:
 

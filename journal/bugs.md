@@ -112,6 +112,9 @@ for contention switched off. Blockers that stay uncleared now shorten new queues
 
 **The audit's `healthy_contention` can still end in `overload`** on a machine that loses much of its CPU ([blockers.md](blockers.md#what-is-left)).
 
+**Two of the audit's goals are missed,** though no promise. The callers of a silent host hear after 1.1 s, not within one. And when a birth host and a participant are lost
+together, locks elsewhere are free after 1 to 2 s, not within half a second.
+
 **Callers can still get a server closed for its reported waits** (by reading). Its unanswered calls are bounded so that their waits fit, but tens of
 thousands of readers that hold awaited locks, or several flooded servers of one user, can pass the limit. The loss is then reported. See [push-back.md](push-back.md#every-limit).
 
