@@ -203,7 +203,12 @@ impl Daemon {
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         // A write that failed has left news for the core.
         let mut hurry = !self.turn.inputs.is_empty() || self.sessions.has_work(&self.host);
-        let times = [self.host.wake_at(), self.links.wake_at(), self.stop.deadline];
+        let times = [
+            self.host.wake_at(),
+            self.links.wake_at(),
+            self.sessions.wake_at(),
+            self.stop.deadline,
+        ];
         let due = times.into_iter().flatten().fold(self.steward.wake_at, Ord::min);
         hurry |= self.clock.wake_by(due)? == Wait::Over;
         self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))

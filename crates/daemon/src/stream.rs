@@ -16,13 +16,26 @@ use crate::poller::{Poller, Source};
 const ACCEPTS_PER_TURN: usize = 16;
 
 pub struct Listener {
-    socket: Socket,
+    pub socket: Socket,
     source: Source,
 }
 
 impl Listener {
     pub fn bind(address: &SockAddr, source: Source, poller: &Poller) -> io::Result<Self> {
-        let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
+        Self::on(Self::socket_for(address)?, address, source, poller)
+    }
+
+    pub fn socket_for(address: &SockAddr) -> io::Result<Socket> {
+        Socket::new(address.domain(), Type::STREAM.nonblocking(), None)
+    }
+
+    /// With a socket whose options have been set.
+    pub fn on(
+        socket: Socket,
+        address: &SockAddr,
+        source: Source,
+        poller: &Poller,
+    ) -> io::Result<Self> {
         socket.set_reuse_address(true)?;
         socket.bind(address)?;
         socket.listen(4096)?;
@@ -43,8 +56,13 @@ impl Listener {
                 }
             }
         }
-        poller.rewatch(self.socket.as_fd(), self.source, Interest::READABLE)?;
+        self.watch_again(poller)?;
         Ok(accepted)
+    }
+
+    /// Has it reported once more, if somebody waits to be accepted.
+    pub fn watch_again(&self, poller: &Poller) -> io::Result<()> {
+        poller.rewatch(self.socket.as_fd(), self.source, Interest::READABLE)
     }
 }
 
@@ -72,7 +90,18 @@ impl Stream {
         scratch: &'a mut [u8],
         poller: &Poller,
     ) -> io::Result<&'a [u8]> {
-        let len = match (&*self.socket).read(scratch) {
+        self.read_up_to(scratch.len(), event, scratch, poller)
+    }
+
+    /// The same, but no more than the `len` bytes that were seen to have arrived. Any later ones are reported anew.
+    pub fn read_up_to<'a>(
+        &self,
+        len: usize,
+        event: &Event,
+        scratch: &'a mut [u8],
+        poller: &Poller,
+    ) -> io::Result<&'a [u8]> {
+        let len = match (&*self.socket).read(&mut scratch[..len]) {
             Ok(0) => {
                 return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end"));
             }

@@ -5,6 +5,7 @@ mod bad_disks;
 mod bad_input;
 mod catching_up;
 mod commands;
+mod descriptors;
 mod faults;
 mod fixture;
 mod fleet;

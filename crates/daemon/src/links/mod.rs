@@ -11,6 +11,7 @@
 mod acks;
 mod admission;
 mod ahead;
+mod chains;
 mod choice;
 mod connection;
 mod dials;

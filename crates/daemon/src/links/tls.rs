@@ -9,7 +9,7 @@ use rcgen::{KeyPair, SigningKey};
 use rustls::{
     AlertDescription, ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig,
     ServerConnection,
-    client::Resumption,
+    client::{Resumption, WebPkiServerVerifier},
     crypto::{CryptoProvider, ring},
     pki_types::{PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
@@ -17,7 +17,7 @@ use rustls::{
     version::TLS13,
 };
 
-use super::connection::invalid;
+use super::{chains::Bounded, connection::invalid};
 use crate::{
     HostConfig,
     certificate::{self, Der, Facts, Holder},
@@ -89,12 +89,17 @@ impl Credentials {
             ..ring::default_provider()
         });
         let verifier = |trusted: &[(u32, Der)]| {
-            WebPkiClientVerifier::builder_with_provider(roots(trusted), provider.clone()).build()
+            let builder =
+                WebPkiClientVerifier::builder_with_provider(roots(trusted), provider.clone());
+            builder.build().map(|it| Arc::new(Bounded(it)) as Arc<dyn ClientCertVerifier>)
         };
+        let of_servers =
+            WebPkiServerVerifier::builder_with_provider(roots(&authorities), provider.clone());
 
         let mut client = ClientConfig::builder_with_details(provider.clone(), clock)
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots(&authorities))
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Bounded(of_servers.build()?)))
             .with_client_auth_cert(chain.clone(), secret())?;
         client.alpn_protocols = vec![protocol()];
         client.resumption = Resumption::disabled();

@@ -1,6 +1,7 @@
 //! Connections from the processes of this host, over a Unix socket. Here are their bytes, and in
 //! [`serve`] their requests.
 
+mod descriptors;
 mod identity;
 mod serve;
 
@@ -24,6 +25,7 @@ use mio::event::Event;
 use rustc_hash::{FxHashMap, FxHashSet};
 use socket2::{SockAddr, Socket};
 
+use self::descriptors::Descriptors;
 use crate::{
     HostConfig, SocketPath,
     config::Identity,
@@ -38,9 +40,14 @@ const RESERVE_FRACTION: usize = 16;
 const TURNED_AWAY_MAX: usize = 16;
 /// A flood of refusals must not flood the operator's log too.
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(100);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Sessions {
     listener: Listener,
+    /// Every connection is closed through this, and never just dropped.
+    descriptors: Descriptors,
+    /// When it tries to accept again, after it had to stop.
+    accept_at: Option<Time>,
     open: FxHashMap<SessionId, Session>,
     /// Leaves half of the open files, at least, to links and the log.
     open_max: usize,
@@ -98,11 +105,15 @@ impl Sessions {
         }
         let short = SocketPath::new(path)?;
         let address = SockAddr::unix(short.as_path())?;
-        let listener = Listener::bind(&address, Source::SessionListener, poller)?;
+        let socket = Listener::socket_for(&address)?;
+        let descriptors = Descriptors::keep_off(&socket)?;
+        let listener = Listener::on(socket, &address, Source::SessionListener, poller)?;
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
         serve::warn_of_unknown(&config.access);
         Ok(Self {
             listener,
+            descriptors,
+            accept_at: None,
             open: FxHashMap::default(),
             open_max: SESSIONS_MAX.min(files_max / 2) as usize,
             accepted: 0,
@@ -117,8 +128,16 @@ impl Sessions {
     }
 
     pub fn accept(&mut self, turn: &Turn) -> io::Result<()> {
+        if self.descriptors.are_closers_behind() {
+            self.accept_at.get_or_insert(turn.now + ACCEPT_PAUSE);
+            return Ok(());
+        }
         for socket in self.listener.accept(&turn.poller)? {
-            let Ok(identity) = identity::of(&socket) else { continue };
+            let identity = self.descriptors.adopt(&socket).and_then(|()| identity::of(&socket));
+            let Ok(identity) = identity else {
+                self.descriptors.close(socket.into());
+                continue;
+            };
             let client = match self.admit(identity.clone()) {
                 Ok(client) => client,
                 Err(why) => {
@@ -136,6 +155,10 @@ impl Sessions {
         Ok(())
     }
 
+    pub fn wake_at(&self) -> Option<Time> {
+        self.accept_at
+    }
+
     fn admit(&mut self, identity: Identity) -> Result<Client, String> {
         let reserve = if identity.is_trusted { 0 } else { self.open_max / RESERVE_FRACTION };
         if self.open.len() + reserve >= self.open_max {
@@ -150,11 +173,15 @@ impl Sessions {
         let _ = Notice::from(Refused { tag: 0, why }).write(&mut frame);
         let _ = socket.send(&frame).and_then(|_| socket.shutdown(Shutdown::Write));
         self.turned_away.push_front(socket);
-        self.turned_away.truncate(TURNED_AWAY_MAX);
+        if self.turned_away.len() > TURNED_AWAY_MAX
+            && let Some(oldest) = self.turned_away.pop_back()
+        {
+            self.descriptors.close(oldest.into());
+        }
     }
 
     pub fn on_ready(&mut self, id: SessionId, event: &Event, turn: &mut Turn) {
-        let Turn { poller, scratch, inputs, .. } = turn;
+        let Turn { poller, scratch, inputs, now } = turn;
         let Some(session) = self.open.get_mut(&id) else { return };
         if event.is_writable() {
             self.due.push(id);
@@ -163,14 +190,24 @@ impl Sessions {
             *has_more = true;
             return;
         }
-        match session.stream.read(event, scratch, poller) {
+        let read = match self.descriptors.safe_to_read(&session.stream.socket, scratch) {
+            Ok(0) => return,
+            Ok(len) => session.stream.read_up_to(len, event, scratch, poller),
+            Err(error) => Err(error),
+        };
+        match read {
             Ok(bytes) if bytes.is_empty() || session.hearing == Hearing::Never => {}
             Ok(bytes) => {
                 session.received.extend_from_slice(bytes);
                 session.hearing = Hearing::Waiting { has_more: false };
                 self.waiting.push(id);
             }
-            Err(_) => self.remove(id, inputs),
+            Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    self.complaints.make(*now, &session.client.identity, &error.to_string());
+                }
+                self.remove(id, inputs);
+            }
         }
     }
 
@@ -199,6 +236,9 @@ impl Sessions {
     /// Writes what this turn has gathered, and drops a client that makes the daemon keep too much.
     pub fn flush(&mut self, turn: &mut Turn) {
         let Turn { poller, inputs, now, .. } = turn;
+        if self.accept_at.is_some_and(|at| at <= *now) {
+            self.accept_at = self.listener.watch_again(poller).err().map(|_| *now + ACCEPT_PAUSE);
+        }
         self.due.sort_unstable();
         self.due.dedup();
         while let Some(id) = self.due.pop() {
@@ -227,9 +267,19 @@ impl Sessions {
 
     fn remove(&mut self, id: SessionId, inputs: &mut Vec<Input>) {
         if let Some(session) = self.open.remove(&id) {
+            self.descriptors.close(session.stream.socket);
             self.guard.forget(session.client);
             inputs.push(Input::Disconnected(id));
         }
+    }
+}
+
+impl Drop for Sessions {
+    fn drop(&mut self) {
+        self.descriptors.leave_to_exit(&self.listener.socket);
+        let open = self.open.drain().map(|(_, session)| session.stream.socket);
+        let all = open.chain(self.turned_away.drain(..).map(Into::into));
+        all.for_each(|socket| self.descriptors.close(socket));
     }
 }
 

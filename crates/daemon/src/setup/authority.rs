@@ -23,7 +23,7 @@ use crate::{
 pub const VALID_DAYS_DEFAULT: u32 = 3 * 365;
 
 /// How many changes of the authority a host can miss. TLS libraries follow no longer a chain.
-const LINEAGE_MAX: usize = 5;
+pub(crate) const LINEAGE_MAX: usize = 5;
 
 pub(crate) struct Authority {
     pub generation: u32,

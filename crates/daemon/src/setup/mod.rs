@@ -14,6 +14,7 @@ use amalgam_core::{Host, Placement, copysets};
 use amalgam_wire::{HostId, fleet::Renew};
 use anyhow::{Context, Result, ensure};
 pub(crate) use authority::Authority;
+pub(crate) use authority::LINEAGE_MAX;
 pub use authority::VALID_DAYS_DEFAULT;
 pub use layout::Layout;
 pub(crate) use layout::host_name;

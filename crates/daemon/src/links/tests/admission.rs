@@ -151,3 +151,34 @@ fn an_expired_certificate_keeps_peers_away_but_not_the_operator_who_could_renew_
     drop(ends);
     assert!(operator.join().unwrap());
 }
+
+/// The library would search these for a path, for seconds, before it found that no signature is good.
+#[test]
+fn a_strangers_long_chain_is_refused_unread_whoever_dials() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let host = Credentials::load(&cluster(ours.path(), 1)[0]).unwrap();
+    let files = cluster(theirs.path(), 1).remove(0).tls;
+    let [leaf, key, authority] =
+        [files.certificate, files.key, files.authority].map(|it| fs::read_to_string(it).unwrap());
+    let clock = std::sync::Arc::new(rustls::time_provider::DefaultTimeProvider);
+    let chain = leaf + &authority.repeat(100);
+    let stranger = Credentials::parse(&chain, &key, host.authorities.clone(), clock).unwrap();
+    for (client, server) in [(&stranger, &host), (&host, &stranger)] {
+        let mut ends: [rustls::Connection; 2] =
+            [client.dial(0).unwrap().into(), server.accept().unwrap().into()];
+        let refusal = (0..4).find_map(|_| {
+            let mut sealed = Vec::new();
+            while ends[0].write_tls(&mut sealed).unwrap() > 0 {}
+            ends.swap(0, 1);
+            let mut unread = &sealed[..];
+            while !unread.is_empty() {
+                ends[0].read_tls(&mut unread).unwrap();
+                if let Err(refusal) = ends[0].process_new_packets() {
+                    return Some(refusal.to_string());
+                }
+            }
+            None
+        });
+        assert!(refusal.as_ref().unwrap().contains("longer than any of ours"), "{refusal:?}");
+    }
+}
