@@ -12,6 +12,7 @@ mod fleet;
 mod floods;
 mod greed;
 mod oversize;
+mod package;
 mod reopen;
 mod seeing;
 mod telemetry;
