@@ -153,6 +153,28 @@ fn files_that_others_could_use_are_closed_to_them_with_a_complaint() {
 }
 
 #[test]
+fn the_map_and_its_directory_are_closed_to_other_writers() {
+    let cluster = Fixture::plain(1);
+    crate::fleet::fleet(cluster.directory(), "rotate");
+    let path = |name: &str| cluster.layout().host(0).join(name);
+    let names = ["cluster.toml", "cluster.changes", "host.pem", "."];
+    cluster.during(Fault::Kill, &[0], || names.iter().for_each(|name| chmod(&path(name), 0o777)));
+    assert_eq!(names.map(|name| mode(&path(name))), [0o755; 4]);
+}
+
+#[test]
+fn not_even_root_starts_from_the_files_of_a_third_user() {
+    if !geteuid().is_root() {
+        return eprintln!("skipped: only root can give files away");
+    }
+    let cluster = Fixture::plain(1);
+    let dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    std::os::unix::fs::chown(cluster.layout().config(0), Some(61_000), None).unwrap();
+    cluster.heal(dead).unwrap();
+    assert_says(cluster.wait_for_exit(), "amalgam.toml belongs to user 61000");
+}
+
+#[test]
 fn the_service_manager_hears_of_readiness_once_the_socket_answers_and_then_of_opening() {
     let directory = tempfile::tempdir().unwrap();
     assert!(amalgam(directory.path(), &["init", "--hosts", "2", "--dir", "."]).0);

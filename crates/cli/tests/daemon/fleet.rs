@@ -311,3 +311,17 @@ fn files_of_another_cluster_or_a_later_build_are_refused() {
     fs::write(path("a/host-0/cluster.changes"), "amalgam changes 1\nnonsense").unwrap();
     assert_says(run("daemon a/host-0/amalgam.toml"), "it is damaged");
 }
+
+#[test]
+fn the_changes_of_another_cluster_are_refused_by_a_host_and_by_an_operator() {
+    let (ours, theirs) = (Fixture::plain(1), Fixture::plain(1));
+    fleet(theirs.directory(), "resume 0");
+    let dead = ours.apply(Fault::Kill, &[0]).unwrap();
+    for directory in [ours.directory(), &ours.layout().host(0)] {
+        let name = "cluster.changes";
+        fs::copy(theirs.directory().join(name), directory.join(name)).unwrap();
+    }
+    refused(ours.directory(), "show", "it is not this cluster's");
+    ours.heal(dead).unwrap();
+    assert_says(ours.wait_for_exit(), "it is not this cluster's");
+}

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use super::{Document, decrees::Entry};
+use crate::certificate;
 
 /// The hosts of a cluster. A host's id is its place in the list.
 #[derive(Clone, Debug)]
@@ -55,8 +56,13 @@ impl Cluster {
         Self { founders: hosts.clone(), hosts, decrees: Vec::new() }
     }
 
-    /// Reads and checks a cluster file, and the changes that are kept beside it.
+    /// Reads and checks a cluster file, and the changes and the authority that are kept beside it.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::load_under(path, &path.with_file_name("authority.pem"))
+    }
+
+    /// The same, with the first authority's certificate in this file.
+    pub(super) fn load_under(path: &Path, authority: &Path) -> Result<Self> {
         let document = Document::read(path)?;
         let file: ClusterFile<Spanned<Member>> = document.parse()?;
         let offsets: Vec<usize> = file.host.iter().map(|member| member.span().start).collect();
@@ -65,7 +71,7 @@ impl Cluster {
         for (host, offset) in (0..).zip(offsets) {
             cluster.check(host, &ids).map_err(|why| document.error(offset, why))?;
         }
-        cluster.load_changes(path)?;
+        cluster.load_changes(path, || certificate::read(authority))?;
         Ok(cluster)
     }
 

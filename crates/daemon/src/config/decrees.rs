@@ -44,7 +44,7 @@ impl Entry {
 /// Those that are trusted, with their generations, the oldest first.
 pub(crate) type Authorities = Vec<(u32, Der)>;
 
-fn changes_file(cluster_file: &Path) -> PathBuf {
+pub(crate) fn changes_file(cluster_file: &Path) -> PathBuf {
     cluster_file.with_extension("changes")
 }
 
@@ -142,7 +142,12 @@ impl Cluster {
         durably::write(&changes_file(cluster_file), &seal(&body), durably::PUBLIC)
     }
 
-    pub(super) fn load_changes(&mut self, cluster_file: &Path) -> Result<()> {
+    /// The file may be another cluster's, or a forger's, so its decrees are checked like a peer's.
+    pub(super) fn load_changes(
+        &mut self,
+        cluster_file: &Path,
+        first_authority: impl FnOnce() -> Result<Der>,
+    ) -> Result<()> {
         let path = changes_file(cluster_file);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
@@ -155,11 +160,13 @@ impl Cluster {
                 |(sum, body): &(&[u8; 4], &[u8])| **sum == crc32c::crc32c(body).to_le_bytes();
             let (_, body) = (rest.split_first_chunk().filter(is_intact))
                 .context("it is damaged; copy it from any other host")?;
-            let signed = Decrees::decode(body)?.signed;
-            self.decrees = signed.into_iter().map(Entry::open).collect::<Result<_>>()?;
-            self.fold()
+            let later = self.with(Decrees::decode(body)?, &first_authority()?);
+            later.context("it is not this cluster's; copy it from any other host")
         };
-        load().with_context(|| format!("cannot read {}", path.display()))
+        if let Some(later) = load().with_context(|| format!("cannot read {}", path.display()))? {
+            *self = later;
+        }
+        Ok(())
     }
 
     fn fold(&mut self) -> Result<()> {

@@ -75,23 +75,27 @@ fn forged_decrees() {
     });
 }
 
-/// The file's decrees are believed unchecked, so this also tries what an authority might sign.
+/// The spoiled decree is signed again, so this also tries what an authority might sign.
 #[test]
 fn the_file_of_changes() {
     fuzz(|rng| {
         let directory = tempfile::tempdir().unwrap();
         let [cluster_file, path] = ["a.toml", "a.changes"].map(|it| directory.path().join(it));
-        let samples = samples(&Authority::found().unwrap().0);
+        let (authority, certificate) = Authority::found().unwrap();
+        let first = Der::from_pem_slice(certificate.as_bytes()).unwrap();
+        let samples = samples(&authority);
         let mut accepted = 0;
         for _ in 0..INPUTS {
-            let body = Decrees { signed: spoil_one(rng, &samples).0 }.encode_to_vec();
+            let (mut signed, at) = spoil_one(rng, &samples);
+            signed[at] = authority.sign_encoded(signed[at].decree.to_vec()).unwrap();
+            let body = Decrees { signed }.encode_to_vec();
             let mut bytes = super::decrees::seal(&body);
             if rng.random_ratio(1, 5) {
                 bytes = mutate::bytes(rng, &bytes, &body);
             }
             fs::write(&path, bytes).unwrap();
             let mut map = founders();
-            if map.load_changes(&cluster_file).is_ok() {
+            if map.load_changes(&cluster_file, || Ok(first.clone())).is_ok() {
                 accepted += 1;
                 adopt(rng, &map);
             }
@@ -100,6 +104,23 @@ fn the_file_of_changes() {
         assert!(accepted > INPUTS / 20);
         INPUTS
     });
+}
+
+#[test]
+fn nobody_becomes_the_authority_by_writing_to_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let [cluster_file, path] = ["a.toml", "a.changes"].map(|it| directory.path().join(it));
+    let ((authority, certificate), (forger, _)) =
+        (Authority::found().unwrap(), Authority::found().unwrap());
+    let first = || Ok(Der::from_pem_slice(certificate.as_bytes())?);
+    let load = |signed| {
+        fs::write(&path, super::decrees::seal(&Decrees { signed }.encode_to_vec())).unwrap();
+        founders().load_changes(&cluster_file, first)
+    };
+    let mut signed = samples(&authority);
+    load(signed.clone()).unwrap();
+    signed.push(forger.sign(forger.beget().unwrap().0).unwrap());
+    assert!(format!("{:#}", load(signed).unwrap_err()).contains("no trusted authority"));
 }
 
 /// A host hears of the map while it runs, and then starts with it.

@@ -20,7 +20,7 @@ pub(crate) use access::{Access, Identity, Rights};
 use amalgam_wire::HostId;
 use anyhow::{Context, Error, Result, anyhow};
 pub use cluster::{Cluster, Member};
-pub(crate) use decrees::Authorities;
+pub(crate) use decrees::{Authorities, changes_file};
 pub(crate) use limits::{Amounts, Limits, Resource};
 use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
@@ -81,7 +81,8 @@ impl HostConfig {
         let file: ConfigFile = document.parse()?;
         let base = path.parent().unwrap_or(Path::new(""));
         let cluster_file = base.join(file.cluster);
-        let cluster = Cluster::load(&cluster_file)?;
+        let authority = base.join(file.tls.authority);
+        let cluster = Cluster::load_under(&cluster_file, &authority)?;
         let name = file.host.get_ref();
         let Some(host) = cluster.find(name) else {
             let why = format!("the cluster file has no host named {name:?}");
@@ -94,7 +95,7 @@ impl HostConfig {
             listen: file.listen.unwrap_or(cluster.hosts[host as usize].address),
             metrics: file.metrics,
             tls: TlsFiles {
-                authority: base.join(file.tls.authority),
+                authority,
                 certificate: base.join(file.tls.certificate),
                 key: base.join(file.tls.key),
             },

@@ -74,7 +74,10 @@ impl Authority {
     }
 
     pub fn sign(&self, decree: impl Into<Decree>) -> Result<Signed> {
-        let decree = DecreeFrame { decree: Some(decree.into()) }.encode_to_vec();
+        self.sign_encoded(DecreeFrame { decree: Some(decree.into()) }.encode_to_vec())
+    }
+
+    pub fn sign_encoded(&self, decree: Vec<u8>) -> Result<Signed> {
         Ok(Signed { signature: self.issuer.key().sign(&decree)?.into(), decree: decree.into() })
     }
 
