@@ -53,6 +53,12 @@ pub enum Fatal {
     /// A newer copy of this host has passed the gate.
     #[error("this host has been replaced by a newer copy")]
     Replaced,
+    /// The other replicas have gone on without something that this run has built on. The next start
+    /// takes their log.
+    #[error(
+        "this host's log is not the one that its guardians have; start it again to take theirs"
+    )]
+    Overruled,
     /// The operator has taken this host out of the cluster, for good.
     #[error("this host has been removed from the cluster")]
     Removed,

@@ -24,7 +24,7 @@ use crate::{
     dice::{Dice, Permille, ms},
     mix::Mix,
     progress::LOOK_INTERVAL,
-    truth::Violation,
+    truth::{Violation, require},
     world::{Counters, Tracer, World},
 };
 
@@ -84,7 +84,10 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
     let (begun, commits) = (world.truth.begun().len(), world.truth.commits());
     world.count("sim_transactions", begun as u64);
     world.count("sim_commits", commits as u64);
-    Report { violation: world.truth.violation().cloned(), counters: world.counters() }
+    let counters = world.counters();
+    let is_overruled = counters.contains_key("replicas_overruled");
+    require!(world.truth, !is_overruled, Durability, "a replica has given up committed entries");
+    Report { violation: world.truth.violation().cloned(), counters }
 }
 
 impl World {

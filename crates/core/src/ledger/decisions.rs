@@ -32,6 +32,14 @@ impl Decisions {
         self.committed.get(&txn.term)?.contains(txn.sequence).then_some(Outcome::Committed)
     }
 
+    /// Whether all that the earlier set holds is in this one, or forgotten.
+    pub(super) fn extends(&self, earlier: &Self) -> bool {
+        earlier.committed.range(self.forgotten_below.term..).all(|(&term, old)| {
+            let missing = self.committed.get(&term).map_or(old.max(), |new| (old - new).max());
+            missing.is_none_or(|sequence| Stamp { term, sequence } < self.forgotten_below)
+        })
+    }
+
     pub(super) fn insert(&mut self, txn: Stamp) {
         self.committed.entry(txn.term).or_default().insert(txn.sequence);
     }

@@ -114,6 +114,20 @@ impl Ledger {
         logged_in.is_some_and(|(_, &logged_in)| logged_in == term)
     }
 
+    /// False if this cannot be the sum of a log that begins with the earlier ledger's.
+    pub fn extends(&self, earlier: &Self) -> bool {
+        let goes_on = |(server, old): (&String, &Stream)| {
+            self.stream(server).is_some_and(|new| {
+                let term_of = |lsn| new.terms.range(lsn..).next().map(|(_, term)| term);
+                let mut kept = old.terms.range(new.tail..);
+                old.next <= new.next && kept.all(|(&lsn, term)| term_of(lsn) == Some(term))
+            })
+        };
+        earlier.term <= self.term
+            && earlier.streams.iter().all(goes_on)
+            && self.decisions.extends(&earlier.decisions)
+    }
+
     /// Takes back a server's records from `first` on. Only the last resort does that.
     pub fn abort_from(&mut self, server: &str, first: Lsn) {
         if let Some(stream) = self.streams.get_mut(server) {

@@ -99,7 +99,8 @@ impl Replicas {
         true
     }
 
-    /// Acts on the handovers that replicas here have found committed, and on rosters from the disk.
+    /// Acts on the handovers that replicas here have found committed, on rosters from the disk, and on
+    /// replicas that have found their logs overruled.
     pub(super) fn follow_rosters(&mut self, now: Time, out: &mut Outbox) {
         let Self { refounded, shared: Shared { disk, handed_over, .. }, .. } = self;
         handed_over.extend(
@@ -121,6 +122,11 @@ impl Replicas {
         }
         while let Some(group) = self.unchecked.pop() {
             self.roster(group).inspect(|roster| self.conform(now, roster, out));
+        }
+        for at in 0..self.groups.len() {
+            if self.groups[at].is_overruled {
+                self.void(now, at, self.groups[at].roster().clone(), out);
+            }
         }
     }
 
@@ -171,30 +177,37 @@ impl Replicas {
                 self.create(now, roster.clone(), out)
             };
         };
-        let (old, incarnation) =
-            (self.groups[at].roster(), self.groups[OWN].established_incarnation());
+        let (old, applied) = (self.groups[at].roster(), self.groups[at].store.applied);
         let has_survived = roster.founded == old.epoch + 1
             && roster.survivors.contains(&self.shared.directory.host);
-        if old.epoch >= roster.epoch {
+        // Former members with bad disks have revived an epoch that had ended, and committed in it.
+        let has_overrun = applied.index > roster.after.index || applied.term > roster.after.term;
+        if old.epoch >= roster.epoch || self.groups[at].is_halted {
         } else if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member {
             self.drop_replica(at);
             out.count("replicas_dropped");
-        } else if old.founded == roster.founded || has_survived {
+        } else if (old.founded == roster.founded || has_survived) && !has_overrun {
+            let incarnation = self.groups[OWN].established_incarnation();
             self.groups[at].enter(roster.clone(), incarnation, &mut self.shared.turn(now, out));
-        } else if at == OWN && self.writer.has_opened() {
-            // Its servers may have built on records that are no more.
-            out.push(Output::Stop(Fatal::Replaced));
         } else {
-            // The others may still know the void replica's incarnation, and would take it for a rival's.
-            let void = &self.groups[at];
-            let incarnation =
-                if void.is_apprentice() { incarnation } else { void.established_incarnation() };
-            self.drop_replica(at);
-            self.create_as(now, roster.clone(), incarnation, out);
-            self.groups[at..].rotate_right(1);
+            self.void(now, at, roster.clone(), out);
         }
+    }
+
+    /// Puts an empty replica in the place of one whose log may be no prefix of the group's.
+    fn void(&mut self, now: Time, at: usize, roster: Roster, out: &mut Outbox) {
+        if at == OWN && self.writer.has_opened() {
+            // Its servers may have built on records that are no more.
+            return self.groups[OWN].halt(&mut self.shared.turn(now, out));
+        }
+        // The others may still know the void replica's incarnation, and would take it for a rival's.
+        let namesake = if self.groups[at].is_apprentice() { OWN } else { at };
+        let incarnation = self.groups[namesake].established_incarnation();
+        self.drop_replica(at);
+        self.create_as(now, roster, incarnation, out);
+        self.groups[at..].rotate_right(1);
     }
 
     fn create(&mut self, now: Time, roster: Roster, out: &mut Outbox) {

@@ -12,6 +12,7 @@ mod leases;
 mod lost_calls;
 mod offers;
 mod old_copies;
+mod old_epochs;
 mod overload;
 mod regroup;
 mod reopening;

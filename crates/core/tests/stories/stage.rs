@@ -56,6 +56,8 @@ pub struct Stage {
     pub contended: Vec<Process>,
     /// The size of the records that servers write.
     pub redo_bytes: usize,
+    /// This host may stop because its log is overruled, and is then started again.
+    pub may_be_overruled: Option<HostId>,
     old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
@@ -88,6 +90,7 @@ impl Stage {
             readers: Vec::new(),
             contended: Vec::new(),
             redo_bytes: 4,
+            may_be_overruled: None,
             old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
@@ -253,7 +256,13 @@ impl Stage {
         for (from, host) in (0..).zip(&mut self.hosts) {
             let Some(host) = host else { continue };
             host.flush(self.now);
-            outputs.extend(std::iter::from_fn(|| host.outbox().poll()).map(|it| (from, it)));
+            while let Some(output) = host.outbox().poll() {
+                let is_last = matches!(output, Output::Stop(Fatal::Overruled));
+                outputs.push((from, output));
+                if is_last {
+                    break;
+                }
+            }
         }
         let any = !outputs.is_empty();
         outputs.into_iter().for_each(|(from, output)| self.carry_out(from, output));
@@ -268,6 +277,10 @@ impl Stage {
             Output::Close(_) => return,
             Output::Stop(Fatal::Replaced) if self.old_copy == Some(from) => {
                 return self.hosts[from as usize] = None;
+            }
+            Output::Stop(Fatal::Overruled) if self.may_be_overruled == Some(from) => {
+                self.crash(from);
+                return self.boot(from);
             }
             Output::Stop(fatal) => panic!("host {from} stopped: {fatal}"),
             Output::Message(to, message) if (self.loses)(from, to, &message) => {
@@ -475,6 +488,20 @@ impl Stage {
         self.ask(asker, local::AskOutcome { tag: 1, txn });
         self.pass_ms(600);
         hears!(self, asker, Known).outcome()
+    }
+
+    /// What each of the server's records holds.
+    pub fn records(&mut self, server: Process) -> Vec<Vec<u8>> {
+        let mut records = Vec::new();
+        loop {
+            let from = records.len() as u64;
+            self.ask(server, local::Scan { tag: 1, from, limit: None, txn: None });
+            let more = hears!(self, server, Scanned).records;
+            if more.is_empty() {
+                return records;
+            }
+            records.extend(more.iter().map(|record| record.data.to_vec()));
+        }
     }
 
     /// Whether each of the server's records is aborted.

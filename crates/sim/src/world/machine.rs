@@ -136,7 +136,7 @@ impl World {
                 (true, "sim_stops_of_rival_copies")
             }
             Fatal::Replaced if is_old => (true, "sim_stops_of_old_copies"),
-            Fatal::Replaced if self.was_left_out(id) => (true, "sim_stops_of_wards_left_out"),
+            Fatal::Overruled => (self.was_left_out(id), "sim_stops_of_wards_left_out"),
             // A forgotten run with a faster clock told one peer its incarnation, and died at the
             // gate. Nothing tells that from a newer copy which is at the gate now.
             Fatal::Replaced => (

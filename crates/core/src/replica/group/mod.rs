@@ -70,6 +70,10 @@ pub struct Group {
     /// This run has been past the gate of an epoch that had not ended. So it holds all that it has
     /// promised, even while it is at the gate of a later one.
     is_current: bool,
+    /// The group has committed something else in the place of entries that this replica has applied.
+    pub is_overruled: bool,
+    /// The host is about to stop.
+    pub is_halted: bool,
     rival: Option<Rival>,
     /// The last term in which this run led.
     led_in: Option<u64>,
@@ -113,6 +117,8 @@ impl Group {
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
             passed_with: None,
             is_current: false,
+            is_overruled: false,
+            is_halted: false,
             rival: None,
             led_in: None,
             outbid_in: None,
@@ -212,6 +218,9 @@ impl Group {
 
     /// Fires timers.
     pub fn flush(&mut self, turn: &mut Turn) {
+        if self.is_halted {
+            return;
+        }
         self.tick_backfill(turn);
         if self.is_apprentice() {
             return self.tick_pull(turn);
@@ -236,7 +245,7 @@ impl Group {
             self.leader.as_ref().and_then(Leader::wake_at),
             self.kept_copies.iter().flatten().map(KeptCopy::expires_at).min(),
         ];
-        timers.into_iter().flatten().min()
+        timers.into_iter().flatten().min().filter(|_| !self.is_halted)
     }
 
     fn seats(&self) -> usize {

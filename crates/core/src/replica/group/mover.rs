@@ -67,7 +67,7 @@ impl Move {
 
 impl Group {
     pub fn look_at(&self) -> Option<Time> {
-        self.mover.look_at
+        self.mover.look_at.filter(|_| !self.is_halted)
     }
 
     pub fn moving(&self) -> Option<&Move> {

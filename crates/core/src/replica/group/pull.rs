@@ -12,6 +12,9 @@
 //!   leader may count on them, and tell us to apply them by their index alone. So a puller that
 //!   gives up any entry also leaves its term, and no longer listens to that leader.
 //! - A puller that already knows those entries to be committed keeps its own log.
+//!
+//! A copy whose committed entries contradict the puller's shows that one of the two stems from more bad
+//! disks than a group survives. The two must not be spliced, so the puller starts again from nothing.
 
 use std::time::Duration;
 
@@ -21,7 +24,7 @@ use rand::Rng;
 
 use super::Group;
 use crate::{
-    Fatal, Output, Time,
+    Time,
     ledger::Ledger,
     replica::{Seat, Turn, consensus, parts::Assembly},
 };
@@ -101,6 +104,9 @@ impl Group {
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
         if fits && self.node.is_worse_than(tail) && !self.node.has_overruled(tail) {
             self.adopt(copy, turn);
+            if self.is_overruled {
+                return;
+            }
             self.start_backfill(holder, turn);
         }
         if self.is_apprentice() {
@@ -115,6 +121,9 @@ impl Group {
         if !self.node.has(tail.after) {
             let Some(snapshot) = snapshot.filter(|it| it.applied == tail.after) else { return };
             let Some(ledger) = Ledger::decode(snapshot.ledger.clone()) else { return };
+            if !ledger.extends(&self.store.ledger) {
+                return self.note_overruled(turn);
+            }
             self.store.install(turn.now, &snapshot, ledger, turn.disk);
             self.node.restart_at(snapshot.applied);
             self.report_advance(turn);
@@ -129,9 +138,13 @@ impl Group {
         }
         self.node.stand_down(term + u64::from(unmatches));
         if !self.node.adopt(tail) {
-            let why = format!("the replicas of host {}'s log disagree", self.store.group);
-            return turn.out.push(Output::Stop(Fatal::Damaged(why)));
+            return self.note_overruled(turn);
         }
         turn.out.count(if self.gate.is_some() { "gate_copies" } else { "pulls" });
+    }
+
+    pub(super) fn note_overruled(&mut self, turn: &mut Turn) {
+        self.is_overruled = true;
+        turn.out.count("replicas_overruled");
     }
 }

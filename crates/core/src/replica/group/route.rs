@@ -16,7 +16,8 @@ impl Group {
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
         let epoch = message.epoch();
         let GroupMessage { term, incarnations, body: Some(body), .. } = message else { return };
-        if epoch != self.roster().epoch
+        if self.is_halted
+            || epoch != self.roster().epoch
             || incarnations.len() != self.seats()
             || incarnations.iter().chain([&term]).any(|&number| number >= NUMBER_MAX)
         {

@@ -6,9 +6,9 @@ use amalgam_wire::{
     replica::{Promises, Roster},
 };
 
-use super::{Gate, Group};
+use super::{Gate, Group, post::Word};
 use crate::{
-    Output,
+    Fatal, Output,
     replica::{Turn, WARD},
 };
 
@@ -86,6 +86,16 @@ impl Group {
         // Only now, so that no crash leaves blanks in the old epoch.
         self.store.give_up_gaps(turn.now, turn.disk);
         roster
+    }
+
+    /// Does nothing more, and stops the host once the next start would find all that this one knows.
+    pub fn halt(&mut self, turn: &mut Turn) {
+        if !std::mem::replace(&mut self.is_halted, true) {
+            self.node.stand_down(self.node.term());
+            self.settle(turn);
+            self.write_promises(turn);
+            self.post.hold(self.store.written, Word::Stop(Fatal::Overruled), turn);
+        }
     }
 
     /// The incarnation of a run that has been in service, and so must stop if there is a later one.

@@ -1,0 +1,85 @@
+//! Former members of host 0's group come back with old disks, out of everybody else's reach.
+
+use amalgam_core::log::MemoryStorage;
+use amalgam_wire::{HostId, Outcome, TxnId, Vote};
+
+use crate::stage::Stage;
+
+/// One transaction that is born on host 0, and writes there.
+fn commit(stage: &mut Stage) -> TxnId {
+    let (owner, server) = (stage.owner(0), stage.server(0, "stock"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.commit(owner, txn);
+    stage.vote(server, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.kill(server);
+    txn
+}
+
+/// Host 3 dies, and hosts 5 to 7 take the seats of all three guardians. Before each move there are so
+/// many commits. Returns the last commit of all, and backups of hosts 0 to 2 from before the moves.
+fn move_all_guardians(stage: &mut Stage, commits: usize) -> (TxnId, [MemoryStorage; 3]) {
+    let backups = [0, 1, 2].map(|host| stage.backup(host));
+    stage.crash(3);
+    for (from, to) in [(3, 7), (2, 6), (1, 5)] {
+        (0..commits).for_each(|_| _ = commit(stage));
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+        stage.pass_ms(1000);
+    }
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 5, 6, 7]);
+    let txn = commit(stage);
+    stage.pass_ms(1000);
+    (txn, backups)
+}
+
+/// The first four members are among themselves, and none of them knows of any move.
+fn bring_back(stage: &mut Stage, backups: [MemoryStorage; 3]) {
+    stage.lose(|from, to, _| (from < 4) != (to < 4));
+    (0..3).for_each(|host| stage.crash(host));
+    (0..).zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.restart(3);
+    stage.pass_ms(3000);
+    (stage.redo_bytes, stage.may_be_overruled) = (99, Some(0));
+}
+
+/// All replicas of the present epoch have one ledger, and the server's records are those of that epoch.
+fn assert_only_true_commits(stage: &mut Stage, txn: TxnId, commits: usize) {
+    let server = stage.server(0, "stock");
+    assert_eq!(stage.records(server), vec![vec![0; 4]; commits]);
+    stage.pass_ms(2000);
+    let mut ledger = |host: HostId| stage.host(host).replicas().ledger(0).unwrap().clone();
+    let [own, others @ ..] = [0, 5, 6, 7].map(&mut ledger);
+    assert_eq!(own.outcome(txn), Outcome::Committed);
+    assert!(others.iter().all(|other| *other == own));
+}
+
+#[test]
+fn a_revived_epoch_does_not_overwrite_the_true_one_although_its_log_is_the_better() {
+    let mut stage = Stage::new(8);
+    let (txn, backups) = move_all_guardians(&mut stage, 0);
+    bring_back(&mut stage, backups);
+    for _ in 0..10 {
+        commit(&mut stage);
+        stage.restart(0);
+        stage.pass_ms(1000);
+    }
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_only_true_commits(&mut stage, txn, 1);
+}
+
+/// With few commits the true log is pulled as entries, and with many as a snapshot.
+#[test]
+fn a_revived_log_that_ends_before_its_epoch_did_leaves_nothing_in_the_true_one() {
+    for commits in [2, 100] {
+        let mut stage = Stage::new(8);
+        let (txn, backups) = move_all_guardians(&mut stage, commits);
+        bring_back(&mut stage, backups);
+        commit(&mut stage);
+        stage.heal();
+        stage.pass_ms(5000);
+        assert_only_true_commits(&mut stage, txn, 3 * commits + 1);
+    }
+}
