@@ -1,6 +1,15 @@
 //! Every kind of fault, under load.
 
+use std::{os::unix::net::UnixStream, thread, time::Duration};
+
 use amalgam_lab::history::{FaultKind, Outcome, Reason};
+use nix::{
+    sys::{
+        signal::{Signal, kill},
+        socket::{getsockopt, sockopt::PeerCredentials},
+    },
+    unistd::Pid,
+};
 
 use super::*;
 
@@ -69,6 +78,31 @@ fn attempts_on_a_dead_or_paused_host_end_and_its_faults_end_with_the_load() {
         );
     }
     assert_eq!((history.attempts.len(), history.finals.len()), (2, 0));
+}
+
+#[test]
+fn the_recorder_aborts_nothing_for_a_host_that_is_merely_slow() {
+    let directory = tempfile::tempdir().unwrap();
+    let long = transaction(1, 0, 0, [add(0, 0, "a", 1), sleep_ms(5000), add(0, 0, "b", 1)]);
+    write_trace(directory.path(), 1, vec![with(long, "timeout_ms", 60_000)]);
+    let run = |args: &str| amalgam(directory.path(), args).output().unwrap();
+    thread::scope(|scope| {
+        let replay = scope.spawn(|| run("replay trace.jsonl --history history.jsonl --data data"));
+        let socket = "data/run-1/host-0/socket";
+        while !run(&format!("txns --json --socket {socket}")).stdout.contains(&b'{') {
+            assert!(!replay.is_finished(), "the transaction was never seen to run");
+            thread::sleep(Duration::from_millis(20));
+        }
+        let connection = UnixStream::connect(directory.path().join(socket)).unwrap();
+        let daemon = Pid::from_raw(getsockopt(&connection, PeerCredentials).unwrap().pid());
+        kill(daemon, Signal::SIGSTOP).unwrap();
+        thread::sleep(Duration::from_secs(2));
+        kill(daemon, Signal::SIGCONT).unwrap();
+        succeeded(replay.join().unwrap());
+    });
+    let history = checked(History::load(&[directory.path().join("history.jsonl")]).unwrap());
+    let attempt = last_try(&history, 1);
+    assert_eq!(attempt.outcome, Outcome::Committed, "{:?}", attempt.detail);
 }
 
 #[test]

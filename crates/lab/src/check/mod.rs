@@ -11,6 +11,7 @@
 //! | `versions` | do a cell's versions form one chain, and did every reader see the newest? |
 //! | `order` | is there one order of all commits that agrees with the clock? |
 //! | `decision` | was every request to commit decided in time? |
+//! | `stranded` | were the locks of a lost owner or birth host freed in time? |
 //! | `victims` | could the cycle that each victim died for have existed? |
 //! | `stuck` | did a cycle provably stand for too long? |
 //! | `outages` | what do the recorded faults excuse? |
@@ -24,6 +25,7 @@ mod index;
 mod order;
 mod outages;
 mod story;
+mod stranded;
 mod stuck;
 mod verdict;
 mod versions;
@@ -42,6 +44,7 @@ pub fn check(history: &History) -> Verdict {
     let dependencies = cells::check(&index, &mut verdict);
     order::check(&index, dependencies, &mut verdict);
     decision::check(&index, &mut verdict);
+    stranded::check(&index, &mut verdict);
     victims::check(&index, &mut verdict);
     stuck::check(&index, &mut verdict);
     verdict

@@ -51,6 +51,32 @@ impl<'a> Outages<'a> {
         hidden.map(|fault| self.felt(fault)).chain(self.no_majority(attempt.from)).collect()
     }
 
+    /// When `host` may have been unable to learn that a transaction of `birth` is over, or to serve
+    /// the next who wants its lock.
+    pub fn excuses_for_freeing(&self, birth: u16, host: u16) -> Vec<Span> {
+        let group = self.group(birth);
+        let is_in_the_way = |fault: &&Fault| {
+            let sidelined = sidelined(fault, &group);
+            let mut majority = group.iter().filter(|member| !sidelined.contains(member));
+            let is_cut = matches!(fault.kind, FaultKind::Cut { .. });
+            (!is_cut && fault.hosts.contains(&host)) || majority.any(|&it| parts(fault, host, it))
+        };
+        let faults = self.history.faults.iter().filter(is_in_the_way).map(|it| self.felt(it));
+        faults.chain(self.no_majority(birth)).chain(self.no_majority(host)).collect()
+    }
+
+    /// When the attempt's birth host fell out of its own group, while the attempt ran and for longer
+    /// than `for_us`. Its owner may hear of that much later.
+    pub fn birth_host_lost_us(&self, attempt: &Attempt, for_us: u64) -> Option<u64> {
+        let is_loss = |fault: &&Fault| {
+            !matches!(fault.kind, FaultKind::CutLink | FaultKind::SlowDisk { .. })
+                && (attempt.begin_us..attempt.end_us).contains(&fault.at_us)
+                && fault.until_us() - fault.at_us > for_us
+                && sidelined(fault, &self.group(attempt.from)).contains(&attempt.from)
+        };
+        self.history.faults.iter().filter(is_loss).map(|fault| fault.at_us + LANDING_US).min()
+    }
+
     /// When a fault may have taken a lock from the attempt or kept one of its calls from its server.
     pub fn disturbances(&self, attempt: &Attempt) -> Vec<Span> {
         let faults = self.history.faults.iter().filter(|fault| stops_calls(fault, attempt));

@@ -49,6 +49,8 @@ pub enum Rule {
     LostWrite,
     /// A request to commit went undecided for more than 5 s.
     LateDecision,
+    /// A lock stayed taken for more than 5 s after its owner or birth host was lost.
+    StrandedLock,
     /// A cycle of waits stood for more than 3 s.
     UnbrokenCycle,
     /// A deadlock was reported as something else.
@@ -74,7 +76,7 @@ impl Rule {
             | Self::OwnWrites
             | Self::LostUpdate
             | Self::LostWrite => Promise::Atomic,
-            Self::LateDecision => Promise::Decided,
+            Self::LateDecision | Self::StrandedLock => Promise::Decided,
             Self::UnbrokenCycle | Self::Mislabelled => Promise::CyclesBroken,
             Self::FalseVictim => Promise::VictimsReal,
             Self::StaleRead | Self::NotSerializable => Promise::Fresh,

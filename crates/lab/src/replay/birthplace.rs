@@ -1,8 +1,11 @@
 //! The owners' connection to one host.
 //!
 //! A real owner is paused together with its host, but the recorder runs on. So that its attempts still
-//! end, a watchdog drops a connection on which the daemon has fallen silent. The SDK then says what it
-//! says when a daemon dies: aborted, or unknown if the commit had been asked for.
+//! end, a watchdog drops the connection to a paused daemon. The SDK then says what it says when a daemon
+//! dies: aborted, or unknown if the commit had been asked for.
+//!
+//! A daemon that is merely slow keeps its connection. To drop it would abort all that was born there,
+//! which sheds load and breaks cycles as no real owner would.
 
 use std::{
     path::PathBuf,
@@ -60,20 +63,21 @@ impl Birthplace {
         self.heard.store(true, Relaxed);
     }
 
-    /// Runs for ever. `busy` says whether anybody is waiting for this host.
-    pub async fn watch(&self, busy: impl Fn() -> bool) {
+    /// Runs for ever. `may_drop` says whether anybody waits for this host while a fault may have stopped it.
+    pub async fn watch(&self, may_drop: impl Fn() -> bool) {
         loop {
             if self.slot().is_none() {
                 let host = self.reconnect().await;
                 *self.slot() = Some(host);
             }
             sleep(QUIET).await;
-            if self.heard.swap(false, Relaxed) || !busy() {
+            if self.heard.swap(false, Relaxed) || !may_drop() {
                 continue;
             }
             // A dead daemon needs no watchdog: requests fail at once, until the SDK connects anew.
             if let Ok(host) = self.shared()
                 && patiently(host.status()).await.is_none()
+                && may_drop()
             {
                 *self.slot() = None;
                 let _ = timeout(TICK, host.disconnect()).await;

@@ -172,7 +172,9 @@ impl Driver<'_> {
             Some(seconds) => reading.clock_from(Duration::from_secs(seconds))?,
             None => Clock { zero: Instant::now() + HEAD_START },
         };
-        let run = &Arc::new(Run::new(clock, trace.header.hosts));
+        let faults = trace.faults.iter().map(|line| line.fault.clone());
+        let faults = (!options.owners_only).then(|| faults.collect());
+        let run = &Arc::new(Run::new(clock, trace.header.hosts, faults));
         let (report, attempts) = mpsc::sync_channel(UNRECORDED_MAX);
         let loads_ended = vec![OnceLock::new(); workers.len()];
         let mut recorder = Recorder::default();

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Error, Result};
 
 use super::RECOVERY_PATIENCE;
+use crate::history::{Fault, FaultKind};
 
 /// A thread that waits looks this often whether it still should.
 const GLANCE: Duration = Duration::from_millis(20);
@@ -36,13 +37,25 @@ pub struct Run {
     /// Set once every transaction has ended or outlasted its deadline.
     pub load_ended: OnceLock<()>,
     pub healed_at: OnceLock<Instant>,
+    /// The trace's faults, or `None` if the hosts are broken from outside.
+    faults: Option<Vec<Fault>>,
     stopped: OnceLock<Mutex<Option<Error>>>,
 }
 
 impl Run {
-    pub fn new(clock: Clock, hosts: u16) -> Self {
+    pub fn new(clock: Clock, hosts: u16, faults: Option<Vec<Fault>>) -> Self {
         let (load_ended, healed_at, stopped) = Default::default();
-        Self { clock, hosts, load_ended, healed_at, stopped }
+        Self { clock, hosts, load_ended, healed_at, faults, stopped }
+    }
+
+    /// Whether a fault may have stopped this host's real owners too.
+    pub fn may_have_stopped(&self, host: u16) -> bool {
+        let pauses_it = |fault: &Fault| {
+            fault.kind == FaultKind::Pause
+                && fault.hosts.contains(&host)
+                && (fault.at_us..fault.until_us()).contains(&self.clock.now_us())
+        };
+        self.faults.as_ref().is_none_or(|faults| faults.iter().any(pauses_it))
     }
 
     /// On an error, stops the run: nothing new is begun, and what has begun is still recorded.
@@ -94,7 +107,7 @@ mod tests {
     #[test]
     fn an_outcome_is_waited_for_however_long_ago_the_last_fault_was() {
         let now = Instant::now();
-        let (run, long_ago) = (Run::new(Clock { zero: now }, 1), now - 2 * RECOVERY_PATIENCE);
+        let (run, long_ago) = (Run::new(Clock { zero: now }, 1, None), now - 2 * RECOVERY_PATIENCE);
         assert!(!run.is_past_hope(long_ago), "a fault may still be on");
         run.healed_at.set(long_ago).unwrap();
         assert!(!run.is_past_hope(now));

@@ -109,7 +109,9 @@ impl Connected {
         let worker = Arc::new(Worker { run, attempts, informants, rng });
         // On the runtime's queue, owners run right after the pacer with no look at the sockets between.
         let pacer = runtime.spawn(async move {
-            birthplaces.values().cloned().for_each(start_watchdog);
+            for (&host, birthplace) in &birthplaces {
+                start_watchdog(worker.run.clone(), host, birthplace.clone());
+            }
             let (running, all_ended) = mpsc::channel::<()>(1);
             let (mut alarm, mut deadline_us) = (Alarm::new()?, 0);
             while let Some(batch) = due.recv().await {
@@ -137,9 +139,11 @@ impl Connected {
     }
 }
 
-fn start_watchdog(birthplace: Arc<Birthplace>) {
+fn start_watchdog(run: Arc<Run>, host: u16, birthplace: Arc<Birthplace>) {
     // The worker and the watchdog hold one reference each, and every running owner another.
-    tokio::spawn(async move { birthplace.watch(|| Arc::strong_count(&birthplace) > 2).await });
+    tokio::spawn(async move {
+        birthplace.watch(|| Arc::strong_count(&birthplace) > 2 && run.may_have_stopped(host)).await
+    });
 }
 
 impl Worker {

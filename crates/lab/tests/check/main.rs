@@ -5,3 +5,4 @@ mod deadlocks;
 mod decisions;
 mod order;
 mod script;
+mod stranded;

@@ -1,0 +1,63 @@
+//! Locks that are left behind. The holder is born on host 0, and the waiter beside the cell on host 1.
+
+use amalgam_lab::{
+    check::Rule,
+    history::{Attempt, FaultKind, Outcome, Reason},
+};
+
+use crate::script::*;
+
+const CUT: FaultKind = FaultKind::Cut { one_way: false };
+
+fn holding() -> Txn {
+    txn(1, 0).add("a", 1, EMPTY)
+}
+
+/// It asks at 1 s, and gives up at this time.
+fn waiter(until_ms: u64) -> Attempt {
+    Attempt { from: 1, ..txn(2, 1000).wait_to_add("a").at(until_ms).abort(Reason::Timeout) }
+}
+
+#[test]
+fn a_lost_owner_keeps_its_locks_for_five_seconds_at_most() {
+    let vanished = || holding().at(2000).abort(Reason::Requested);
+    run([vanished(), waiter(7000)]).passes();
+    run([vanished(), waiter(7001)]).breaks(Rule::StrandedLock);
+}
+
+#[test]
+fn so_does_a_dead_birth_host_whether_or_not_its_owner_had_asked_to_commit() {
+    let asked = holding().at(2000).resolve(Outcome::Aborted, 2500);
+    for holder in [holding().at(2001).abort(Reason::Failure), asked] {
+        let until = |ms| run([holder.clone(), waiter(ms)]).fault(FaultKind::Kill, &[0], 2000, 9000);
+        until(7000).passes();
+        until(7100).breaks(Rule::StrandedLock);
+    }
+}
+
+#[test]
+fn a_birth_host_that_is_cut_off_is_lost_before_its_owner_hears_of_it() {
+    let asleep = || run([holding().at(20_000).abort(Reason::Failure), waiter(9000)]);
+    asleep().passes();
+    asleep().fault(CUT, &[0], 2000, 1000).passes();
+    asleep().fault(CUT, &[0], 2000, 18_000).breaks(Rule::StrandedLock);
+}
+
+#[test]
+fn a_lock_may_wait_for_a_majority_or_for_its_own_host() {
+    let left = || run([holding().at(2000).abort(Reason::Failure), waiter(9000)]).ring();
+    left().fault(FaultKind::Pause, &[0, 3], 2000, 3000).passes();
+    left().fault(FaultKind::Pause, &[0, 3], 2000, 1000).breaks(Rule::StrandedLock);
+    left().fault(CUT, &[1], 2000, 3000).passes();
+    left().fault(CUT, &[4], 2000, 3000).breaks(Rule::StrandedLock);
+}
+
+#[test]
+fn a_wait_for_the_next_holder_is_no_stranded_lock() {
+    let vanished = || holding().at(2000).abort(Reason::Requested);
+    let next = || txn(3, 2000).add("a", 1, EMPTY).at(9000).abort(Reason::Vetoed);
+    run([vanished(), next(), waiter(9000)]).passes();
+    // A nested operation may have its lock long before its call is answered.
+    let nested = txn(3, 2000).wait_to_add("a").but(|op| op.nested = true);
+    run([vanished(), nested.at(9000).abort(Reason::Vetoed), waiter(9000)]).passes();
+}

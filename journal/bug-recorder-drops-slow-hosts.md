@@ -1,0 +1,20 @@
+# The recorder aborted the transactions of a slow host, and so broke its cycles for it
+
+New. Fixed.
+
+## How it showed
+It hid failures. When a daemon was silent for 0.7 to 0.9 s, `replay`, `bench` and `chaos` closed their connection to it, which aborted everything
+that was born there. An overloaded host so lost its load and its cycles before the 3 s or 5 s had run out, and no checker could call it late.
+
+## The cause
+The recorder runs on while a host is paused, so it has a watchdog that ends the attempts of such a host. The watchdog could not tell a pause from slowness.
+
+## The fix
+It drops a connection only while a `pause` of the trace holds that host. With `--owners-only` the faults come from outside, and the recorder cannot
+know of them, so there it acts as before. Such a run still says nothing of time under overload.
+
+## What it costs
+Figures of overloaded runs are not comparable with earlier ones, whose hosts were relieved in this way.
+
+## Tests
+`the_recorder_aborts_nothing_for_a_host_that_is_merely_slow` stops a daemon for 2 s behind the recorder's back. Its transaction ended as `failure`, and now commits.
