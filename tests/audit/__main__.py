@@ -4,7 +4,8 @@
     python3 tests/audit --history merged.jsonl    # judges what `amalgam merge --history` wrote
 
 It shares no code with Amalgam or `amalgam check`. It wants about 12 idle cores, exits with 1 if a rule was broken, and
-then keeps the trace and the history. docs/guarantees.md says which rule holds which promise.
+then keeps the trace and the history. docs/guarantees.md says which rule holds which promise, and the last lines give a
+verdict for each number of docs/promises.md. Run it as root, or the scenarios that mount disks and cut links are left out.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import promises
 import replayed
 from figures import figures
 from record import LANDING, MS, Record, read_lines, write_lines
@@ -58,6 +60,9 @@ def report(title, broken, notes=()):
 def judged(title, record):
     """Its report, its evidence and its broken rules."""
     broken = judge(record)
+    if why := record.header.get("gave_up"):
+        broken["runs_to_its_end"] = [why]
+        broken.pop("written_cells_have_finals", None)
     outcomes = Counter(attempt.get("reason", attempt["outcome"]) for attempt in record.attempts)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common())
     counts = evidence(record)
@@ -132,9 +137,14 @@ def main():
     parser.add_argument(
         "--landing-ms", type=int, default=LANDING // MS, help="how far off the times of its faults may be, if noted by hand"
     )
+    parser.add_argument("--earlier", metavar="BINARY", help="also check an upgrade from this build")
     options, verdicts = parser.parse_args(), Verdicts()
+    if options.earlier:
+        os.environ["AUDIT_EARLIER"] = options.earlier
     (judge_history if options.history else run_scenarios)(options, verdicts)
     print("", *verdicts.lines(), sep="\n")
+    if not options.history:
+        print("", *promises.lines(verdicts), sep="\n")
     sys.exit(bool(verdicts.broken))
 
 

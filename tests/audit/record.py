@@ -1,6 +1,7 @@
 """A trace and the history that it gave, indexed for the rules. Times are microseconds."""
 
 import json
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import islice
 from math import inf
@@ -64,6 +65,11 @@ def gaps(start, end, excused):
         start = max(start, high)
 
 
+def roster(shown, at_us):
+    """The history's line for the groups that a `fleet` command has printed."""
+    return {"groups": {str(group["ward"]): group["members"] for group in shown["groups"]}, "at_us": at_us}
+
+
 def committed(attempt):
     return attempt.get("resolved", attempt["outcome"]) == "committed"
 
@@ -112,6 +118,7 @@ class Record:
         self.finals = [line for line in history[1:] if "final" in line]
         self.expectations = [line for line in history[1:] if "expect" in line]
         self.commands = [line for line in history[1:] if "command" in line]
+        self.rosters = sorted((line for line in history[1:] if "groups" in line), key=lambda line: line["at_us"])
         self.by_name = {name(attempt): attempt for attempt in self.attempts}
         self.tries = defaultdict(list)
         for attempt in sorted(self.attempts, key=lambda attempt: attempt["try"]):
@@ -147,15 +154,32 @@ class Record:
         begun = (fault for fault in self.faults if fault["at_us"] - self.landing <= end)
         return [fault for fault in begun if start <= ends(fault) and not hosts.isdisjoint(fault["hosts"])]
 
-    def group(self, host):
-        """Who holds the host's log. With four hosts or fewer, all do."""
-        groups = self.header.get("replica_groups")
-        return set(groups[host] if groups else range(self.header["hosts"]))
+    def groups_between(self, host, start, end):
+        """Each set of hosts that was seen to hold the host's log, from before `start` until after `end`. None if unknown."""
+        if groups := self.header.get("replica_groups"):
+            return {frozenset(groups[host])}
+        times = [line["at_us"] for line in self.rosters]
+        first, last = max(bisect_right(times, start) - 1, 0), bisect_left(times, end)
+        if not times or last == len(times) and self.header.get("fleet_changes"):
+            return None
+        return {frozenset(line["groups"].get(str(host), ())) for line in self.rosters[first : last + 1]}
 
-    def without_majority(self, host):
-        """The spans in which the fault model lets the host's group stall."""
-        group = self.group(host)
-        # A group that is not known may be any four hosts.
+    def group(self, host, start=0, end=inf):
+        """Who may have held the host's log in that time. With four hosts or fewer, all do."""
+        return set().union(*self.groups_between(host, start, end) or [range(self.header["hosts"])])
+
+    def was_changed(self, host, start, end):
+        """Whether an operator gave an order about the host in that time, or its guardians moved, which deposes it."""
+        if not self.header.get("fleet_changes"):
+            return False
+        orders = (line for line in self.commands if line.get("since_us", 0) <= end and start <= line["at_us"])
+        groups = self.groups_between(host, start, end)
+        return groups is None or len(groups) > 1 or any(host in line["command"][1:2] for line in orders)
+
+    def without_majority(self, host, since=0, until=inf):
+        """The spans in which the fault model lets the host's group stall, as it was between these times."""
+        group = self.group(host, since, until)
+        # A group that is not known, or that changed, may be any four of these hosts.
         spare = (min(len(group), inf if "replica_groups" in self.header else 4) - 1) // 2
         faults = [f for f in self.faults if sidelined(f, group)]
         edges = sorted({f["at_us"] for f in faults} | {ends(f) for f in faults})

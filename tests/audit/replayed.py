@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 
-from record import SECOND, read_lines, write_lines
+from record import SECOND, read_lines, roster, write_lines
 from scenarios import SCENARIOS
 from traffic import Trace
 
@@ -17,7 +17,7 @@ START_UP_S = 6
 def replay(binary, lines, directory, *options):
     trace, history = directory / "trace", directory / "history"
     write_lines(trace, lines)
-    notes_groups = lines[0]["hosts"] > 4 and not options  # Groups that change are taken to be all hosts.
+    notes_groups = lines[0]["hosts"] > 4 and not lines[0].get("fleet_changes")  # Then the operator notes them.
     command = [binary, "replay", trace, "--history", history, *options] + ["--note-groups"] * notes_groups
     done = subprocess.run(command, capture_output=True, text=True, timeout=SECONDS_MAX)
     if done.returncode:
@@ -29,10 +29,15 @@ def shuffle_guardians(binary, fleet, trace, start):
     """Moves seats and drains hosts for as long as the load runs. Returns the history's lines about that."""
     draw, lines = random.Random(trace.header["name"]), []
 
+    def now():
+        return int((time.time() - start) * SECOND)
+
     def order(*words):
         command = [binary, "fleet", "--dir", fleet, "--timeout", "5", "--json", *map(str, words)]
-        done = subprocess.run(command, capture_output=True, text=True)
-        lines.append({"command": words, "at_us": int((time.time() - start) * SECOND), "code": done.returncode})
+        since, done = now(), subprocess.run(command, capture_output=True, text=True)
+        lines.append({"command": words, "since_us": since, "at_us": now(), "code": done.returncode})
+        if done.returncode == 0:
+            lines.append(roster(json.loads(done.stdout), now()))
         return done
 
     time.sleep(max(0, start - time.time()))
@@ -45,6 +50,8 @@ def shuffle_guardians(binary, fleet, trace, start):
         elif guardian["guards"]:
             order("move", draw.choice(guardian["guards"]), "--from", guardian["host"])
         time.sleep(0.2)
+    time.sleep(max(0, start + trace.length / SECOND + 0.5 - time.time()))
+    order("show")
     return lines
 
 
@@ -55,6 +62,8 @@ def play(binary, scenario, seed, directory):
         return replay(binary, Trace("groups", hosts, 0).lines(), directory)[0]["replica_groups"]
 
     trace = SCENARIOS[scenario](f"{scenario} {seed}", groups)
+    if "round_trip_ms" in trace.header:
+        return trace.lines(), replay(binary, trace.lines(), directory, "--round-trip-ms", trace.header["round_trip_ms"])
     if not trace.header.get("fleet_changes"):
         return trace.lines(), replay(binary, trace.lines(), directory)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []

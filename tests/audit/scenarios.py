@@ -112,6 +112,15 @@ def cycles_that_could_yield(seed, groups):
 
 
 @scenario
+def cycles_on_a_slow_network(seed, groups):
+    """Round trips take 80 ms, which is within what the times assume, and the owners have tries to spare."""
+    trace = Trace(seed, 8, 10, round_trip_ms="80", needs={"deadlocks": 50})
+    rings(trace, 15, 1500 * MS)
+    spare_tries(trace)
+    return trace
+
+
+@scenario
 def old_cycles_that_could_yield(seed, groups):
     """These have worked for so long that no clearance begins within 3 s, so only sweeps are in time."""
     trace = Trace(seed, 8, 4, needs={"deadlocks": 100})
@@ -177,6 +186,28 @@ def gridlocks(seed, groups):
     trace.fault("pause", 11 * SECOND, [outsider], 4 * SECOND)
     strangers(trace, 200, hosts)
     roll_call(trace)
+    return trace
+
+
+@scenario
+def larger_gridlock(seed, groups):
+    """64,000 waits, which is three times the brief's, with no fault."""
+    trace = Trace(seed, 8, 8, needs={"waits at once": 40_000})
+    gridlock(trace, SECOND // 2, 16_000, trace.hosts, 0)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def wide_transactions(seed, groups):
+    """One transaction holds 20,000 cells, and another wants them all at once. Others share their stores."""
+    trace = Trace(seed, 4, 12)
+    cells = [trace.fresh_cell([1, 2], [0]) for _ in range(20_000)]
+    for part in range(4):
+        trace.begin(part * 200 * MS, [at_once(add(each, 1) for each in cells[part::4]), sleep(4 * SECOND)], part, timeout_ms=30_000)
+    trace.begin(3 * SECOND, [read((1, 0, "wide"), at_once(add(each, 1) for each in cells[:5000]))], 0, timeout_ms=30_000)
+    rings(trace, 10)
+    strangers(trace, 200, must_commit=True, retries=3)
     return trace
 
 
@@ -472,6 +503,20 @@ def two_bad_disks(seed, groups):
         trace.fault("rollback", at, [old], 100 * MS, to_us=start)
         trace.fault(kind, at, [other], 100 * MS, **({"to_us": start} if kind == "rollback" else {}))
         trace.fault("power_loss", at, [knowing], 3 * SECOND if kind == "wipe" else 400 * MS)
+    mixed_load(trace, 600)
+    roll_call(trace)
+    return trace
+
+
+@scenario
+def two_old_disks_and_a_silent_third(seed, groups):
+    """As `two_bad_disks`, but the replica that knows stays away beside two old disks too."""
+    trace = Trace(seed, 4, 16)
+    for start in (SECOND, 9 * SECOND):
+        behind, *old, knowing = trace.random.sample(trace.hosts, 4)
+        trace.fault("cut", start, [behind], SECOND)
+        trace.fault("rollback", start + SECOND, old, 100 * MS, to_us=start)
+        trace.fault("power_loss", start + SECOND, [knowing], 3500 * MS)
     mixed_load(trace, 600)
     roll_call(trace)
     return trace

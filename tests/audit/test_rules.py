@@ -1,12 +1,16 @@
 """Every rule accepts a sound history, and rejects the same history once it is doctored."""
 
 import copy
+import re
 import unittest
+from collections import Counter
+from pathlib import Path
 
+import promises
 from record import MS, SECOND, Record
 from rules import RULES, judge
 from traffic import SERVICES, add, read, sleep
-from verdicts import PROMISES
+from verdicts import PROMISES, Verdicts
 
 A, B, P, Q, R, V = (0, 0, "a"), (1, 0, "b"), (0, 1, "p"), (1, 1, "q"), (1, 1, "r"), (3, 2, "v")
 RING = {"ring": 0, "yielding_ring": 0}
@@ -128,6 +132,23 @@ def born_elsewhere(story):
     story.history[5]["from"] = story.history[6]["from"] = 2
 
 
+def amid_changes(story, *later_groups):
+    """Six hosts, whose groups are seen before the story and after it. Hosts 4 and 5 guard only each other at first."""
+    story.history[0].update(hosts=6, fleet_changes=True, driver="live")
+    groups = {str(host): [0, 1, 2, 3] if host < 4 else [2, 3, 4, 5] for host in range(6)}
+    story.history.append({"groups": groups, "at_us": 0})
+    story.history.append({"groups": groups | {str(group[0]): group for group in later_groups}, "at_us": 30 * SECOND})
+
+
+def plain_select_loses_its_row(story):
+    story.history[0]["services"] = [service | {"sql": True} for service in SERVICES]
+    story.history[2].update(commit_us=51 * MS, end_us=52 * MS)
+
+
+def mishap_befalls(story, id):
+    story.trace[id]["steps"][0]["http"] = "unanswered"
+
+
 DOCTORINGS = [
     ("header_is_repeated", lambda story: story.history[0].pop("light_load")),
     ("every_try_is_listed", lambda story: story.history.pop(2)),
@@ -197,6 +218,12 @@ DOCTORINGS = [
     ("honest_work_commits", lambda story: story.aborts(3, "deadlock")),
     ("no_false_alarm", lambda story: story.aborts(9, "failure")),
     ("no_false_alarm", lambda story: story.aborts(9, "conflict")),
+    ("no_false_alarm", lambda story: (story.aborts(9, "failure"), amid_changes(story, [5, 1, 3, 4]))),
+    ("no_false_alarm", lambda story: (story.aborts(9, "failure"), mishap_befalls(story, 8))),
+    ("no_false_alarm", lambda story: (story.aborts(9, "failure"), story.history[0].update(unsound_transport=True))),
+    ("decided_in_5_s", lambda story: (heard_late(story), amid_changes(story), beside(story, "pause", [4, 5]))),
+    ("slow_decisions_can_be_judged", lambda story: (heard_late(story), story.history[0].update(hosts=6))),
+    ("commits_kept_their_locks", plain_select_loses_its_row),
     ("no_false_overload", lambda story: story.aborts(2, "overload")),
     ("heirs_keep_locks", lambda story: checkpoint(story, 25)),
     ("outcomes_are_remembered", lambda story: story.history[1].update(remembered="aborted")),
@@ -226,6 +253,15 @@ class Rules(unittest.TestCase):
     def test_every_rule_has_a_verdict(self):
         listed = {rule for _, rules in PROMISES.values() for rule in rules.split()}
         self.assertEqual({rule.__name__ for rule in RULES} - listed, set())
+
+    def test_every_saved_promise_has_a_verdict(self):
+        page = (Path(__file__).parents[2] / "docs/promises.md").read_text()
+        saved = {int(number) for number in re.findall(r"^\| P(\d+) \|", page, flags=re.M)}
+        self.assertEqual(saved, set(range(1, promises.COUNT + 1)))
+        verdicts = Verdicts()
+        verdicts.add("hail", Counter(), {"reads_are_fresh": ["stale"]})
+        lines = {line.split()[0]: line.split()[1] for line in promises.lines(verdicts)}
+        self.assertEqual([lines[each] for each in ("P4", "P5", "P36")], ["held", "BROKEN", "unchecked"])
 
     def test_a_line_may_end_before_others_read(self):
         story = Story()
@@ -258,6 +294,13 @@ class Rules(unittest.TestCase):
             story.history[10].update(end_us=11 * SECOND, decided_us=decided_ms * MS)
             beside(story, "kill", [0], at_s=3.01, only_paused=only_paused)
             self.assertEqual("decided_in_5_s" in story.broken_rules(), is_late)
+
+    def test_a_move_or_a_mishap_excuses_the_attempts_that_it_befalls(self):
+        for excuse in (lambda story: amid_changes(story, [1, 2, 3, 4]), lambda story: mishap_befalls(story, 9)):
+            story = Story()
+            story.aborts(9, "failure")
+            excuse(story)
+            self.assertNotIn("no_false_alarm", story.broken_rules())
 
     def test_a_decision_may_wait_for_a_majority(self):
         story = Story()

@@ -33,17 +33,18 @@ PROMISES = {
     "The runs were sound": (
         ["faults"],
         " ".join(rule.__name__ for rule in form.RULES if rule is not form.written_cells_have_finals)
-        + " enough_happened runs_to_its_end bad_traces_are_refused",
+        + " enough_happened runs_to_its_end bad_traces_are_refused slow_decisions_can_be_judged",
     ),
 }
 
 
 class Verdicts:
     def __init__(self):
-        self.evidence, self.broken = Counter(), defaultdict(dict)
+        self.evidence, self.broken, self.scenarios = Counter(), defaultdict(dict), []
 
     def add(self, scenario, evidence, broken):
         self.evidence += evidence
+        self.scenarios.append(scenario)
         for rule, violations in broken.items():
             self.broken[rule][scenario] = len(violations)
 

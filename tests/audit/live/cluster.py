@@ -12,8 +12,9 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from record import SECOND, every_step
+from record import SECOND, every_step, roster
 
+from . import isolation
 from .postgres import Postgres
 
 DAEMON = "daemon"
@@ -30,13 +31,14 @@ class Machine:
         with open(self.directory / "amalgam.toml", "a") as config:
             config.write(cluster.header.get("settings", ""))
         cluster.every_machine.append(self)
+        self.memory = isolation.Memory(cluster.root, self.directory.name, len(cluster.every_machine))
 
     def command(self, part):
         cluster = self.cluster
         if part == DAEMON:
-            return [cluster.binary, "daemon", self.directory / "amalgam.toml"]
+            return self.memory.around(cluster.binary, "daemon", self.directory / "amalgam.toml")
         if (service := cluster.services[part]).get("sql"):
-            return [cluster.binary.with_name("audit-sql-cells"), self.socket, service["name"], self.postgres.address]
+            return [cluster.sql_cells, self.socket, service["name"], self.postgres.service_address]
         script = Path(__file__).with_name("service.py")
         program = [cluster.tower_cells] if service.get("tower") else [sys.executable, script]
         return [*program, cluster.root, self.host, part, self.socket, json.dumps(cluster.services)]
@@ -51,7 +53,7 @@ class Machine:
             process.send_signal(number)
 
     def expect_alive(self):
-        for part, process in self.processes.items():
+        for part, process in self.processes.items() if not self.cluster.is_supervised else ():
             self.cluster.expect(f"the exit code of {part} in {self.directory.name}", None, process.poll())
 
     async def kill(self, parts=None):
@@ -76,7 +78,9 @@ class Cluster:
         self.services, self.random = trace.header["services"], random.Random(trace.header["name"])
         self.machines, self.every_machine, self.old_copies, self.history = {}, [], {}, []
         self.busy, self.epoch, self.backups = defaultdict(asyncio.Lock), time.monotonic(), {}
-        self.tower_cells, self.rust_owners = self.binary.with_name("audit-tower-cells"), None
+        self.tower_cells, self.sql_cells = (self.binary.with_name(f"audit-{kind}-cells") for kind in ("tower", "sql"))
+        self.rust_owners, self.new_machine = None, Machine
+        self.is_supervised = False  # Then a process may stop by itself.
         self.resting = False  # Then what falls due is left out.
 
     def now(self):
@@ -101,15 +105,22 @@ class Cluster:
         command = [self.binary, *map(str, words)]
         return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
 
+    async def order(self, *words):
+        """One run of `amalgam fleet`, which may fail."""
+        since, done = self.now(), await self.amalgam("fleet", "--dir", self.root / "fleet", "--timeout", 10, "--json", *words)
+        times = {"since_us": since, "at_us": self.now()}
+        self.history.append({"command": words, **times, "code": done.returncode, "said": done.stderr})
+        if done.returncode == 0:
+            self.history.append(roster(json.loads(done.stdout), self.now()))
+        return done
+
     async def fleet(self, *words):
         """A command that a fault has got in the way of can be run again."""
         for _ in range(5):
-            done = await self.amalgam("fleet", "--dir", self.root / "fleet", "--timeout", 10, "--json", *words)
-            self.history.append({"command": words, "at_us": self.now(), "code": done.returncode, "said": done.stderr})
-            if done.returncode == 0:
+            if (done := await self.order(*words)).returncode == 0:
                 return json.loads(done.stdout)
             await asyncio.sleep(1)
-        raise RuntimeError(f"fleet {words} failed five times: {done.stderr[-600:]} {done.stdout[:400]}")
+        raise RuntimeError(f"fleet {words} failed five times: {done.stderr[-600:]}")
 
     async def show(self):
         return json.loads((await self.amalgam("fleet", "--dir", self.root / "fleet", "--json", "show")).stdout)
@@ -128,14 +139,15 @@ class Cluster:
         while any(len(host["services"]) < len(self.services) for host in (await self.settle())["hosts"]):
             await asyncio.sleep(0.1)
         self.epoch, self.epoch_by_calendar = time.monotonic(), time.time()
-        self.history.clear()
+        self.history[:] = [self.history[-1] | {"at_us": 0}]  # The groups as they begin.
 
     async def boot(self, host):
-        machine = self.machines[host] = Machine(self, host)
+        machine = self.machines[host] = self.new_machine(self, host)
         if any(service.get("sql") for service in self.services):
             steps = (step for plan in self.trace.events for step in every_step(plan["steps"]))
             machine.postgres = Postgres(machine.directory / "postgres")
-            await machine.postgres.create({"roll", *(step["key"] for step in steps if step.get("host") == host)})
+            keys = {step["key"] for step in steps if step.get("host") == host and not step.get("inserts")}
+            await machine.postgres.create({"roll", *keys})
         machine.start()
 
     async def strike(self, kind, host, lasting, service=None):

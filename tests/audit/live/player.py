@@ -149,6 +149,12 @@ class Player:
         while self.running:
             await self.running.pop()
 
+    def name_cycles(self):
+        names = {attempt["txn"]: name(attempt) for attempt in self.history if "txn" in attempt}
+        for attempt in self.history:
+            if "cycle" in attempt:
+                attempt["cycle"] = [names.get(txn, txn) for txn in attempt["cycle"]]
+
     async def finish(self):
         await self.quiet()
         hosts = list(self.cluster.machines)
@@ -156,11 +162,8 @@ class Player:
             steps = [add((host, service, "roll"), 1) for service in range(len(self.cluster.services))]
             self.start_now(steps, host, retries=12, must_commit=True)
         await self.quiet()
+        self.name_cycles()
         attempts = list(self.history)
-        names = {attempt["txn"]: name(attempt) for attempt in attempts if "txn" in attempt}
-        for attempt in attempts:
-            if "cycle" in attempt:
-                attempt["cycle"] = [names.get(txn, txn) for txn in attempt["cycle"]]
         written = {cell(op) for attempt in attempts for op in attempt["ops"] if op["op"] == "add"}
         await asyncio.gather(*(self.read_last(each) for each in written if each[0] in hosts))
         give_up = self.now() + 30 * SECOND

@@ -15,6 +15,7 @@ AS_USER = {"user": "nobody", "cwd": "/"} if os.geteuid() == 0 else {}
 class Postgres:
     def __init__(self, directory):
         self.directory, self.address = directory, f"host={directory} user=audit dbname=postgres"
+        self.service_address = f"host={directory} user=service dbname=postgres"  # It is no superuser.
 
     async def create(self, keys):
         self.directory.mkdir()
@@ -24,7 +25,10 @@ class Postgres:
         await asyncio.to_thread(subprocess.run, command, check=True, capture_output=True, **AS_USER)
         await self.start()
         await self.sql(
+            "CREATE ROLE tenant; CREATE ROLE service LOGIN NOINHERIT IN ROLE tenant;"
+            "GRANT CREATE ON DATABASE postgres TO service; GRANT CREATE ON SCHEMA public TO service; SET ROLE service;"
             "CREATE TABLE cells (key text PRIMARY KEY, writer text, value bigint NOT NULL DEFAULT 0);"
+            "GRANT ALL ON cells TO tenant; RESET ROLE;"
             f"INSERT INTO cells SELECT unnest('{{{','.join(keys)}}}'::text[]); CHECKPOINT"
         )
 

@@ -33,7 +33,14 @@ class Recording(Steps):
     async def call(self, step):
         ops = ops_of(step, self.now())
         self.attempt["ops"] += ops
-        sights = await super().call(step)
+        try:
+            sights = await super().call(step)
+        except amalgam.Rejected:
+            if "misstep" not in step:
+                raise
+            sights = None
+        if sights is None:  # The owner is told that the call did nothing, and goes on. Nobody may see its writes.
+            return []
         for op, saw in zip(ops, sights, strict=True):
             op.update(done_us=self.now(), saw=saw)
         return sights

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 
+from . import hazards, isolation, odd_requests, packaging  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS
@@ -12,22 +13,32 @@ def play(binary, scenario, seed, directory):
     """The trace as far as it ran, and its history."""
     trace, script = SCENARIOS[scenario](f"{scenario} {seed}")
     trace.header["driver"] = "live"
-    return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 200))
+    with isolation.own_namespaces(directory):
+        return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 300))
 
 
 async def run(cluster, trace, script):
     try:
+        if prepare := getattr(script, "prepare", None):
+            await prepare(cluster)
         await cluster.found()
         player = Player(cluster, trace.lines())
         load = asyncio.create_task(player.load())
-        await script(cluster)
-        load.cancel()
-        await cluster.settle()
-        await player.finish()
-        await cluster.inspect()
+        try:
+            await script(cluster)
+            load.cancel()
+            await cluster.settle()
+            await player.finish()
+            await cluster.inspect()
+        except RuntimeError as error:  # What was said until then is still judged.
+            load.cancel()
+            await player.quiet()
+            player.name_cycles()
+            trace.header["gave_up"] = str(error)
         return [trace.header, *player.plans], [trace.header, *player.history, *cluster.history]
     finally:
+        isolation.unmount_disks()
         await cluster.close()
-        for bulk in ("*/log", "*/postgres", "postgres"):
+        for bulk in ("*/log", "*/postgres", "postgres", "*/backup-*"):
             for path in cluster.root.glob(bulk):
                 shutil.rmtree(path)

@@ -147,7 +147,6 @@ def python_under_kills(seed):
     mixed_load(trace, 110)
     long_work(trace, 25, keys=150)
     over_http(trace, MISHAPS)
-    trace.header["unsound_transport"] = True
     return trace, storms(KILLS)
 
 
@@ -243,7 +242,7 @@ def hearing_late(seed, services, losses=("kill_manager", "kill_service", "wipe")
     So only the last round has that.
     """
     needs = {"lost locks": 10, "rejections": 30}
-    trace = Trace(seed, 6, 35, services=services, settings="patience_ms = 2500\n", unsound_transport=True, needs=needs)
+    trace = Trace(seed, 6, 35, services=services, settings="patience_ms = 2500\n", needs=needs)
     draw, rounds = trace.random, []
     barren, *births = draw.sample(trace.hosts, 6)
     for round, (at, loss) in enumerate(zip(range(SECOND, trace.length, 5 * SECOND), losses * 3)):
@@ -295,7 +294,7 @@ def postgres_hears_late(seed):
 def tower_under_kills(seed):
     """Python calls Rust over HTTP, and Rust calls Rust over gRPC. Most who reject are in Rust."""
     needs = {"commits": 1000, "rejections": 100}
-    trace = Trace(seed, 5, LONG_ENOUGH, services=WITH_TOWER, settings=SLOW_COMMITS, unsound_transport=True, needs=needs)
+    trace = Trace(seed, 5, LONG_ENOUGH, services=WITH_TOWER, settings=SLOW_COMMITS, needs=needs)
     mixed_load(trace, 150)
     trees(trace, 50, keys=2000, services=(1, 2))
     rejectors(trace, 20, SECOND)
@@ -305,7 +304,7 @@ def tower_under_kills(seed):
 
 @scenario
 def python_browsers(seed):
-    trace = Trace(seed, 5, LONG_ENOUGH, unsound_transport=True, needs={"rejections": 100})
+    trace = Trace(seed, 5, LONG_ENOUGH, needs={"rejections": 100})
     browsers(trace, 70, keys=400, think=800 * MS)
     rejectors(trace, 20, SECOND)
     over_http(trace, [None])

@@ -1,5 +1,6 @@
 """`service.py ROOT HOST SERVICE SOCKET SERVICES` serves cells from the Python store, to calls and over HTTP."""
 
+import asyncio
 import json
 import sys
 
@@ -7,7 +8,7 @@ import amalgam
 import uvicorn
 from amalgam import store
 from amalgam.http import Join, joined
-from steps import Steps, Unreachable
+from steps import Steps, Unreachable, straggle
 
 root, host, index, socket, services = *sys.argv[1:5], json.loads(sys.argv[5])
 me = services[int(index)]
@@ -21,10 +22,16 @@ async def handle(cells, request):
     if "delta" in step:
         cell = json.dumps({"writer": writer, "value": saw["value"] + step["delta"]})
         await cells.put(step["key"], cell + " " * step.get("bytes", 0))
+    if "leaves_request_for" in step:
+        straggle(lambda: cells.get_for_update(step["leaves_request_for"]), 0)
+        await asyncio.sleep(0.02)
     try:
-        return json.dumps([saw, *await Steps(root, services, cells.tx, writer).run(step.get("then", []))])
+        nested = await Steps(root, services, cells.tx, writer).run(step.get("then", []))
     except Unreachable as path:
         raise amalgam.Rejected(f"{path} is unreachable") from None
+    if step.get("misstep") == "rejects":
+        raise amalgam.Rejected("it has changed its mind")
+    return json.dumps([saw, *nested])
 
 
 async def app(scope, receive, send):

@@ -8,7 +8,7 @@ import random
 import amalgam
 import httpx
 
-stragglers, accepted_forgeries = set(), []
+stragglers, accepted_forgeries, cache = set(), [], {}
 
 
 @functools.cache
@@ -21,7 +21,7 @@ def straggle(request, after):
         await asyncio.sleep(after)
         try:
             await request()
-        except httpx.HTTPError:
+        except (httpx.HTTPError, amalgam.Error):
             pass
 
     stragglers.add(task := asyncio.create_task(send()))
@@ -48,6 +48,11 @@ async def post(path, body, mishap, headers):
         straggle(request, 0)
         await asyncio.sleep(random.uniform(0, 0.006))
         raise httpx.ReadTimeout("the caller gave up")
+    elif mishap == "cached":
+        asked = path, json.loads(body)["step"]["key"]
+        if asked not in cache and (response := await request()).is_success:
+            cache[asked] = response
+        return cache.get(asked) or response
     response = await request()
     if mishap == "replayed":
         straggle(request, random.uniform(0, 0.02))

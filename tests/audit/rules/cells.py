@@ -132,9 +132,9 @@ def reads_are_fresh(record, from_old_copy=False):
 
 
 def commits_kept_their_locks(record):
-    """Whoever commits still had what it read when it asked to. A plain SELECT takes no lock."""
+    """Whoever commits still had what it read when it asked to."""
     for each, sight, saw in each_foreign_sight(record):
-        if sight.commits and not record.header["services"][each.address[1]].get("sql"):
+        if sight.commits:
             for other in each.overwriters(sight):
                 if told(record.by_name[other.who]) + record.skew < record.by_name[sight.who]["commit_us"]:
                     yield f"{saw}, and asked to commit after {other.who} had replaced that"

@@ -14,11 +14,16 @@ def pending_until(attempt, op):
     return op.get("done_us", attempt["end_us"])
 
 
+def share_a_table(record, one, other):
+    """Where a service scans its table or looks for absent rows, it may lock all its cells at once."""
+    return cell(one)[:2] == cell(other)[:2] and record.header["services"][one["service"]].get("scans")
+
+
 def possible_waits(record, waiter, blocker):
     """The spans in which the one can have waited for the other: as a holder, or ahead in a queue."""
     for wanted in waiter["ops"]:
         for other in blocker["ops"] + record.inherited(blocker):
-            if cell(wanted) == cell(other):
+            if cell(wanted) == cell(other) or share_a_table(record, wanted, other):
                 conflict = "add" in (wanted["op"], other["op"])
                 blocks_until = blocker["end_us"] if conflict else pending_until(blocker, other)
                 start, end = max(wanted["sent_us"], other["sent_us"]), min(pending_until(waiter, wanted), blocks_until)

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from record import SECOND, committed, ends, gaps, name, parts, sidelined, told
+from record import SECOND, committed, ends, every_step, gaps, name, parts, sidelined, told
 
 DECIDED_WITHIN = 5 * SECOND
 
@@ -26,23 +26,34 @@ def nobody_to_ask(record, attempt):
             yield fault["at_us"], ends(fault)
 
 
-def decided_in_5_s(record):
-    """A birth host that is cut off is no excuse: its owner must hear `unknown`, and the other hosts the outcome."""
+def slow_decisions(record):
+    """Each with the time at which its outcome was known."""
     for attempt in record.attempts:
         if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN:
-            known = min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
-            excused = [*record.without_majority(attempt["from"]), *nobody_to_ask(record, attempt)]
-            took = longest_gap(attempt["commit_us"], known, excused)
-            if took > DECIDED_WITHIN:
-                yield f"{name(attempt)} was undecided for {took} with a majority in reach"
+            yield attempt, min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
+
+
+def decided_in_5_s(record):
+    """A birth host that is cut off is no excuse: its owner must hear `unknown`, and the other hosts the outcome."""
+    for attempt, known in slow_decisions(record):
+        excused = [*record.without_majority(attempt["from"], attempt["commit_us"], known), *nobody_to_ask(record, attempt)]
+        took = longest_gap(attempt["commit_us"], known, excused)
+        if took > DECIDED_WITHIN:
+            yield f"{name(attempt)} was undecided for {took} with a majority in reach"
+
+
+def slow_decisions_can_be_judged(record):
+    """Where the groups are not known, any two hosts that are down would excuse every delay."""
+    for attempt, known in slow_decisions(record) if record.header["hosts"] > 4 else ():
+        if known - attempt["commit_us"] > DECIDED_WITHIN and not record.groups_between(attempt["from"], attempt["commit_us"], known):
+            yield f"{name(attempt)} was undecided for over 5 s, and the history does not say who held its log"
 
 
 def locks_are_freed_in_5_s(record):
     """A probe wants the locks that a lost birth host's transactions hold on other hosts."""
     for plan, probe in record.marked("probes"):
-        hosts = record.hosts_of(probe) | {plan["probes"]}
-        stalls = [span for host in hosts for span in record.without_majority(host)]
-        freed = probe["commit_us"] if committed(probe) else inf
+        hosts, freed = record.hosts_of(probe) | {plan["probes"]}, probe["commit_us"] if committed(probe) else inf
+        stalls = [span for host in hosts for span in record.without_majority(host, plan["at_us"], freed)]
         if longest_gap(plan["at_us"], freed, stalls) > DECIDED_WITHIN:
             yield f"{name(probe)} got the locks of host {plan['probes']} at {freed}: {probe.get('detail')}"
 
@@ -63,19 +74,27 @@ def blames_a_host(record, attempt):
     return attempt.get("reason") in ("failure", "vetoed") or attempt["outcome"] == "unknown"
 
 
+def provoked_it(record, attempt):
+    """A mishap on the way, or a handler's misstep, may abort the transaction that it befalls, and no other."""
+    steps = every_step(record.plans.get(attempt["id"], {}).get("steps", []))
+    return any(step.get("http") or "misstep" in step for step in steps)
+
+
 def no_false_alarm(record):
-    """To blame a host needs a fault, now or in the last 5 s, on one of the attempt's hosts or on a majority of theirs."""
-    if record.header.keys() & {"fleet_changes", "unsound_transport"}:
-        return  # A move deposes its ward, and a lost response aborts its caller.
-    stalls = [list(record.without_majority(host)) for host in range(record.header["hosts"])]
+    """To blame a host needs a fault or a change, now or in the last 5 s, on one of the attempt's hosts or a majority of theirs."""
     for attempt in record.attempts:
-        if blames_a_host(record, attempt):
+        if blames_a_host(record, attempt) and not provoked_it(record, attempt):
             hosts, start, end = record.hosts_of(attempt), attempt["begin_us"] - DECIDED_WITHIN, attempt["end_us"]
-            guardians = set().union(*map(record.group, hosts))
+            groups = [record.group(host, start, end) for host in hosts]
             # A host that has just come back is not yet part of a majority.
-            shaken = {host for fault in record.faults_on(guardians, start, end) for host in fault["hosts"]}
-            stalled = any(low <= end and start <= high for host in hosts for low, high in stalls[host])
-            if not (hosts & shaken or stalled or any(len(record.group(host) & shaken) > 1 for host in hosts)):
+            shaken = {host for fault in record.faults_on(hosts.union(*groups), start, end) for host in fault["hosts"]}
+            stalls = (span for host in hosts for span in record.without_majority(host, start, end))
+            if not (
+                hosts & shaken
+                or any(len(group & shaken) > 1 for group in groups)
+                or any(record.was_changed(host, start, end) for host in hosts)
+                or any(low <= end and start <= high for low, high in stalls)
+            ):
                 yield f"{name(attempt)} at {end}: {attempt.get('reason', 'unknown')}: {attempt.get('detail')}"
 
 
@@ -86,4 +105,11 @@ def no_false_overload(record):
             yield f"{name(attempt)} at {attempt['end_us']}: {attempt.get('detail')}"
 
 
-RULES = [decided_in_5_s, locks_are_freed_in_5_s, honest_work_commits, no_false_alarm, no_false_overload]
+RULES = [
+    decided_in_5_s,
+    slow_decisions_can_be_judged,
+    locks_are_freed_in_5_s,
+    honest_work_commits,
+    no_false_alarm,
+    no_false_overload,
+]

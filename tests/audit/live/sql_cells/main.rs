@@ -11,18 +11,31 @@ async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
     let request: Value = serde_json::from_slice(&request).map_err(Error::rejected)?;
     let (writer, step) = (request["writer"].as_str(), &request["step"]);
     let (key, delta) = (step["key"].as_str(), step["delta"].as_i64());
+    if step["role"] == true {
+        txn.execute("SET LOCAL ROLE tenant", &[]).await?;
+    }
     let row = if delta.is_some() {
+        if step["inserts"] == true {
+            txn.execute("INSERT INTO cells VALUES ($1) ON CONFLICT DO NOTHING", &[&key]).await?;
+        }
         // One statement, because those of a transaction's parallel calls interleave.
         let add = "UPDATE cells SET writer = $2, value = old.value + $3
                    FROM (SELECT * FROM cells WHERE key = $1 FOR UPDATE) AS old
                    WHERE cells.key = old.key RETURNING old.writer, old.value";
-        txn.query_one(add, &[&key, &writer, &delta]).await?
+        Some(txn.query_one(add, &[&key, &writer, &delta]).await?)
     } else {
         let lock = if step["unlocked"] == true { "" } else { "FOR SHARE" };
-        let read = format!("SELECT writer, value FROM cells WHERE key = $1 {lock}");
-        txn.query_one(&read, &[&key]).await?
+        let search = if step["scans"] == true { "key || ''" } else { "key" };
+        let read = format!("SELECT writer, value FROM cells WHERE {search} = $1 {lock}");
+        txn.query_opt(&read, &[&key]).await?
     };
-    let saw = json!([{"writer": row.get::<_, Option<&str>>(0), "value": row.get::<_, i64>(1)}]);
+    if step["misstep"] == "rolls back" {
+        // As code that cleans up does, it ignores the error.
+        _ = txn.execute("ROLLBACK", &[]).await;
+        return Ok(Bytes::from_static(b"null"));
+    }
+    let (writer, value) = row.map_or((None::<String>, 0_i64), |row| (row.get(0), row.get(1)));
+    let saw = json!([{"writer": writer, "value": value}]);
     Ok(saw.to_string().into())
 }
 

@@ -4,7 +4,7 @@
 mod owner;
 mod steps;
 
-use std::{convert::Infallible, fs};
+use std::{convert::Infallible, fs, time::Duration};
 
 use amalgam::{
     Bytes, Door, Error, Result,
@@ -34,9 +34,18 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
     };
     if let Some(delta) = delta {
         let value = saw["value"].as_i64().map(|value| value + delta);
-        cells.put(key, json!({"writer": writer, "value": value}).to_string()).await?;
+        let padding = " ".repeat(step["bytes"].as_u64().unwrap_or(0) as usize);
+        cells.put(key, json!({"writer": writer, "value": value}).to_string() + &padding).await?;
+    }
+    if let Some(other) = step["leaves_request_for"].as_str().map(str::to_owned) {
+        let cells = cells.clone();
+        tokio::spawn(async move { cells.get_for_update(&other).await });
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
     let nested = Steps { world, txn: &cells, writer }.run(&step["then"]).await?;
+    if step["misstep"] == "rejects" {
+        return Err(Error::rejected("it has changed its mind"));
+    }
     Ok(Value::from_iter([saw].into_iter().chain(nested)).to_string().into())
 }
 

@@ -113,6 +113,10 @@ async fn send(
         Some("unanswered") => {
             response.await?.map_err(Into::into).and(Err("the response was lost".into()))
         }
+        Some("cut after the head") => {
+            let cut = futures::stream::iter([Err::<Bytes, _>("the body was lost")]);
+            Ok(response.await??.map(|_| Body::new(axum::body::Body::from_stream(cut))))
+        }
         _ => Ok(response.await??),
     }
 }

@@ -1,0 +1,136 @@
+"""Faults after which a group may wait or a daemon may refuse to run, and the supervisor that starts it again."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+
+from . import isolation
+from .cluster import DAEMON
+
+
+@contextlib.asynccontextmanager
+async def supervised(cluster):
+    """Starts whatever stops by itself again after a second, as systemd would."""
+
+    async def revive(host, machine, part):
+        async with cluster.busy[host]:
+            if part in machine.processes and machine.processes[part].poll() is not None:
+                fault = cluster.note("kill_manager", host) if part == DAEMON else cluster.note("kill_service", host, service=part)
+                fault["at_us"] -= 100_000  # It was last seen alive then.
+                del machine.processes[part]
+                await asyncio.sleep(1)
+                machine.start()
+                cluster.end(fault)
+
+    async def watch(host):
+        while True:
+            await asyncio.sleep(0.05)
+            for part, process in list((machine := cluster.machines[host]).processes.items()):
+                if process.poll() is not None:
+                    await asyncio.shield(revive(host, machine, part))
+
+    cluster.is_supervised, watches = True, [asyncio.create_task(watch(host)) for host in cluster.machines]
+    try:
+        yield
+        await cluster.settle()
+    finally:
+        for each in watches:
+            each.cancel()
+    cluster.is_supervised = False
+
+
+class Outage:
+    """Hosts that have lost power. Each counts as away until `end`, since its group may rightly wait after it is back."""
+
+    def __init__(self, cluster):
+        self.cluster, self.faults = cluster, []
+
+    async def begin(self, hosts):
+        machines = [self.cluster.machines[host] for host in hosts]
+        self.faults += [self.cluster.note("power_loss", host) for host in hosts]
+        for machine in machines:
+            machine.signal(signal.SIGSTOP)
+        await asyncio.gather(*(machine.kill() for machine in machines))
+        for machine in machines:
+            machine.memory.lose()
+        return self
+
+    def start(self, hosts):
+        for host in hosts:
+            self.cluster.machines[host].start()
+
+    async def end(self):
+        self.start(fault["hosts"][0] for fault in self.faults)
+        await self.cluster.settle()
+        for fault in self.faults:
+            self.cluster.end(fault)
+
+
+async def lose_power(cluster, hosts):
+    return await Outage(cluster).begin(hosts)
+
+
+@contextlib.asynccontextmanager
+async def cut_off(cluster, hosts):
+    """Each of them from everybody."""
+    shown = (await cluster.show())["hosts"]
+    faults = [cluster.note("cut", host) for host in hosts]
+    with isolation.silenced([cluster.machines[host] for host in hosts], [shown[host]["address"].split(":")[1] for host in hosts]):
+        yield
+    for fault in faults:
+        cluster.end(fault)
+
+
+async def members(cluster, ward):
+    return next(group["members"] for group in (await cluster.settle())["groups"] if group["ward"] == ward)
+
+
+async def back_up_all(cluster, host):
+    """A copy of a running host's whole directory."""
+    machine, fault = cluster.machines[host], cluster.note("pause", host)
+    machine.signal(signal.SIGSTOP)
+    await asyncio.sleep(0.03)
+    ignore = shutil.ignore_patterns("socket", "backup-*", "*.txt")
+    copy = await asyncio.to_thread(shutil.copytree, machine.directory, machine.directory / f"backup-{cluster.now()}", ignore=ignore)
+    machine.signal(signal.SIGCONT)
+    cluster.end(fault)
+    return copy
+
+
+def restore(machine, copy):
+    for path in machine.directory.iterdir():
+        if not path.name.startswith("backup-") and path.suffix != ".txt":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(copy, machine.directory, dirs_exist_ok=True)
+
+
+def wipe(machine):
+    shutil.rmtree(machine.directory / "log")
+    (machine.directory / "log").mkdir(0o700)
+
+
+def segments(machine):
+    return sorted(machine.directory.glob("log/*.segment"))
+
+
+def overwrite(path, offset, data):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+def rot(machine, key):
+    """Flips a bit in the padding of the first value of this key. Says whether it found one."""
+    for path in segments(machine):
+        data = path.read_bytes()
+        if (start := data.find(key.encode())) >= 0 and (padding := data.find(b" " * 4000, start)) >= 0:
+            overwrite(path, padding + 2000, b"!")
+            return True
+    return False
+
+
+def lose_last_page(machine):
+    """Of the file that was written last, as far as its times tell."""
+    path = max((each for each in segments(machine) if b"writer" in each.read_bytes()), key=lambda each: each.stat().st_mtime_ns)
+    overwrite(path, (len(path.read_bytes().rstrip(b"\0")) - 1) // 4096 * 4096, bytes(4096))

@@ -1,0 +1,95 @@
+"""A verdict for each number of docs/promises.md: the scenarios that try it, and the rules that judge it there.
+
+"held" means only that these rules found nothing in these scenarios. Few promises are tried in all that they say.
+"""
+
+from fnmatch import fnmatch
+
+COUNT = 88
+
+WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
+NO_MIX = "no_owner_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
+SERIAL = "strictly_serializable commits_see_their_own_writes commits_kept_their_locks"
+FRESH = "reads_are_fresh old_copies_tell_nothing_stale"
+RIGHT = f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} outcomes_are_remembered volatile_state_dies rejections_are_true"
+DECIDED = "decided_in_5_s locks_are_freed_in_5_s"
+CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding"
+MENDS = "runs_to_its_end honest_work_commits written_cells_have_finals"
+AS_TOLD = "expectations_are_met runs_to_its_end"
+ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
+
+BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_*"
+FLEET = "fleet_grows_and_shrinks machines_are_replaced guardians_move_in_a_storm"
+
+# The promises that are missing here are not tried by any scenario.
+TRIED = {
+    1: ("*", f"{WHOLE} {NO_MIX}"),
+    2: ("*", DECIDED),
+    3: ("*", CYCLES),
+    4: ("*", "victims_were_in_a_cycle deadlines_are_kept"),
+    5: ("*", FRESH),
+    6: ("storm_* hail *_under_kills *_hears_late news_is_held_up birth_hosts_lost values_look_like_the_log", f"{RIGHT} runs_to_its_end"),
+    7: (BAD_DISKS, RIGHT),
+    8: ("*", "commits_last no_update_is_lost"),
+    11: ("*", SERIAL),
+    12: ("*", f"{NO_MIX} {FRESH}"),
+    13: ("*_hears_late old_copies_wake python_browsers tower_under_kills", "rejections_are_true"),
+    14: ("*", "outcomes_are_remembered"),
+    16: ("healthy_contention python_under_kills an_owner_forks_and_dies", f"{WHOLE} {MENDS} {AS_TOLD}"),
+    17: ("*", "deadlines_are_kept"),
+    18: ("*_under_kills storm_*", MENDS),
+    19: ("*", "no_false_alarm"),
+    20: ("convoys_* healthy* cycles buried_cycles", "honest_work_commits no_false_overload only_blockers_yield"),
+    23: ("python_under_kills python_hears_late", f"heirs_keep_locks {WHOLE}"),
+    24: ("python_under_kills", f"{WHOLE} {MENDS}"),
+    25: ("oddities wide_transactions storm_* participants_forget", f"{RIGHT} {MENDS}"),
+    26: ("volatile_only one_client_floods", f"{RIGHT} {AS_TOLD}"),
+    27: ("handlers_reject_after_nested_writes", WHOLE),
+    32: ("one_client_floods", f"{RIGHT} {AS_TOLD} no_false_alarm"),
+    33: ("python_* mixed_cycles an_owner_forks_and_dies requests_outlive_their_calls handlers_reject_*", ALL_WELL),
+    34: ("python_under_kills tower_* mixed_cycles responses_are_cached_or_cut", ALL_WELL),
+    35: ("postgres_under_kills postgres_hears_late postgres_roles_and_rollbacks", f"{WHOLE} {MENDS} {AS_TOLD}"),
+    36: ("postgres_* mixed_cycles", f"{FRESH} {CYCLES} expectations_are_met"),
+    37: ("storm_* hail fleet_power_loss long_logs_restart values_look_like_the_log", f"{WHOLE} runs_to_its_end"),
+    38: (f"{BAD_DISKS} learners_outlive_replicas old_copies_wake", RIGHT),
+    39: ("dead_for_good guardian_lacks_much long_logs_restart one_disk_hangs", DECIDED),
+    40: ("no_majority restarts_in_doubt operators_look_on", f"{RIGHT} {AS_TOLD}"),
+    43: ("forgotten_locks readers_outlive_their_locks", f"{RIGHT} {MENDS}"),
+    44: ("*", MENDS),
+    45: ("old_copies_wake machines_are_replaced old_copy_*", f"{RIGHT} {AS_TOLD}"),
+    46: ("bits_rot_on_every_disk another_clusters_files last_pages_are_lost", f"{RIGHT} runs_to_its_end"),
+    47: ("the_log_fills_its_disks", f"{RIGHT} {MENDS}"),
+    49: ("storm_1 storm_2 storm_3 old_disk_outvotes", ALL_WELL),
+    52: (FLEET, ALL_WELL),
+    53: ("fleet_grows_and_shrinks", f"closed_hosts_stay_closed {AS_TOLD}"),
+    54: ("machines_are_replaced", f"{WHOLE} {AS_TOLD}"),
+    55: ("machines_are_replaced debian_package one_disk_hangs", "expectations_are_met"),
+    56: ("machines_are_replaced", f"no_false_alarm {AS_TOLD}"),
+    57: ("restored_* former_members_* another_clusters_files", f"{WHOLE} runs_to_its_end"),
+    58: ("restored_to_before_a_reopening a_host_returns_*", f"{RIGHT} {AS_TOLD}"),
+    59: ("last_resort*", f"{WHOLE} {AS_TOLD}"),
+    62: ("local_users_knock", AS_TOLD),
+    66: ("one_client_floods strangers_pester_a_daemon", f"{WHOLE} {AS_TOLD}"),
+    67: ("operators_look_on", AS_TOLD),
+    68: ("operators_look_on values_look_like_the_log", "expectations_are_met"),
+    71: ("*", "bad_traces_are_refused header_is_repeated every_try_is_listed fields_agree faults_land_on_time faults_are_real"),
+    72: ("debian_package", ALL_WELL),
+    74: ("last_resort* bits_rot_on_every_disk another_clusters_files", f"{WHOLE} runs_to_its_end"),
+    75: ("upgrade_in_a_crash", f"{RIGHT} {MENDS}"),
+    76: ("birth_host* dead_for_good blackout_* an_owner_forks_and_dies", "locks_are_freed_in_5_s expectations_are_met"),
+    77: ("values_look_like_the_log strangers_pester_a_daemon", f"{WHOLE} {AS_TOLD} no_false_alarm"),
+    78: ("another_clusters_files", f"{WHOLE} runs_to_its_end"),
+    79: ("bits_rot_on_every_disk", f"{WHOLE} runs_to_its_end"),
+    80: ("postgres_roles_and_rollbacks", WHOLE),
+    82: ("postgres_plain_reads postgres_scans_and_absent_rows postgres_hears_late", f"{NO_MIX} {SERIAL} books_balance"),
+    87: ("debian_package", f"{WHOLE} runs_to_its_end"),
+}
+
+
+def lines(verdicts):
+    for number in range(1, COUNT + 1):
+        patterns, rules = (words.split() for words in TRIED.get(number, ("", "")))
+        ran = [each for each in verdicts.scenarios if any(fnmatch(each, pattern) for pattern in patterns)]
+        broken = [each for each in ran if any(each in verdicts.broken.get(rule, ()) for rule in rules)]
+        verdict = f"BROKEN in {', '.join(broken)}" if broken else f"held in {len(ran)} scenarios" if ran else "unchecked"
+        yield f"P{number:<3} {verdict}"
