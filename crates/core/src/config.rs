@@ -121,6 +121,10 @@ pub struct Config {
     pub coordinator_log: bool,
     /// A birth host that has had no implicit vote from this host for so long is no longer trusted.
     pub trust_idle: Duration,
+    /// The site's word that no machine is ever frozen with its clock, as a paused virtual machine is.
+    /// Calls are then served under a lease, which saves each a round trip to the guardians. If the word is
+    /// false, a machine that was replaced while it was frozen gives stale replies when it wakes.
+    pub machines_never_freeze: bool,
 }
 
 impl Config {
@@ -139,6 +143,7 @@ impl Config {
             grace: Duration::from_secs(600),
             coordinator_log: true,
             trust_idle: Duration::from_secs(900),
+            machines_never_freeze: false,
         }
     }
 }

@@ -7,6 +7,8 @@
 //! Silence is added up beat by beat, so that a host which was itself paused does not wake up and blame
 //! everybody else. When all answers are slow the beat slows down too, and pings have a budget, or
 //! congestion would breed pings and false alarms. A wrong verdict costs an abort, never a wrong answer.
+//! Pings take turns at that budget in the order in which they fell due, so no number of other peers,
+//! healthy or dead, can keep one from being pinged.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -47,6 +49,8 @@ struct Peer {
     answered_at: Time,
     wanted_at: Time,
     beat_at: Time,
+    /// Since when a ping to it has waited for the budget.
+    ping_due_at: Option<Time>,
     /// Beats since the first ping that it has not answered.
     unanswered: u32,
     /// What all but the last of those beats add up to.
@@ -161,45 +165,61 @@ impl Peers {
     }
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        let beating = self.suspects.iter().filter(|&&it| self.peers[it as usize].beat_at <= now);
+        Vec::from_iter(beating.copied()).into_iter().for_each(|host| self.beat(now, host));
         if now < self.pings.ready_at() {
             return;
         }
-        let due = self.suspects.iter().map(|&host| (self.peers[host as usize].beat_at, host));
-        let mut due: Vec<_> = due.filter(|&(at, _)| at <= now).collect();
-        // Those that are already silent go first, or a crowd of healthy ones could hide them.
-        due.sort_by_key(|&(at, host)| (self.peers[host as usize].unanswered == 0, at));
-        for (_, host) in due {
+        let due = |&host: &HostId| Some((self.peers[host as usize].ping_due_at?, host));
+        let mut line = Vec::from_iter(self.suspects.iter().filter_map(due));
+        line.sort_unstable();
+        for (_, host) in line {
             if self.pings.ready_at() <= now {
-                self.beat(now, host, out);
+                self.ping(now, host, out);
             }
         }
     }
 
-    fn beat(&mut self, now: Time, host: HostId, out: &mut Outbox) {
-        let is_down = self.health(host) == Health::Down;
-        let beat = if is_down { BEAT_DOWN } else { BEAT.mul_f32(self.slowness()) };
+    fn beat(&mut self, now: Time, host: HostId) {
+        let (is_down, beat) = (self.health(host) == Health::Down, self.beat_of(host));
         let peer = &mut self.peers[host as usize];
         if now.since(peer.wanted_at) > INTEREST {
             *peer = Peer::default();
             self.suspects.remove(&host);
             return;
         }
-        if peer.unanswered == 0 {
-            peer.pinged_at = now;
-        } else {
-            peer.silence += beat;
-        }
         if is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING) {
-            self.pings.add(now, -1.0);
-            out.send(host, Ping {});
+            peer.ping_due_at.get_or_insert(now);
         }
-        peer.unanswered = peer.unanswered.saturating_add(1);
+        // Silence counts from the first ping that was really sent.
+        if peer.unanswered > 0 {
+            peer.silence += beat;
+            peer.unanswered = peer.unanswered.saturating_add(1);
+        }
         peer.beat_at = now + beat;
     }
 
+    fn ping(&mut self, now: Time, host: HostId, out: &mut Outbox) {
+        let beat = self.beat_of(host);
+        let peer = &mut self.peers[host as usize];
+        peer.ping_due_at = None;
+        if peer.unanswered == 0 {
+            (peer.unanswered, peer.pinged_at, peer.beat_at) = (1, now, now + beat);
+        }
+        self.pings.add(now, -1.0);
+        out.send(host, Ping {});
+    }
+
+    fn beat_of(&self, host: HostId) -> Duration {
+        if self.health(host) == Health::Down { BEAT_DOWN } else { BEAT.mul_f32(self.slowness()) }
+    }
+
     pub fn wake_at(&self) -> Option<Time> {
-        let due = self.suspects.iter().map(|&host| self.peers[host as usize].beat_at).min()?;
-        Some(due.max(self.pings.ready_at()))
+        let next = |peer: &Peer| match peer.ping_due_at {
+            Some(_) => peer.beat_at.min(self.pings.ready_at()),
+            None => peer.beat_at,
+        };
+        self.suspects.iter().map(|&host| next(&self.peers[host as usize])).min()
     }
 
     pub fn health(&self, host: HostId) -> Health {

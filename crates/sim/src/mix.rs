@@ -187,6 +187,7 @@ fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
     if hosts < 16 && dice.chance(300) {
         config.outcome_retention = dice.span(ms(200), ms(4000));
     }
+    config.machines_never_freeze = dice.chance(300);
     config
 }
 

@@ -20,6 +20,7 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
+        machines_never_freeze: false,
         drain: ms(15_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -32,7 +33,11 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
 
 /// The commit times in microseconds, sorted, and the packets of one commit. Host 0 commits a
 /// transaction of its own every 4 ms, while its guardians are paused from and for these times.
-fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (Vec<u64>, f64) {
+fn forces(
+    replicas: u32,
+    machines_never_freeze: bool,
+    pauses: impl IntoIterator<Item = (u16, u64, u64)>,
+) -> (Vec<u64>, f64) {
     const COMMITS: u64 = 5000;
     let transaction = |id: u64| {
         let step = format!(r#"{{"op":"add","host":0,"service":0,"key":"{id}","delta":1}}"#);
@@ -59,6 +64,7 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
+        machines_never_freeze,
         drain: ms(1000),
     };
     let (stories, counters) = play(&trace, conditions, 1);
@@ -73,20 +79,31 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
 
 #[test]
 fn a_force_on_six_replicas_costs_two_packets_more_than_on_four() {
-    let [four, six] = [4, 6].map(|replicas| forces(replicas, []).1);
+    let [four, six] = [4, 6].map(|replicas| forces(replicas, true, []).1);
     println!("packets: {four:.2} and {six:.2}");
     assert!(four < 4.3 && six < four + 2.3);
 }
 
 #[test]
+fn without_a_lease_a_call_costs_as_many_packets_as_a_force() {
+    for replicas in [4, 6] {
+        let [leased, polled] = [true, false].map(|it| forces(replicas, it, []).1);
+        assert!(polled < 2.0 * leased + 0.3, "{replicas} replicas: {leased} and {polled}");
+    }
+}
+
+#[test]
 fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() {
-    for (replicas, slow) in [(4, 1..=1), (4, 2..=2), (4, 3..=3), (6, 1..=2), (6, 4..=5)] {
+    let cases = [(4, 1..=1), (4, 2..=2), (4, 3..=3), (6, 1..=2), (6, 4..=5)];
+    for ((replicas, slow), has_leases) in
+        cases.iter().flat_map(|it| [(it.clone(), true), (it.clone(), false)])
+    {
         for (period_ms, for_ms) in [(2003, 500), (61, 20), (13, 4)] {
             let pauses = slow.clone().flat_map(|host| {
                 let starts = (500 + 7 * u64::from(host)..20_000).step_by(period_ms);
                 starts.map(move |at_ms| (host, at_ms, for_ms))
             });
-            let (times, packets) = forces(replicas, pauses);
+            let (times, packets) = forces(replicas, has_leases, pauses);
             let delayed = times.iter().filter(|&&time| time > times[times.len() / 2] + 600).count();
             let (p99, slowest) = (times[times.len() * 99 / 100], times[times.len() - 1]);
             println!(

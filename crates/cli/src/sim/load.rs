@@ -38,6 +38,9 @@ pub struct Args {
     /// The same on the last four hosts, which stand for one slow machine
     #[arg(long, default_value_t = 0.0)]
     slow_cpu_us: f64,
+    /// Serve calls under leases, as the setting of this name does
+    #[arg(long)]
+    machines_never_freeze: bool,
     /// How many seconds to go on at most, after the last transaction was due
     #[arg(long, default_value_t = 10)]
     drain: u64,
@@ -70,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         fsync: ms(args.fsync_ms)?,
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
+        machines_never_freeze: args.machines_never_freeze,
         drain: Duration::from_secs(args.drain),
     };
     let (stories, counters) = play(&trace, conditions, args.workload.seed);

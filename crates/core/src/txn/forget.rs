@@ -6,6 +6,10 @@
 //! *milestone*. While some host does not answer, nothing is forgotten, which costs a bit for each
 //! id.
 //!
+//! The clocks of two runs cannot be compared, so a milestone's age is measured in *running time*: each
+//! milestone says how much had been added up, and a host that opens goes on from the last. Time that no
+//! milestone has recorded is lost, which only puts the forgetting off.
+//!
 //! The executor of a removed host asks the same about all of that host's ids, its *estate*, and then
 //! dissolves its group.
 
@@ -36,6 +40,9 @@ const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Forgetter {
     milestone_at: Option<Time>,
+    /// When the host last opened, and the running time that its log had added up by then.
+    opened_at: Time,
+    earlier_running: Duration,
     /// By estate, and under none for this host's own ids.
     canvasses: BTreeMap<Option<HostId>, Canvass>,
     /// When this host was first seen to lead each estate.
@@ -70,6 +77,12 @@ impl Forgetter {
     pub fn schedule(&mut self, cx: &Context) {
         let last = milestones(cx).last().map_or(cx.now, |last| Time(last.at_us).min(cx.now));
         self.milestone_at.get_or_insert(last + cx.config.outcome_retention / MILESTONES);
+        self.opened_at = cx.now;
+        self.earlier_running = milestones(cx).iter().map(running_at).max().unwrap_or_default();
+    }
+
+    fn running(&self, now: Time) -> Duration {
+        self.earlier_running + now.since(self.opened_at)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -87,7 +100,7 @@ impl Forgetter {
     pub fn flush(&mut self, cx: &mut Context, table: &Table) {
         if self.milestone_at.is_some_and(|at| at <= cx.now) {
             self.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
-            write_milestone(cx, table);
+            write_milestone(cx, table, self.running(cx.now));
             self.start_canvasses(cx);
         }
         for (&estate, canvass) in &mut self.canvasses {
@@ -104,17 +117,16 @@ impl Forgetter {
 
     /// Asks again those that have not answered, or else everybody about what is old enough.
     fn start_canvasses(&mut self, cx: &mut Context) {
+        let (running, retention) = (self.running(cx.now), cx.config.outcome_retention);
         let Self { canvasses, led_since, .. } = self;
-        let is_old = |at: Time| cx.now.since(at) >= cx.config.outcome_retention;
-        // One from the future was written by a wrong clock, and is older than any that follows it.
-        let past = milestones(cx).iter().filter(|it| Time(it.at_us) <= cx.now);
-        if let Some(old) = past.take_while(|it| is_old(Time(it.at_us))).last() {
+        let is_old = |milestone: &&Milestone| running_at(milestone) + retention <= running;
+        if let Some(old) = milestones(cx).iter().take_while(is_old).last() {
             canvasses.entry(None).or_insert(Canvass::new(old.below, cx.now));
         }
         let estates = Vec::from_iter(cx.replicas.estates());
         canvasses.retain(|estate, _| estate.is_none_or(|estate| estates.contains(&estate)));
         for estate in estates {
-            if is_old(*led_since.entry(estate).or_insert(cx.now)) {
+            if cx.now.since(*led_since.entry(estate).or_insert(cx.now)) >= retention {
                 let all = Stamp { term: u64::MAX, sequence: u64::MAX };
                 canvasses.entry(Some(estate)).or_insert(Canvass::new(all, cx.now));
             }
@@ -184,11 +196,20 @@ impl Forgetter {
     }
 }
 
-fn write_milestone(cx: &mut Context, table: &Table) {
+fn write_milestone(cx: &mut Context, table: &Table, running: Duration) {
     let below = table.oldest_unfinished();
-    if cx.replicas.own_ledger().decisions().last_mark() < below {
-        cx.replicas.write(Milestone { below, at_us: cx.now.0 }.into());
+    // An idle host repeats its last milestone until that is old, or a restart would lose the time.
+    let first = milestones(cx).iter().find(|it| it.below == below);
+    let is_aging = first.is_some_and(|it| running < running_at(it) + cx.config.outcome_retention);
+    if is_aging || cx.replicas.own_ledger().decisions().last_mark() < below {
+        let running_us = Some(running.as_micros().try_into().unwrap_or(u64::MAX));
+        cx.replicas.write(Milestone { below, at_us: cx.now.0, running_us }.into());
     }
+}
+
+/// A milestone of an earlier version has no running time, and ages from the upgrade on.
+fn running_at(milestone: &Milestone) -> Duration {
+    Duration::from_micros(milestone.running_us())
 }
 
 fn milestones(cx: &Context) -> &[Milestone] {

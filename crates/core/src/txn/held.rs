@@ -1,6 +1,7 @@
 //! An old copy of a replaced host must not answer from its old state, even to a transaction that
-//! will abort. So a call reaches its server only under the host's lease, or once the host's group has
-//! confirmed it since the call came.
+//! will abort. So a call reaches its server only once the host's group has confirmed it since the call
+//! came. A machine that was frozen cannot tell that it slept, so nothing less will do, unless the site has
+//! said that [its machines never freeze](crate::Config::machines_never_freeze). Then a lease does too.
 //!
 //! It is the call that is held, and not the reply. The server then holds no locks meanwhile, and can
 //! pass nothing on by calls of its own or by a transport that the daemon never sees.
@@ -41,8 +42,10 @@ pub(super) struct HeldCalls(Awaiting<Invocation>);
 impl HeldCalls {
     /// Gives the call back if it may be delivered at once, and otherwise holds it.
     pub fn pass(&mut self, cx: &mut Context, invocation: Invocation) -> Option<Invocation> {
-        cx.replicas.note_call(cx.now);
-        if cx.replicas.is_leased(cx.now) && self.0.is_empty() {
+        if cx.config.machines_never_freeze {
+            cx.replicas.note_call(cx.now);
+        }
+        if is_known_to_be_current(cx) && self.0.is_empty() {
             return Some(invocation);
         }
         cx.out.count("calls_held");
@@ -52,7 +55,7 @@ impl HeldCalls {
 
     /// The next call that may be delivered, now that the group has confirmed this host so far.
     pub fn release(&mut self, cx: &Context, confirmed: Ticket) -> Option<Invocation> {
-        if cx.replicas.is_leased(cx.now) { self.take_any() } else { self.0.pop_done(confirmed) }
+        if is_known_to_be_current(cx) { self.take_any() } else { self.0.pop_done(confirmed) }
     }
 
     pub fn take_any(&mut self) -> Option<Invocation> {
@@ -62,4 +65,8 @@ impl HeldCalls {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+fn is_known_to_be_current(cx: &Context) -> bool {
+    cx.config.machines_never_freeze && cx.replicas.is_leased(cx.now)
 }

@@ -11,7 +11,7 @@
 //!
 //! - **Outcomes.** A branch that misses its outcome makes [`inquiries`]. Old ones are [forgotten](forget).
 //! - **What an owner sees** is one state at every reply, by [`validation`] against [`era`]s. A call is
-//!   [`held`] while the host has no lease.
+//!   [`held`] until the host knows that it has not been replaced.
 //! - **Other transports** carry calls as [`tokens`].
 //!
 //! What makes an implicit vote safe is in [`crate::fencing`]. Nothing here knows of load or contention.

@@ -305,7 +305,8 @@ fn a_ledger_that_has_forgotten_gives_its_space_back() {
     let mut world = open(0, 4);
     let below = |sequence| Stamp { term: 1, sequence };
     for sequence in 0..5000 {
-        world.force_record(Milestone { below: below(sequence), at_us: world.now.0 });
+        let (below, at_us) = (below(sequence), world.now.0);
+        world.force_record(Milestone { below, at_us, running_us: None });
     }
     let used_bytes =
         |world: &World| (0..4).map(|host| world.process(host).storage.used_bytes()).max().unwrap();
@@ -359,7 +360,7 @@ fn the_cleaner_does_not_keep_a_disk_full_that_has_room_again() {
     world.turn(run, |process, _| {
         for sequence in 0..1000 {
             let below = Stamp { term: 1, sequence };
-            process.replicas.write(Milestone { below, at_us: 0 }.into());
+            process.replicas.write(Milestone { below, at_us: 0, running_us: None }.into());
         }
     });
     world.force(0);

@@ -1,4 +1,4 @@
-//! Calls reach a server only on the current copy of its host.
+//! Calls reach a server only on the current copy of its host, also where a site has asked for leases.
 //!
 //! The owner is on host 0, and the server on host 4, which hosts 5 to 7 guard.
 
@@ -6,6 +6,10 @@ use amalgam_core::log::MemoryStorage;
 use amalgam_wire::{Reason, peer::Message};
 
 use crate::stage::{Process, Stage, hears};
+
+fn with_leases() -> Stage {
+    Stage::with(8, |config| config.machines_never_freeze = true)
+}
 
 fn call(stage: &mut Stage, from: u32, server: Process) -> Process {
     let owner = stage.owner(from);
@@ -19,8 +23,21 @@ fn cut_from_its_guardians(stage: &mut Stage) {
 }
 
 #[test]
-fn a_force_renews_the_lease_and_an_idle_host_polls_once() {
+fn without_leases_every_call_waits_for_a_poll_that_began_after_it() {
     let mut stage = Stage::new(8);
+    let server = stage.server(4, "s");
+    call(&mut stage, 0, server);
+    hears!(stage, server, Invoke);
+    cut_from_its_guardians(&mut stage);
+    call(&mut stage, 0, server);
+    assert_eq!(stage.next(server), None);
+    stage.deliver_lost();
+    hears!(stage, server, Invoke);
+}
+
+#[test]
+fn a_force_renews_the_lease_and_an_idle_host_polls_once() {
+    let mut stage = with_leases();
     let server = stage.server(4, "s");
     for (idle_ms, polls) in [(0, 0), (1000, 1), (10, 1)] {
         stage.pass_ms(idle_ms);
@@ -34,8 +51,10 @@ fn a_force_renews_the_lease_and_an_idle_host_polls_once() {
 
 #[test]
 fn an_old_copy_serves_nobody_even_on_its_own_machine() {
-    for reaches_its_guardians in [false, true] {
-        let mut stage = Stage::new(8);
+    for (reaches_its_guardians, has_leases) in
+        [(false, true), (true, true), (false, false), (true, false)]
+    {
+        let mut stage = Stage::with(8, |config| config.machines_never_freeze = has_leases);
         let server = stage.server(4, "s");
         let owner = stage.owner(4);
         let txn = stage.begin(owner);
@@ -63,7 +82,7 @@ fn an_old_copy_serves_nobody_even_on_its_own_machine() {
 
 #[test]
 fn a_host_that_was_down_for_a_lease_serves_at_once() {
-    let mut stage = Stage::new(8);
+    let mut stage = with_leases();
     stage.server(4, "s");
     stage.crash(4);
     stage.pass_ms(100);
@@ -75,7 +94,7 @@ fn a_host_that_was_down_for_a_lease_serves_at_once() {
 
 #[test]
 fn an_answer_that_took_longer_than_a_lease_is_good_only_for_the_calls_before_it() {
-    let mut stage = Stage::new(8);
+    let mut stage = with_leases();
     let server = stage.server(4, "s");
     stage.pass_ms(1000);
     stage.lose(|_, to, message| to == 4 && matches!(message, Message::Replica(_)));
@@ -93,7 +112,7 @@ fn an_answer_that_took_longer_than_a_lease_is_good_only_for_the_calls_before_it(
 
 #[test]
 fn a_quiet_host_takes_a_long_lease_which_every_successor_waits_out() {
-    let mut stage = Stage::new(8);
+    let mut stage = with_leases();
     let server = stage.server(4, "s");
     let visit = |stage: &mut Stage, idle_ms| {
         stage.pass_ms(idle_ms);
@@ -121,7 +140,7 @@ fn a_quiet_host_takes_a_long_lease_which_every_successor_waits_out() {
 /// Host 5 gives its seat to host 1, and neither it nor host 6 hears that this was committed.
 #[test]
 fn a_successor_that_passes_the_gate_of_an_ended_epoch_still_outwaits_the_lease() {
-    let mut stage = Stage::new(8);
+    let mut stage = with_leases();
     let server = stage.server(4, "s");
     let is_behind = |host| host == 5 || host == 6;
     stage.lose(move |_, to, message| {

@@ -4,7 +4,7 @@
 //! server that votes plainly, and of one that uses the coordinator log.
 
 use amalgam_core::Placement;
-use amalgam_wire::{Outcome, Reason, Style, Vote};
+use amalgam_wire::{Outcome, Reason, Style, Vote, peer::Message};
 
 use crate::stage::Stage;
 
@@ -87,7 +87,8 @@ fn a_read_lock_that_came_by_a_second_path_needs_proof_too() {
 #[test]
 fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
     for name in SERVERS {
-        let mut stage = with_replicas(4);
+        // Only a lease lets the old copy serve the call at all.
+        let mut stage = Stage::with(8, |config| config.machines_never_freeze = true);
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         for _ in 0..2 {
             stage.pass_ms(200);
@@ -103,5 +104,37 @@ fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
         stage.commit(owner, txn);
         stage.pass_ms(3100);
         assert_eq!(stage.finished(owner), Err(Reason::Failure), "{name}");
+    }
+}
+
+#[test]
+fn an_old_copy_whose_clock_stood_still_serves_no_call() {
+    let cases = [(4, false), (0, false), (0, true)];
+    for (name, (birth, is_birth_host_replaced)) in
+        SERVERS.into_iter().flat_map(|name| cases.map(|case| (name, case)))
+    {
+        let mut stage = Stage::new(8);
+        let (owner, server) = (stage.owner(birth), stage.server(4, name));
+        for _ in 0..2 {
+            stage.pass_ms(200);
+            let txn = stage.work(owner, &[server], Vote::ReadOnly);
+            stage.commit(owner, txn);
+            assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+            assert!(!stage.ended(server));
+        }
+        let (txn, frozen_at) = (stage.begin(owner), stage.now);
+        let replace = |stage: &mut Stage| stage.supplant(4, |stage| stage.pass_ms(1000));
+        match is_birth_host_replaced {
+            true => stage.supplant(0, replace),
+            false => replace(&mut stage),
+        }
+        stage.now = frozen_at;
+        // The old copies do not reach their guardians, so nothing tells them to stop.
+        stage.lose(move |from, _, message| {
+            let is_old = from == 4 || from == 0 && is_birth_host_replaced;
+            is_old && matches!(message, Message::Replica(_))
+        });
+        stage.send_call(owner, None, txn, server);
+        assert_eq!(stage.next(server), None, "{name}, born on host {birth}");
     }
 }

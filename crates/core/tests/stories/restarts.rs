@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use amalgam_core::{Intake, log::MemoryStorage};
-use amalgam_wire::{Outcome, Reason, Style, TxnId, Vote, local, peer::Message};
+use amalgam_wire::{
+    Outcome, Reason, Style, TxnId, Vote, local, peer::Message, replica::group_message::Body,
+};
 
 use crate::stage::{Process, Stage, hears};
 
@@ -27,6 +29,14 @@ fn committed(stage: &mut Stage, store: Process) -> Vec<Option<TxnId>> {
     stage.ask(store, local::Scan { tag: 1, from: 0, limit: None, txn: None });
     let records = hears!(stage, store, Scanned).records;
     records.iter().map(|record| record.txn.filter(|_| !record.aborted)).collect()
+}
+
+/// Host 4 can go on serving calls, but nothing more of its log reaches its guardians.
+fn lose_appends(stage: &mut Stage) {
+    stage.lose(|from, _, message| {
+        let Message::Replica(message) = message else { return false };
+        from == 4 && !matches!(message.body, Some(Body::Poll(_)))
+    });
 }
 
 fn crash_all(stage: &mut Stage, hosts: impl IntoIterator<Item = u32>) {
@@ -55,7 +65,7 @@ fn redo_that_was_never_forced_comes_back_in_the_order_of_its_locks() {
 fn much_redo_comes_back_in_pages() {
     let (mut stage, owner, store) = one_store();
     stage.transact(owner, &[store]);
-    stage.lose(|from, _, it| from == 4 && matches!(it, Message::Replica(_)));
+    lose_appends(&mut stage);
     stage.redo_bytes = 3000;
     (0..20).for_each(|_| _ = stage.transact(owner, &[store]));
     stage.crash(4);
@@ -315,7 +325,7 @@ fn a_server_never_finds_a_commit_above_a_record_whose_end_was_lost() {
     // The first is prepared plainly, for a birth host that is never trusted for the store's sake alone.
     let (other, plain) = (stage.owner(8), stage.server(4, "plain"));
     let first = stage.transact(other, &[store, plain]);
-    stage.lose(|from, _, it| from == 4 && matches!(it, Message::Replica(_)));
+    lose_appends(&mut stage);
     let second = stage.transact(owner, &[store]);
     stage.crash(4);
 

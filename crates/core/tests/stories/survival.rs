@@ -387,3 +387,32 @@ fn who_has_not_promised_lets_go_when_the_birth_host_is_back_but_cannot_answer() 
     assert!(!stage.status(0).open);
     assert!(!stage.ended(server));
 }
+
+/// The hosts started before their clocks were set, and a daemon keeps the time with which it began.
+#[test]
+fn a_clock_that_is_put_right_does_not_cut_the_retention_short() {
+    let mut stage = Stage::with(4, |config| config.outcome_retention = Duration::from_secs(800));
+    let (owner, store) = (stage.owner(0), stage.server(1, "store"));
+    stage.pass_ms(98_000);
+    let txn = stage.transact(owner, &[store]);
+    stage.pass_ms(2000);
+    assert_eq!(stage.outcome(2, txn), Outcome::Committed);
+
+    stage.restart_all_at(stage.now + Duration::from_secs(3600));
+    stage.pass_ms(101_000);
+    assert_eq!(stage.outcome(2, txn), Outcome::Committed, "it is only 104 s old");
+    stage.pass_ms(900_000);
+    assert_eq!(stage.outcome(2, txn), Outcome::Forgotten);
+}
+
+#[test]
+fn a_host_that_restarts_more_often_than_the_retention_still_forgets() {
+    let mut stage = Stage::with(4, |config| config.outcome_retention = Duration::from_secs(80));
+    let (owner, store) = (stage.owner(0), stage.server(1, "store"));
+    let txn = stage.transact(owner, &[store]);
+    for _ in 0..8 {
+        stage.pass_ms(25_000);
+        stage.restart(0);
+    }
+    assert_eq!(stage.outcome(2, txn), Outcome::Forgotten);
+}

@@ -36,6 +36,8 @@ pub struct Settings {
     /// See [`Config::trust_idle`].
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
     pub trust_idle_s: Option<u64>,
+    /// See [`Config::machines_never_freeze`].
+    pub machines_never_freeze: Option<bool>,
 }
 
 impl Settings {
@@ -53,6 +55,7 @@ impl Settings {
             grace: self.grace_s.map_or(default.grace, Duration::from_secs),
             coordinator_log: self.coordinator_log.unwrap_or(default.coordinator_log),
             trust_idle: self.trust_idle_s.map_or(default.trust_idle, Duration::from_secs),
+            machines_never_freeze: self.machines_never_freeze.unwrap_or_default(),
             ..default
         }
     }

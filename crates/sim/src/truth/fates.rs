@@ -191,8 +191,11 @@ impl Truth {
             }
             Outcome::Forgotten => {
                 let attempt = &self.attempts[&txn];
-                let old =
-                    attempt.stillborn || self.may_have_passed(attempt.begun_at, self.retention);
+                // Only a clock that jumps while its daemon runs can make a commit look older than it is.
+                let leap = self.clock_broke_at.get(&txn.birth);
+                let old = attempt.stillborn
+                    || leap.is_some_and(|&leap| leap >= attempt.begun_at)
+                    || self.has_passed(attempt.begun_at, self.retention);
                 require!(self, old, Answers, "host {asker} heard too soon that {txn} is forgotten");
             }
         }
@@ -222,11 +225,14 @@ impl Truth {
         require!(self, !wrong, Answers, "{txn} committed, but host {asker} heard that it did not");
     }
 
-    /// Whether some host's clock could have measured `span` since `start`. Clocks drift by a
-    /// twentieth, and timeouts travel in whole milliseconds.
+    /// Whether some host's clock could have measured `span` since `start`.
     fn may_have_passed(&self, start: Time, span: Duration) -> bool {
-        self.clock_leapt_at.is_some_and(|leap| leap >= start)
-            || self.now.since(start) + ms(5) >= span * 9 / 10
+        self.clock_leapt_at.is_some_and(|leap| leap >= start) || self.has_passed(start, span)
+    }
+
+    /// Clocks drift by a twentieth, and timeouts travel in whole milliseconds.
+    fn has_passed(&self, start: Time, span: Duration) -> bool {
+        self.now.since(start) + ms(5) >= span * 9 / 10
     }
 
     pub(super) fn attempt(&mut self, txn: TxnId) -> &mut Attempt {

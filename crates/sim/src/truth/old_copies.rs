@@ -29,14 +29,15 @@ impl Truth {
     /// An owner or a server calls, or asks for a token to call with.
     pub fn call(&mut self, txn: TxnId, job: JobId, host: HostId) {
         let (instant, now) = (self.tick(), self.now);
-        if self.clock_broke_at.get(&host).is_none_or(|&at| now.since(at) > LEASE_AT_MOST) {
+        let broke_at = self.clock_broke_at.get(&host).filter(|_| self.has_leases);
+        if broke_at.is_none_or(|&at| now.since(at) > LEASE_AT_MOST) {
             self.attempt(txn).calls.push((job, instant, now));
         }
     }
 
     /// A server takes a call.
     pub fn serve(&mut self, txn: TxnId, job: JobId, HostCopy { host, term, thawed_at }: HostCopy) {
-        let instant = self.tick();
+        let (instant, thawed_at) = (self.tick(), thawed_at.filter(|_| self.has_leases));
         let services = self.services.entry(host).or_default();
         if let Some(&(_, since)) = services.iter().find(|&&(later, _)| later > term) {
             let stale = self.attempts[&txn].calls.iter().any(|&(it, made, made_at)| {

@@ -127,8 +127,8 @@ impl Branch {
         is_final: bool,
     ) {
         let (txn, is_final) = (self.txn, is_final || self.is_late || self.is_root());
-        if let Some(era) = self.view.vouched_by(cx.config.host).filter(|_| !is_final) {
-            shared.eras.pass(cx, era);
+        if !is_final {
+            self.leave_era(cx, shared);
         }
         self.log_end(cx, false);
         let reason = Some(abort.reason());
@@ -154,6 +154,13 @@ impl Branch {
         self.enter(cx.now, State::Ended(Some(abort.into())));
     }
 
+    /// Its locks go, or have gone, although this host has vouched for them.
+    fn leave_era(&self, cx: &mut Context, shared: &mut Shared) {
+        if let Some(era) = self.view.vouched_by(cx.config.host) {
+            shared.eras.pass(cx, era);
+        }
+    }
+
     /// Whether its owner may yet be handed a reply, on the word of this branch or of one below.
     fn is_relied_on(&self) -> bool {
         let has_any = !(self.view.vouchers().is_empty() && self.subordinates.is_empty());
@@ -168,7 +175,8 @@ impl Branch {
         server: ServerId,
         abort: Abort,
     ) {
-        if !self.participants.may_quit(server) {
+        // A stateless server is no participant, and has a part only while it is being called.
+        if !self.participants.may_quit(server) && !self.calls.is_calling(server) {
             return;
         }
         // The detector too takes a server's word about its own locks, but about nothing else.
@@ -181,6 +189,11 @@ impl Branch {
             Reason::Deadlock if !could_know => Abort::new(Reason::Conflict, abort.detail),
             _ => abort,
         };
+        // A prepared branch cannot let go, but it must leave its era all the same, so that the root hears
+        // the objection before it shows what followed.
+        if self.is_prepared() {
+            self.leave_era(cx, shared);
+        }
         self.fail(cx, shared, abort);
         // Its locks may be gone already, as PostgreSQL's are.
         self.let_go(cx, shared);

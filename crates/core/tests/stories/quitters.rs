@@ -1,0 +1,83 @@
+//! Servers that send `Quit`.
+
+use amalgam_wire::{
+    Abort, Answer, Outcome, Reason, Style, Vote,
+    local::{Notice, Quit},
+};
+
+use crate::stage::{Stage, hears};
+
+/// A gateway on host 8 has a store write, thinks better of it, quits, and then answers its call.
+fn commit_after_a_quit(style: Style) -> Result<Outcome, Reason> {
+    let mut stage = Stage::new(12);
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let gateway = stage.styled_server(8, "gateway", style);
+    let txn = stage.begin(owner);
+    stage.offer(store, txn, Vote::Recoverable);
+    stage.send_call(owner, None, txn, gateway);
+    let call = hears!(stage, gateway, Invoke).call;
+    stage.call_within(txn, Some(call), &[gateway, store]);
+    stage.ask(gateway, Quit { txn, abort: Abort::new(Reason::Vetoed, "it is a fraud") });
+    stage.reply(gateway, call);
+    hears!(stage, owner, Returned);
+    stage.commit(owner, txn);
+    stage.finished(owner)
+}
+
+#[test]
+fn the_quit_of_a_server_that_keeps_state_aborts() {
+    for style in [Style::Immediate, Style::Standard, Style::Delayed, Style::TwoPhase] {
+        assert_eq!(commit_after_a_quit(style), Err(Reason::Vetoed), "{style:?}");
+    }
+}
+
+#[test]
+fn the_quit_of_a_stateless_server_aborts() {
+    assert_eq!(commit_after_a_quit(Style::Stateless), Err(Reason::Vetoed));
+}
+
+/// A reader that is born on host 0 reads `x` on host 4, whose server then loses that lock and says so at
+/// once. The news is held up, a writer changes `x` and `y`, and the reader goes on to `y` on host 8.
+fn a_reader_is_shown_no_mix(x_name: &'static str) {
+    let mut stage = Stage::new(16);
+    let (reader, x, y) = (stage.owner(0), stage.server(4, x_name), stage.server(8, "store"));
+    stage.readers.push(x);
+    let txn = stage.work(reader, &[x], Vote::ReadOnly);
+    stage.lose(|from, to, _| from == 4 && to < 4);
+    stage.ask(x, Quit { txn, abort: Abort::new(Reason::Conflict, "its lock has gone") });
+    while stage.next(x).is_some() {}
+
+    let owner = stage.owner(12);
+    let writer = stage.begin(owner);
+    [x, y].into_iter().for_each(|it| stage.offer(it, writer, Vote::Recoverable));
+    stage.send_call(owner, None, writer, x);
+    // It would be as good to keep the writer from the server until the reader has ended.
+    let Some(Notice::Invoke(invoke)) = stage.next(x) else { return };
+    stage.reply(x, invoke.call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.call(writer, &[owner, y]);
+    stage.commit(owner, writer);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(x) && stage.ended(y));
+
+    stage.offer(y, txn, Vote::ReadOnly);
+    stage.send_call(reader, None, txn, y);
+    let call = hears!(stage, y, Invoke).call;
+    stage.reply(y, call);
+    if let Some(Notice::Returned(returned)) = stage.next(reader)
+        && let Some(Answer::Reply(_)) = returned.result.answer
+    {
+        stage.commit(reader, txn);
+        panic!("it was shown the old x and the new y, and then heard {:?}", stage.finished(reader));
+    }
+}
+
+#[test]
+fn a_reader_is_shown_no_mix_after_a_plain_server_quit() {
+    a_reader_is_shown_no_mix("plain");
+}
+
+#[test]
+fn a_reader_is_shown_no_mix_after_a_prepared_server_quit() {
+    a_reader_is_shown_no_mix("store");
+}

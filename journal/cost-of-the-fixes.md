@@ -1,0 +1,3 @@
+# What the fixes for correctness cost
+
+Each bug's file says what its fix costs in kind. This page has the measurements, against `7223469`.
