@@ -10,7 +10,7 @@ use amalgam::{
     store::{self, Access, Durability},
 };
 
-use crate::text::{number, stored, words};
+use crate::text::{number, stored, word, words};
 
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -24,9 +24,11 @@ pub async fn serve(socket: &Path) -> Result<Infallible> {
 async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
     let mut parts = request.splitn(3, |&byte| byte == b' ');
     let [verb, name, rest] = [(); 3].map(|()| parts.next().unwrap_or_default());
-    let [name] = words(name)?[..] else { return Err(Error::rejected(USAGE)) };
+    let name = word(str::from_utf8(name).map_err(Error::rejected)?)?;
     match verb {
-        b"pieces" => Ok(stored(txn.get(name).await?)?.to_string().into()),
+        b"pieces" if words(rest)?.is_empty() => {
+            Ok(stored(txn.get(name).await?)?.to_string().into())
+        }
         b"read" => {
             let piece = txn.get(piece_key(name, number(rest)?)).await?;
             piece.ok_or_else(|| Error::rejected(format!("{name} has no such piece")))
@@ -36,7 +38,7 @@ async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
             txn.put(piece_key(name, pieces), rest).await?;
             txn.put(name, (pieces + 1).to_string()).await.map(|()| Bytes::new())
         }
-        b"remove" => {
+        b"remove" if words(rest)?.is_empty() => {
             for piece in 0..stored(txn.get_for_update(name).await?)? {
                 txn.delete(piece_key(name, piece)).await?;
             }
@@ -50,8 +52,9 @@ fn piece_key(name: &str, piece: u64) -> String {
     format!("{name} {piece}")
 }
 
-/// Creates or replaces a file.
+/// Creates or replaces a file, whose name is one word.
 pub async fn upload(txn: &Caller, host: HostId, name: &str, content: &[u8]) -> Result<()> {
+    let name = word(name)?;
     txn.call(host, "files", format!("remove {name}")).await?;
     let append = format!("append {name} ");
     for piece in content.chunks(PIECE_BYTES) {
@@ -62,7 +65,7 @@ pub async fn upload(txn: &Caller, host: HostId, name: &str, content: &[u8]) -> R
 
 /// Reads a file; one that does not exist is empty.
 pub async fn download(txn: &Caller, host: HostId, name: &str) -> Result<Vec<u8>> {
-    let mut content = Vec::new();
+    let (name, mut content) = (word(name)?, Vec::new());
     for piece in 0..number(txn.call(host, "files", format!("pieces {name}")).await?)? {
         content.extend_from_slice(&txn.call(host, "files", format!("read {name} {piece}")).await?);
     }

@@ -11,7 +11,7 @@ use amalgam::{
 };
 use futures::future::try_join_all;
 
-use crate::text::words;
+use crate::text::{word, words};
 
 /// Serves `bind NAME VALUE` and `lookup NAME`, which replies with nothing for an unknown name.
 pub async fn serve(socket: &Path) -> Result<Infallible> {
@@ -28,12 +28,14 @@ async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
 
 /// Says on every copy that `host` serves `name`.
 pub async fn bind(txn: &Caller, copies: &[HostId], name: &str, host: HostId) -> Result<()> {
+    let name = word(name)?;
     let bind = |&copy| txn.call(copy, "names", format!("bind {name} {host}"));
     try_join_all(copies.iter().map(bind)).await.map(drop)
 }
 
 /// The host that serves `name`, from the first copy that knows.
 pub async fn lookup(txn: &Caller, copies: &[HostId], name: &str) -> Result<HostId> {
+    let name = word(name)?;
     for &copy in copies {
         let reply = txn.call(copy, "names", format!("lookup {name}")).await?;
         if let [host] = words(&reply)?[..] {

@@ -3,7 +3,10 @@
 use amalgam::{Caller, HostId, Result};
 use futures::try_join;
 
-use crate::{names, text::number};
+use crate::{
+    names,
+    text::{number, word},
+};
 
 /// What it costs to ship one crate.
 pub const DOLLARS_PER_CRATE: u64 = 25;
@@ -32,6 +35,7 @@ pub struct Order<'a> {
 /// server, nearest first.
 pub async fn ship(txn: &Caller, directory: &[HostId], order: &Order<'_>) -> Result<()> {
     let Order { number: order_number, customer, sku, crates, from, to } = order;
+    let (customer, sku) = (word(customer)?, word(sku)?);
     let (origin, destination) =
         try_join!(names::lookup(txn, directory, from), names::lookup(txn, directory, to))?;
     let dollars = crates * DOLLARS_PER_CRATE;
@@ -48,10 +52,10 @@ pub async fn ship(txn: &Caller, directory: &[HostId], order: &Order<'_>) -> Resu
 
 /// The crates of one kind at one host.
 pub async fn stock(txn: &Caller, host: HostId, sku: &str) -> Result<u64> {
-    number(txn.call(host, "inventory", format!("count {sku}")).await?)
+    number(txn.call(host, "inventory", format!("count {}", word(sku)?)).await?)
 }
 
 /// The dollars in one account at one host.
 pub async fn balance(txn: &Caller, host: HostId, account: &str) -> Result<u64> {
-    number(txn.call(host, "billing", format!("balance {account}")).await?)
+    number(txn.call(host, "billing", format!("balance {}", word(account)?)).await?)
 }

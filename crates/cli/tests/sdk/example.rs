@@ -160,3 +160,21 @@ async fn under_steady_load_the_log_and_the_memory_stop_growing() {
         assert!(peak(&sizes[5..]) < peak(&sizes[..5]) + ROUND_BYTES, "{sizes:?}");
     }
 }
+
+#[tokio::test]
+async fn an_upload_leaves_other_files_alone() {
+    let fleet = Fleet::start(&["files"]).await;
+    let upload = async |name, text: &'static str| {
+        let work =
+            |txn| async move { freight::files::upload(&txn, 1, name, text.as_bytes()).await };
+        fleet.hosts[0].transact(work).await
+    };
+    upload("manifest", "forty crates of tea").await.unwrap();
+    for name in ["manifest 2", "manifest ", "manifest\t", "\nmanifest", ""] {
+        assert!(upload(name, "ten of rum").await.is_err(), "{name:?}");
+    }
+    let txn = fleet.hosts[0].begin().await.unwrap();
+    assert!(txn.call(1, "files", "remove manifest 2").await.is_err());
+    let text = freight::files::download(&txn, 1, "manifest").await.unwrap();
+    assert_eq!(text, b"forty crates of tea");
+}
