@@ -42,7 +42,12 @@ pub struct LockTable {
 #[derive(Debug, Default)]
 struct Party {
     held: Vec<Bytes>,
-    waits: Vec<Wait>,
+    /// By the id of the claim, which is the order in which they began. One call may have very many.
+    waits: BTreeMap<u64, Wait>,
+    /// The claim with which it waits for each key.
+    claims: FxHashMap<Bytes, u64>,
+    /// The key of each request that waits, followers too.
+    keys: FxHashMap<Ticket, Bytes>,
 }
 
 /// A transaction has one place in a queue, however often it asks.
@@ -51,7 +56,7 @@ struct Wait {
     request: Request,
     place: Place,
     /// Its later requests for the same key. They are made again when this wait ends.
-    followers: Vec<Request>,
+    followers: BTreeMap<Ticket, Request>,
 }
 
 #[derive(Debug)]
@@ -116,8 +121,8 @@ impl LockTable {
         marks: Marks,
     ) -> bool {
         let Some(lock) = self.locks.get(key) else { return false };
-        let mut waits = self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
-        let is_new = lock.held_by(txn).is_none() && waits.all(|wait| wait.request.key != key);
+        let is_queued = self.parties.get(&txn).is_some_and(|party| party.claims.contains_key(key));
+        let is_new = lock.held_by(txn).is_none() && !is_queued;
         let turns = lock.turns_before(mode).filter(|_| is_new);
         turns.is_some_and(|turns| self.demand.turns_away(now, key, turns, marks))
     }
@@ -140,10 +145,7 @@ impl LockTable {
     /// Withdraws a request that nobody waits for any more. If it has been granted, the lock stays.
     pub fn cancel(&mut self, txn: TxnId, ticket: Ticket) {
         let Some(party) = self.parties.get_mut(&txn) else { return };
-        for wait in &mut party.waits {
-            wait.followers.retain(|follower| follower.ticket != ticket);
-        }
-        if let Some(wait) = party.take_wait(ticket) {
+        if let Some(wait) = party.take_request(ticket) {
             self.leave_queue(&wait);
             self.resubmit(wait.followers);
         }
@@ -153,7 +155,7 @@ impl LockTable {
     pub fn release(&mut self, txn: TxnId) {
         let Some(party) = self.parties.remove(&txn) else { return };
         self.grants.retain(|grant| grant.txn != txn);
-        for wait in &party.waits {
+        for wait in party.waits.values() {
             self.leave_queue(wait);
         }
         for key in party.held {
@@ -202,12 +204,14 @@ impl LockTable {
 
     /// The waits of one transaction.
     pub fn waits_of(&self, waiter: TxnId) -> impl Iterator<Item = Blocked> {
-        self.parties.get(&waiter).into_iter().flat_map(|party| &party.waits).map(move |wait| {
-            let mut blockers: Vec<_> = self.obstacles(wait).map(|claim| claim.txn).collect();
-            blockers.sort_unstable();
-            blockers.dedup();
-            Blocked { waiter, key: wait.request.key.clone(), blockers }
-        })
+        self.parties.get(&waiter).into_iter().flat_map(|party| party.waits.values()).map(
+            move |wait| {
+                let mut blockers: Vec<_> = self.obstacles(wait).map(|claim| claim.txn).collect();
+                blockers.sort_unstable();
+                blockers.dedup();
+                Blocked { waiter, key: wait.request.key.clone(), blockers }
+            },
+        )
     }
 
     fn next_id(&mut self) -> u64 {
@@ -241,27 +245,39 @@ impl LockTable {
         let Err(claim) = self.take(txn, request.key.clone(), request.mode) else {
             return Acquired::Granted;
         };
-        let waits = &mut self.parties.entry(txn).or_default().waits;
-        if let Some(first) = waits.iter_mut().find(|wait| wait.request.key == request.key) {
-            first.followers.push(request);
+        let party = self.parties.entry(txn).or_default();
+        party.keys.insert(ticket, request.key.clone());
+        if let Some(first) = party.wait_for(&request.key) {
+            first.followers.insert(ticket, request);
         } else {
             let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
             let lock = self.locks.entry(key.clone()).or_default();
             lock.is_busy = self.demand.is_busy(&key);
             let place = lock.enqueue(Claim { age, ..claim }, marks, ticket);
             self.young.insert(claim.id, YoungWait { due, key: key.clone(), place });
-            waits.push(Wait { request, place, followers: Vec::new() });
+            party.claims.insert(key.clone(), claim.id);
+            party.waits.insert(claim.id, Wait { request, place, followers: BTreeMap::new() });
             // A reader that has passed the head may fit in with those that hold the lock.
             self.grant_waiters(&key);
         }
         Acquired::Waiting(ticket)
     }
 
-    fn resubmit(&mut self, requests: Vec<Request>) {
-        for request in requests {
-            let grant = Grant { txn: request.txn, ticket: request.ticket };
-            if self.submit(request) == Acquired::Granted {
-                self.grants.push_back(grant);
+    fn resubmit(&mut self, mut followers: BTreeMap<Ticket, Request>) {
+        while let Some((ticket, request)) = followers.pop_first() {
+            let (txn, key) = (request.txn, request.key.clone());
+            let acquired = self.submit(request);
+            let party = self.parties.entry(txn).or_default();
+            if acquired == Acquired::Granted {
+                party.keys.remove(&ticket);
+                self.grants.push_back(Grant { txn, ticket });
+            } else if let Some(wait) = party.wait_for(&key)
+                && wait.followers.is_empty()
+                && !self.locks.get(&key).is_some_and(|lock| lock.held_by(txn).is_some())
+            {
+                // The rest would have to wait as well. Behind an upgrade, a reader need not.
+                wait.followers = followers;
+                return;
             }
         }
     }
@@ -286,7 +302,7 @@ impl LockTable {
             if waiter.claim.standing() == Standing::Queued {
                 party.held.push(key.clone());
             }
-            if let Some(wait) = party.take_wait(waiter.ticket) {
+            if let Some(wait) = party.take_request(waiter.ticket) {
                 self.resubmit(wait.followers);
             }
         }
@@ -298,8 +314,7 @@ impl LockTable {
     }
 
     fn stands(&self, edge: &Edge) -> bool {
-        let waits_of = |txn| self.parties.get(&txn).into_iter().flat_map(|party| &party.waits);
-        let find = |txn, claim| waits_of(txn).find(|wait| wait.place.claim == claim);
+        let find = |txn, claim| self.parties.get(&txn)?.waits.get(&claim);
         let Some(wait) = find(edge.waiter, edge.wait) else { return false };
         // The obstacle is looked up, since a gridlock asks about thousands in queues of thousands.
         let queued = find(edge.blocker, edge.obstacle).map(|other| other.place);
@@ -311,9 +326,19 @@ impl LockTable {
 }
 
 impl Party {
-    fn take_wait(&mut self, ticket: Ticket) -> Option<Wait> {
-        let index = self.waits.iter().position(|wait| wait.request.ticket == ticket)?;
-        Some(self.waits.remove(index))
+    fn wait_for(&mut self, key: &Bytes) -> Option<&mut Wait> {
+        self.waits.get_mut(self.claims.get(key)?)
+    }
+
+    /// Forgets a request, and gives its wait if it is the one that has the place in the queue.
+    fn take_request(&mut self, ticket: Ticket) -> Option<Wait> {
+        let key = self.keys.remove(&ticket)?;
+        let wait = self.wait_for(&key)?;
+        if wait.request.ticket != ticket {
+            wait.followers.remove(&ticket);
+            return None;
+        }
+        self.waits.remove(&self.claims.remove(&key)?)
     }
 }
 

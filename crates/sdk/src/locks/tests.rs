@@ -376,3 +376,29 @@ fn a_young_upgrader_does_not_cost_the_oldest_its_turn() {
     let granted = [8, 9, 2, 1].map(|who| release(&mut table, who));
     assert_eq!(granted, [[upgrader], [head], [oldest], [younger]]);
 }
+
+/// A handler may ask for a whole batch of keys at once, and the store does nothing else meanwhile. A
+/// walk over the transaction's waits for each of them would take minutes here, where this takes a second.
+#[test]
+fn many_waits_of_one_transaction_are_made_granted_and_withdrawn_without_a_walk() {
+    let (mut table, began) = (LockTable::new(), std::time::Instant::now());
+    let is_in_time = || assert!(began.elapsed() < Duration::from_secs(30), "it takes too long");
+    let keys = Vec::from_iter((0..200_000).map(|key| Bytes::from(format!("key {key:08}"))));
+    keys.iter().for_each(|key| assert!(table.try_acquire(txn(1), key.clone(), Exclusive)));
+    let mut ask = |who, key: &Bytes| {
+        is_in_time();
+        assert!(!table.turns_away(START, txn(who), key, Exclusive, Default::default()));
+        let acquired = table.acquire(START, txn(who), who, key.clone(), Exclusive);
+        let Acquired::Waiting(ticket) = acquired else { panic!("{key:?} was free") };
+        (txn(who), ticket)
+    };
+    let mut tickets = Vec::from_iter(keys.iter().map(|key| ask(2, key)));
+    tickets.truncate(keys.len() / 2);
+    tickets.extend(keys.iter().map(|_| ask(3, &keys[0])));
+    for (txn, ticket) in tickets {
+        is_in_time();
+        table.cancel(txn, ticket);
+    }
+    assert_eq!(release(&mut table, 1).len(), keys.len() / 2);
+    is_in_time();
+}
