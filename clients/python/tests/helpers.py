@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 
 from cluster import Cluster
 
-from amalgam import AsyncHost, Host
+from amalgam import AsyncHost, Host, store
 from amalgam.server import Server, Start, Style, serve
 
 
@@ -28,6 +28,19 @@ async def serving(
         return server
 
     task = asyncio.create_task(serve(name, style, recover, socket=cluster.socket(host)))
+    try:
+        await asyncio.to_thread(cluster.await_server, host, name)
+        yield
+    finally:
+        task.cancel()
+
+
+@asynccontextmanager
+async def storing(
+    cluster: Cluster, host: int, name: str, handler: store.Handler
+) -> AsyncIterator[None]:
+    """Runs a store in the test's own event loop."""
+    task = asyncio.create_task(store.serve(name, handler, socket=cluster.socket(host)))
     try:
         await asyncio.to_thread(cluster.await_server, host, name)
         yield

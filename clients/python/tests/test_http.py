@@ -1,10 +1,12 @@
 import asyncio
+import sys
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 
 import httpx
 import pytest
-from cluster import BUILD, Cluster
+from cluster import BUILD, TESTS, Cluster, eventually
 from helpers import once, once_async
 
 import amalgam
@@ -150,3 +152,56 @@ def test_rust_and_python_are_on_either_end_of_a_hop(
         raise KeyError
     assert once(host, 1, "desk", "count a") == "5"
     assert once(host, 2, "inventory", "count tea") == "1"
+
+
+def test_a_request_takes_no_step_after_its_abort(
+    cluster: Cluster, host: Host, client: httpx.Client
+) -> None:
+    url = cluster.uvicorn(1, "web_tally:tally")
+    cluster.await_server(1, "tally")
+    with pytest.raises(amalgam.Timeout), Host(cluster.socket(0), timeout=1).transaction() as tx:
+        tx.request(client.post, url, content=str(10**9))
+    assert once(host, 1, "tally", "0") == "0"
+
+
+def test_a_gateway_may_pass_on_the_headers_and_the_rejection_of_a_response(
+    cluster: Cluster, host: Host, client: httpx.Client, desk: str
+) -> None:
+    url = f"{cluster.uvicorn(2, 'web:relay')}/mirror?url={desk}"
+    with host.transaction() as tx:
+        assert tx.request(client.post, url, content="add a 1").text == "1"
+        assert tx.request(client.post, url, content="nonsense").status_code == 409
+
+
+def test_only_an_error_is_passed_on_without_the_receipt(
+    host: Host, client: httpx.Client, desk: str
+) -> None:
+    def answer_with(response: httpx.Response) -> None:
+        with host.transaction() as tx, suppress(amalgam.Vetoed):
+            tx.request(lambda **_: response)
+
+    with host.transaction() as tx:
+        cached = [tx.request(client.post, desk, content=it) for it in ("count a", "nonsense")]
+    for response in (*cached, *map(httpx.Response, (200, 304, 404))):
+        with pytest.raises(amalgam.Vetoed):
+            answer_with(response)
+    answer_with(httpx.Response(502))
+    assert cached[0].headers["cache-control"] == "no-store"
+
+
+def test_a_door_opens_once_its_predecessor_has_gone(
+    cluster: Cluster, host: Host, client: httpx.Client
+) -> None:
+    """In a graceful reload the new process starts while the old one finishes its requests."""
+    old = cluster.spawn(1, sys.executable, TESTS / "services.py", "desk")
+    cluster.await_server(1, "desk")
+    url = cluster.uvicorn(1, "web:desk")
+    time.sleep(3)
+    old.kill()
+    old.wait()
+
+    def is_open() -> bool:
+        with host.transaction() as tx:
+            return tx.request(client.post, url, content="count a").status_code == 200
+
+    eventually(is_open, 15)

@@ -45,3 +45,11 @@ async def forward(request: Request, url: str) -> Response:
     assert call
     response = await call.request(client.post, url, content=await request.body())
     return Response(response.content, response.status_code)
+
+
+@relay.post("/mirror")
+async def forward_with_headers(request: Request, url: str) -> Response:
+    call = joined(request, relay_door)
+    assert call
+    response = await call.request(client.post, url, content=await request.body())
+    return Response(response.content, response.status_code, response.headers)

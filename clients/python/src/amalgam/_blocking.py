@@ -51,7 +51,9 @@ class Caller:
 
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """See `AsyncCaller.request`."""
-        return self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
+        response = self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
+        _wait(self._loop, self._caller._judge(response))
+        return response
 
     def carry(self, send: Callable[[str], T], receipt: Callable[[T], str | None]) -> T:
         """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""
@@ -95,8 +97,8 @@ class Host:
         self._make = functools.partial(
             AsyncHost, socket_path(socket), timeout=timeout, patience=patience
         )
-        # By process, since a fork leaves the thread behind.
-        self._running: dict[int, tuple[AsyncHost, asyncio.AbstractEventLoop]] = {}
+        # A fork leaves the thread behind, so a child has a loop of its own.
+        self._running: dict[asyncio.AbstractEventLoop, AsyncHost] = {}
 
     def transaction(
         self, *, age: int | None = None, can_yield: bool = False
@@ -159,12 +161,19 @@ class Host:
             loop.call_soon_threadsafe(tx._drop)
 
     def _start(self) -> tuple[AsyncHost, asyncio.AbstractEventLoop]:
-        pid = os.getpid()
-        return self._running.get(pid) or self._running.setdefault(pid, (self._make(), _loop(pid)))
+        loop = _loops[0] if _loops else _start_loop()
+        return self._running.get(loop) or self._running.setdefault(loop, self._make()), loop
 
 
-@functools.cache
-def _loop(pid: int) -> asyncio.AbstractEventLoop:
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, name=f"amalgam-{pid}", daemon=True).start()
-    return loop
+#: The first is this process's. Threads that race may each add one, and only that one runs.
+_loops: list[asyncio.AbstractEventLoop] = []
+os.register_at_fork(after_in_child=_loops.clear)
+
+
+def _start_loop() -> asyncio.AbstractEventLoop:
+    _loops.append(loop := asyncio.new_event_loop())
+    if _loops[0] is loop:
+        threading.Thread(target=loop.run_forever, name="amalgam", daemon=True).start()
+    else:
+        loop.close()
+    return _loops[0]

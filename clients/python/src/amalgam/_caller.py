@@ -6,10 +6,19 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from typing import Any, ParamSpec, TypeVar
 
-from ._errors import Disconnected, Failure, Refused, Rejected, Timeout, Vetoed, abort_from_wire
+from ._errors import (
+    Aborted,
+    Disconnected,
+    Failure,
+    Refused,
+    Rejected,
+    Timeout,
+    Vetoed,
+    abort_from_wire,
+)
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, within_limit
-from ._token import Response, Token, receipt_of, with_token
+from ._token import Response, Token, is_turned_away, receipt_of, with_token
 from ._wire import local_pb2 as local
 
 P = ParamSpec("P")
@@ -54,6 +63,10 @@ class AsyncCaller:
         self._deadline = deadline
         self._outstanding: set[asyncio.Future[Any]] = set()
         self._is_over = False
+        #: It, or a server that it has called, may have changed something.
+        self._has_changed = False
+        #: What its commit, reply or vote has to turn into.
+        self._abort: Aborted | None = None
 
     async def call(self, host: int, service: str, request: bytes | str) -> bytes:
         """Calls a server, which thereby joins the transaction. Calls may run in parallel.
@@ -78,8 +91,11 @@ class AsyncCaller:
         """Makes an HTTP request a call: `await tx.request(client.post, url, json=order)`.
 
         `send` is a method of any client that takes `headers`, as httpx and aiohttp do. See `carry`.
+        A response that is not the handler's aborts the transaction, unless it is an error.
         """
-        return await self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
+        response = await self.carry(lambda it: send(*args, **with_token(kwargs, it)), receipt_of)
+        await self._judge(response)
+        return response
 
     async def carry(
         self, send: Callable[[str], Awaitable[T]], receipt: Callable[[T], str | None]
@@ -88,7 +104,8 @@ class AsyncCaller:
 
         What `send` returns or raises is passed on if `receipt` finds the token in it, or if nobody
         redeemed the token, and then nobody ever will. Otherwise the transaction aborts, as it does
-        if this is cancelled after the token was redeemed. An abort cancels `send`.
+        if this is cancelled after the token was redeemed. An abort cancels `send`. So what has no
+        receipt is no handler's: take it for a failure, whatever it says.
         """
         token = await self._issue()
         try:
@@ -114,6 +131,10 @@ class AsyncCaller:
         try:
             async with before_commit(self._deadline):
                 token.text = (await answer(self._link.ask(issue))).token
+        except Refused:
+            # Its return says whether that has aborted the transaction.
+            await self._result(returned)
+            raise
         except BaseException:
             token.recall()
             raise
@@ -123,11 +144,29 @@ class AsyncCaller:
         token.recall()
         with suppress(Rejected):
             await self._result(token.returned)
+        if token.has_wrong_receipt:
+            raise self._doom(Vetoed("a response had the receipt for another request"))
+
+    async def _judge(self, response: Response) -> None:
+        """No retry follows, since a service outside of the transaction may have done the work."""
+        if not (receipt_of(response) or is_turned_away(response)):
+            raise self._doom(Vetoed("a response was not the handler's"))
+
+    def _doom(self, abort: Aborted) -> Aborted:
+        """Aborts the transaction even if the exception is swallowed."""
+        self._abort = self._abort or abort
+        return abort
 
     def _track(self, returned: asyncio.Future[Any]) -> asyncio.Future[Any]:
         self._outstanding.add(returned)
-        returned.add_done_callback(self._outstanding.discard)
+        returned.add_done_callback(self._note_return)
         return returned
+
+    def _note_return(self, returned: asyncio.Future[Any]) -> None:
+        self._outstanding.discard(returned)
+        if isinstance(notice := returned.result(), local.Returned):
+            result = notice.result
+            self._has_changed |= result.HasField("reply") and not result.changed_nothing
 
     async def _result(self, returned: asyncio.Future[Any]) -> bytes:
         async with before_commit(self._deadline):
@@ -144,6 +183,8 @@ class AsyncCaller:
     def _ensure_open(self) -> None:
         if self._is_over:
             raise Refused(f"the time for work in {self.id} is over")
+        if self._abort:
+            raise self._abort
 
     async def _settle(self) -> None:
         """Allows no more calls, and waits for all to return, abandoned ones too.

@@ -6,9 +6,14 @@ work of an old connection out of a new one.
 
 import asyncio
 import itertools
+import logging
 import os
 import random
+import socket
+import threading
+import weakref
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
 from typing import Any, Self, cast
 
 from google.protobuf.message import Message
@@ -28,6 +33,38 @@ _FIELDS = {
     for field in local.RequestFrame.DESCRIPTOR.fields
     if field.message_type is not None
 }
+
+
+#: The sockets of all links. The lock keeps a fork from falling between making one and noting it.
+_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+_sockets_lock = threading.RLock()
+
+
+def _new_socket() -> socket.socket:
+    with _sockets_lock:
+        _sockets.add(made := socket.socket(socket.AF_UNIX))
+    made.setblocking(False)
+    return made
+
+
+def _let_go_of_sockets() -> None:
+    """The daemon learns of a death by the end of its connection, which a child must not hold open.
+
+    The numbers stay taken, since the parent's objects are here too, and may yet close them.
+    """
+    _sockets_lock.release()
+    with open(os.devnull, "r+b") as nothing:
+        for inherited in _sockets:
+            if inherited.fileno() >= 0:
+                os.dup2(nothing.fileno(), inherited.fileno(), inheritable=False)
+    _sockets.clear()
+
+
+os.register_at_fork(
+    before=_sockets_lock.acquire,
+    after_in_parent=_sockets_lock.release,
+    after_in_child=_let_go_of_sockets,
+)
 
 
 def socket_path(given: Path | None) -> str:
@@ -76,7 +113,11 @@ class Link(asyncio.Protocol):
         link = cls()
         welcomed = link._questions[0]
         try:
-            await link._loop.create_unix_connection(lambda: link, path)
+            with ExitStack() as unless_connected:
+                own = unless_connected.enter_context(_new_socket())
+                await link._loop.sock_connect(own, path)
+                unless_connected.pop_all()
+            await link._loop.create_unix_connection(lambda: link, sock=own)
         except OSError as error:
             raise Disconnected(f"{path}: {error}") from None
         try:
@@ -130,6 +171,11 @@ class Link(asyncio.Protocol):
             asked.set_result(Disconnected(str(self.closed.result())))
         self._questions.clear()
 
+    def close_soon(self) -> None:
+        """For any thread, and for the garbage collector."""
+        with suppress(RuntimeError):  # Its loop has closed.
+            self._loop.call_soon_threadsafe(self.close)
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
 
@@ -155,7 +201,8 @@ class Link(asyncio.Protocol):
                 self.on_notice(notice)
         elif isinstance(notice, local.Refused):
             # Requests that were under way may have taken effect, so they must not read as refused.
-            self.close(Disconnected(f"the daemon closed the connection: {notice.why}"))
+            self.close(Disconnected(why := f"the daemon closed the connection: {notice.why}"))
+            logging.getLogger("amalgam").warning(why)
         else:
             self.on_notice(notice)
 

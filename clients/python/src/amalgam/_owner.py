@@ -62,11 +62,16 @@ class AsyncHost:
     def __init__(
         self, socket: Path | None = None, *, timeout: float = 10.0, patience: float = 30.0
     ) -> None:
+        self._current: Link | None = None
+        self._connecting = asyncio.Lock()
         self.socket = socket_path(socket)
         self.timeout = timeout
         self.patience = patience
-        self._current: Link | None = None
-        self._connecting = asyncio.Lock()
+
+    def __del__(self) -> None:
+        """The event loop holds the connection, and would keep it for ever."""
+        if link := getattr(self, "_current", None):
+            link.close_soon()
 
     def transaction(
         self, *, age: int | None = None, can_yield: bool = False

@@ -8,6 +8,7 @@ from ._wire import local_pb2 as local
 
 TOKEN_HEADER = "amalgam-token"
 RECEIPT_HEADER = "amalgam-receipt"
+_OURS = (TOKEN_HEADER, "cache-control")
 
 
 class Response(Protocol):
@@ -16,8 +17,11 @@ class Response(Protocol):
 
 
 def with_token(arguments: dict[str, Any], token: str) -> dict[str, Any]:
-    """An HTTP client's keyword arguments, with one more header."""
-    return {**arguments, "headers": {**dict(arguments.get("headers") or ()), TOKEN_HEADER: token}}
+    """An HTTP client's keyword arguments, with the token and a word to any cache on the way."""
+    given = dict(arguments.get("headers") or ())
+    headers = {name: value for name, value in given.items() if name.lower() not in _OURS}
+    ours = {TOKEN_HEADER: token, "cache-control": "no-cache, no-store"}
+    return {**arguments, "headers": headers | ours}
 
 
 def receipt_of(response: Response) -> str | None:
@@ -25,10 +29,18 @@ def receipt_of(response: Response) -> str | None:
     return receipt
 
 
+def is_turned_away(response: Response) -> bool:
+    """Whether it says only that the request got nowhere. A cache keeps 404 and 410 unasked."""
+    status = getattr(response, "status_code", None) or getattr(response, "status", 0)
+    return isinstance(status, int) and status >= 400 and status not in (404, 410)
+
+
 class Token:
     """A call that is outstanding until it is recalled, and then `returned`."""
 
     text = ""
+    #: What came back has the receipt for another request, as if from a cache.
+    has_wrong_receipt = False
 
     def __init__(self, link: Link, recall: local.Recall, returned: asyncio.Future[Any]) -> None:
         self.returned = returned
@@ -38,6 +50,7 @@ class Token:
 
     def note(self, receipt: str | None) -> None:
         self._has_receipt = receipt == self.text
+        self.has_wrong_receipt = bool(receipt) and not self._has_receipt
 
     def recall(self) -> None:
         if self._recall is not None:

@@ -114,6 +114,8 @@ class AsyncTransaction(AsyncCaller):
             await self._settle()
         if self._ending:
             raise self._ending
+        if self._abort:
+            raise self._abort
         if self._link.closed.done():
             raise Failure(str(self._link.closed.result()))
         # Whoever was told of a timeout, and swallowed it, must not commit.

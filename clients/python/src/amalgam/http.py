@@ -22,6 +22,7 @@ _Send = Callable[[_Message], Awaitable[None]]
 _App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
 
 _SCOPE_KEY = "amalgam"
+_REOPENING_PAUSE_S = 0.5
 
 
 def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
@@ -44,8 +45,7 @@ class Join:
 
     async def __call__(self, scope: _Message, receive: _Receive, send: _Send) -> None:
         if self._serving is None:
-            self._serving = asyncio.create_task(self._door.serve())
-            self._serving.add_done_callback(_complain)
+            self._serving = asyncio.create_task(_keep_open(self._door))
         if scope["type"] == "lifespan":
             try:
                 return await self._app(scope, receive, send)
@@ -68,7 +68,8 @@ class _Visit:
     ) -> None:
         self._app, self._scope, self._receive, self._send = app, scope, receive, send
         self._token = token
-        self._receipt = (RECEIPT_HEADER.encode(), token)
+        # A response may show what is not committed, and is true only within its transaction.
+        self._ours = {RECEIPT_HEADER.encode(): token, b"cache-control": b"no-store"}
         self._context = contextvars.copy_context()
         self._task: asyncio.Task[None] | None = None
         self._status: asyncio.Future[int] = asyncio.Future()
@@ -81,7 +82,7 @@ class _Visit:
             except Error as error:
                 return await self._answer(403 if isinstance(error, Refused) else 503, error, [])
             self._has_replied.set()
-            if self._task and self._status.done():
+            if self._task and self._status.done() and not self._status.cancelled():
                 await self._task
             else:
                 await self._answer_in_its_place()
@@ -98,7 +99,15 @@ class _Visit:
             self._scope[_SCOPE_KEY] = {door: given}
             self._task = asyncio.create_task(run_app(), context=self._context)
             either: list[asyncio.Future[Any]] = [self._task, self._status]
-            await asyncio.wait(either, return_when="FIRST_COMPLETED")
+            try:
+                await asyncio.wait(either, return_when="FIRST_COMPLETED")
+            except asyncio.CancelledError:
+                self._status.cancel()
+                raise
+            finally:
+                # The server's `end` waits for this handler, and so for the application.
+                if self._status.cancelled() and self._task.cancel():
+                    await asyncio.wait([self._task])
         if self._task is None or self._status.cancelled():
             raise Failure("a request was cut short")
         if not self._status.done():
@@ -112,7 +121,9 @@ class _Visit:
         if message["type"] == "http.response.start":
             self._status.set_result(message["status"])
             await self._has_replied.wait()
-            message = {**message, "headers": [*message.get("headers", ()), self._receipt]}
+            # A gateway may pass on the headers of another response, with that one's receipt.
+            others = [it for it in message.get("headers", ()) if it[0].lower() not in self._ours]
+            message = {**message, "headers": [*others, *self._ours.items()]}
         await self._send(message)
 
     async def _answer_in_its_place(self) -> None:
@@ -126,9 +137,10 @@ class _Visit:
             task.cancel()
         cause = leaves(error)[0] if error else Failure("the transaction is over")
         if isinstance(cause, Rejected | Aborted):
-            await self._answer(409 if isinstance(cause, Rejected) else 503, cause, [self._receipt])
+            status = 409 if isinstance(cause, Rejected) else 503
         else:
-            await self._answer(500, Vetoed("the handler failed"), [self._receipt])
+            status, cause = 500, Vetoed("the handler failed")
+        await self._answer(status, cause, list(self._ours.items()))
 
     async def _answer(self, status: int, why: Error, headers: list[tuple[bytes, bytes]]) -> None:
         headers = [(b"content-type", b"text/plain; charset=utf-8"), *headers]
@@ -136,6 +148,11 @@ class _Visit:
         await self._send({"type": "http.response.body", "body": describe(why).encode()})
 
 
-def _complain(serving: asyncio.Task[Any]) -> None:
-    if not serving.cancelled():
-        logging.getLogger("amalgam").critical("the door stays shut", exc_info=serving.exception())
+async def _keep_open(door: Door[Any]) -> None:
+    """Nobody awaits this, so it must not give up. In a reload the old process keeps the name."""
+    while True:
+        try:
+            await door.serve()
+        except Exception:
+            logging.getLogger("amalgam").exception("the door is shut, and is tried again")
+        await asyncio.sleep(_REOPENING_PAUSE_S)

@@ -258,18 +258,28 @@ class AskWaits(_message.Message):
     def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...) -> None: ...
 
 class Waits(_message.Message):
-    __slots__ = ("queues", "active", "tries", "part", "parts")
+    __slots__ = ("queues", "active", "tries", "part", "parts", "nested")
     QUEUES_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_FIELD_NUMBER: _ClassVar[int]
     TRIES_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
+    NESTED_FIELD_NUMBER: _ClassVar[int]
     queues: _containers.RepeatedCompositeFieldContainer[Queue]
     active: _containers.RepeatedCompositeFieldContainer[Active]
     tries: int
     part: int
     parts: int
-    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ...) -> None: ...
+    nested: _containers.RepeatedCompositeFieldContainer[Nested]
+    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., nested: _Optional[_Iterable[_Union[Nested, _Mapping]]] = ...) -> None: ...
+
+class Nested(_message.Message):
+    __slots__ = ("txn", "superior")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    SUPERIOR_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    superior: int
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ...) -> None: ...
 
 class Active(_message.Message):
     __slots__ = ("txn", "left_ms")
@@ -280,16 +290,26 @@ class Active(_message.Message):
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
 
 class Accusation(_message.Message):
-    __slots__ = ("steps", "cycle_length", "precedence", "detours")
+    __slots__ = ("steps", "cycle_length", "precedence", "detours", "links")
     STEPS_FIELD_NUMBER: _ClassVar[int]
     CYCLE_LENGTH_FIELD_NUMBER: _ClassVar[int]
     PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
     DETOURS_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
     steps: _containers.RepeatedCompositeFieldContainer[Step]
     cycle_length: int
     precedence: Precedence
     detours: _containers.RepeatedCompositeFieldContainer[Route]
-    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...) -> None: ...
+    links: _containers.RepeatedCompositeFieldContainer[Link]
+    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ...) -> None: ...
+
+class Link(_message.Message):
+    __slots__ = ("caller", "callee")
+    CALLER_FIELD_NUMBER: _ClassVar[int]
+    CALLEE_FIELD_NUMBER: _ClassVar[int]
+    caller: int
+    callee: int
+    def __init__(self, caller: _Optional[int] = ..., callee: _Optional[int] = ...) -> None: ...
 
 class Step(_message.Message):
     __slots__ = ("waiter", "queue", "server", "key", "edges")

@@ -102,11 +102,13 @@ class Abort(_message.Message):
     def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., detail: _Optional[str] = ..., cycle: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., lost_host: _Optional[int] = ...) -> None: ...
 
 class CallResult(_message.Message):
-    __slots__ = ("reply", "rejected", "aborted")
+    __slots__ = ("reply", "rejected", "aborted", "changed_nothing")
     REPLY_FIELD_NUMBER: _ClassVar[int]
     REJECTED_FIELD_NUMBER: _ClassVar[int]
     ABORTED_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_NOTHING_FIELD_NUMBER: _ClassVar[int]
     reply: bytes
     rejected: str
     aborted: Abort
-    def __init__(self, reply: _Optional[bytes] = ..., rejected: _Optional[str] = ..., aborted: _Optional[_Union[Abort, _Mapping]] = ...) -> None: ...
+    changed_nothing: bool
+    def __init__(self, reply: _Optional[bytes] = ..., rejected: _Optional[str] = ..., aborted: _Optional[_Union[Abort, _Mapping]] = ..., changed_nothing: _Optional[bool] = ...) -> None: ...

@@ -1,7 +1,6 @@
 """A handler's part in its transaction."""
 
 from .._caller import AsyncCaller
-from .._errors import Aborted
 from .._id import TxnId
 from .._link import Link
 
@@ -27,9 +26,5 @@ class Call(AsyncCaller):
         self.sees_thrashing = bool(marks & _THRASHING)
         self._has_waited = False
         self._has_ended = False
-        self._abort: Aborted | None = None
-
-    def _doom(self, abort: Aborted) -> Aborted:
-        """Aborts the transaction even if the handler swallows the exception."""
-        self._abort = abort
-        return abort
+        #: For a voter: the server was called after it was asked, so the daemon ignores this vote.
+        self._is_overtaken = False

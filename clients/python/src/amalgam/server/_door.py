@@ -100,6 +100,6 @@ def stateless_door(*, socket: Path | None = None) -> Door[Call]:
     """For a process that only calls others. Any number of processes on a host may have one."""
 
     async def open_session(link: Link) -> Session:
-        return Session(link, Locks(link), _Nameless())
+        return Session(link, Locks(link), _Nameless(), Style.STATELESS)
 
     return Door(socket, open_session, lambda _, call, work: work(call))

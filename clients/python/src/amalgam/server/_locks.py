@@ -96,6 +96,8 @@ class Locks:
         self._locks: dict[bytes, _Lock] = {}
         self._claims: dict[int, _Claim] = {}
         self._by_txn: dict[TxnId, dict[_Lock, list[_Claim]]] = {}
+        #: The claims that each call's tasks wait for.
+        self._waits: dict[Call, dict[_Claim, None]] = {}
         self._changes: list[deadlock.Change] = []
         self._demand = Demand()
 
@@ -118,7 +120,7 @@ class Locks:
             else:
                 claim = self._enqueue(call.id, call.age, key, exclusive, call.is_blocker)
                 call._has_waited |= not claim.settled.is_set()
-                await self._wait(claim)
+                await self._wait(call, claim)
 
     def restore(self, txn: TxnId, key: bytes) -> None:
         """Gives a transaction that is in doubt its exclusive lock back, during recovery."""
@@ -128,6 +130,11 @@ class Locks:
     def count(self, txn: TxnId) -> int:
         """How many keys a transaction holds or waits for."""
         return sum(1 for claims in self._by_txn.get(txn, {}).values() if claims)
+
+    def _withdraw(self, call: Call) -> None:
+        """Its handler has returned. A task may still wait, but the transaction does not."""
+        for claim in self._waits.pop(call, ()):
+            self._leave_queue(claim)
 
     def _release(self, txn: TxnId) -> None:
         for lock, claims in self._by_txn.pop(txn, {}).items():
@@ -192,17 +199,22 @@ class Locks:
         self._claims[claim.id] = claim
         self._by_txn.setdefault(claim.txn, {}).setdefault(claim.lock, []).append(claim)
 
-    async def _wait(self, claim: _Claim) -> None:
+    async def _wait(self, call: Call, claim: _Claim) -> None:
         if claim.settled.is_set():
             return
         alarm = asyncio.get_running_loop().call_later(_REPORT_AFTER_S, self._open, claim.lock)
+        self._waits.setdefault(call, {})[claim] = None
         try:
             await claim.settled.wait()
         finally:
             alarm.cancel()
-            if not claim.settled.is_set():
-                self._own(claim.txn, claim.lock.key).remove(claim)
-                self._remove(claim.lock, [claim])
+            self._waits.get(call, {}).pop(claim, None)
+            self._leave_queue(claim)
+
+    def _leave_queue(self, claim: _Claim) -> None:
+        if not claim.settled.is_set():
+            self._own(claim.txn, claim.lock.key).remove(claim)
+            self._remove(claim.lock, [claim])
 
     def _remove(self, lock: _Lock, claims: list[_Claim]) -> None:
         for claim in claims:

@@ -40,13 +40,14 @@ class Log:
         await answer(self._link.ask(local.Force()))
 
     async def scan(self) -> AsyncIterator[Record]:
-        """Reads the forced records, in order."""
+        """Reads the forced records, in order, but for those that are both aborted and empty."""
         start: dict[str, Any] = {"from": self.tail}  # A keyword in Python.
         while True:
             page: local.Scanned = await answer(self._link.ask(local.Scan(**start)))
             for record in page.records:
                 txn = id_from_wire(record.txn) if record.HasField("txn") else None
-                yield Record(record.lsn, txn, record.data, record.aborted)
+                if record.data or not record.aborted:
+                    yield Record(record.lsn, txn, record.data, record.aborted)
             if not page.HasField("next"):
                 return
             start["from"] = page.next

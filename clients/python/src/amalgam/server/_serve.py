@@ -89,7 +89,8 @@ async def attach(
     # A checkpoint may be asked for at once, if recovery writes.
     early: list[Any] = []
     link.on_notice = early.append
-    session = Session(link, locks, await recover(Start(link.welcome.host, log, locks, in_doubt)))
+    server = await recover(Start(link.welcome.host, log, locks, in_doubt))
+    session = Session(link, locks, server, style)
     link.send(local.Ready())
     for notice in early:
         session.take(notice)

@@ -53,11 +53,15 @@ class Start:
 class Server(abc.ABC):
     """Its methods run on the event loop that runs `serve`. Its `Style` says which are used."""
 
+    #: Whether it changes nothing without a note on the call.
+    _notes_changes = False
+
     @abc.abstractmethod
     async def handle(self, call: Call, request: bytes) -> bytes | str:
         """Answers a call. It is cancelled if its transaction aborts.
 
-        `Rejected` turns the call down, and any other exception aborts the transaction.
+        `Rejected` turns the call down, unless a server that this called has changed something.
+        That, and any other exception, aborts the transaction.
         """
 
     async def vote(self, call: Call) -> Vote:

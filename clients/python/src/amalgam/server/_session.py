@@ -21,7 +21,7 @@ from .._wire import deadlock_pb2, txn_pb2
 from .._wire import local_pb2 as local
 from ._call import Call
 from ._locks import Locks
-from ._server import Server, Vote
+from ._server import Server, Style, Vote
 
 T = TypeVar("T")
 #: A handler that has been given its request.
@@ -29,16 +29,22 @@ Work = Callable[[Call], Awaitable[bytes | str]]
 
 _logger = logging.getLogger("amalgam")
 
+#: How long the end of a transaction waits for a handler that does not heed its cancellation.
+_UNWINDING_S = 0.5
+
 
 class Session:
     """Runs a server's methods in the order in which the daemon asks for them."""
 
-    def __init__(self, link: Link, locks: Locks, server: Server) -> None:
+    def __init__(self, link: Link, locks: Locks, server: Server, style: Style) -> None:
         self._link, self._locks, self.server = link, locks, server
+        self._sees_changes = server._notes_changes or style is Style.STATELESS
         link.on_notice = self.take
         self._tasks: set[asyncio.Task[None]] = set()
         #: The handlers and voters of each transaction, with the task of each that has started.
         self._calls: dict[TxnId, dict[Call, asyncio.Future[Any] | None]] = {}
+        #: Those of them that are voters. The daemon asks again only after a ballot.
+        self._voters: dict[TxnId, Call] = {}
         #: The work that waits for its token to be checked, and then its task, by tag.
         self._visitors: dict[int, Work | asyncio.Task[None]] = {}
 
@@ -72,6 +78,8 @@ class Session:
             case local.Invoke():
                 txn = id_from_wire(notice.txn)
                 call = Call(self._link, txn, notice.age, notice.call, notice.late, notice.marks)
+                if voter := self._voters.get(txn):
+                    voter._is_overtaken = True
                 self._calls.setdefault(txn, {})[call] = None
                 task = self._spawn(self._reply(call, notice.call, self._work_for(notice)))
                 if notice.tag in self._visitors:
@@ -79,9 +87,14 @@ class Session:
             case local.Prepare():
                 call = Call(self._link, id_from_wire(notice.txn), 0, None, True)
                 self._calls.setdefault(call.id, {})[call] = None
+                self._voters[call.id] = call
                 self._spawn(self._vote(call, notice.keep_locks))
             case local.End():
-                self._end(id_from_wire(notice.txn), notice.committed)
+                txn = id_from_wire(notice.txn)
+                if (stopped := self._stop_calls(txn)) and not notice.committed:
+                    self._spawn(self._end_after(stopped, txn))
+                else:
+                    self._end(txn, notice.committed)
             case local.Bequeath():
                 self._locks._bequeath(id_from_wire(notice.txn), id_from_wire(notice.heir))
                 self._end(id_from_wire(notice.txn), notice.committed)
@@ -112,11 +125,23 @@ class Session:
         self.server.end(txn, committed)
         self._locks._release(txn)
 
-    def _stop_calls(self, txn: TxnId) -> None:
+    async def _end_after(self, stopped: list[asyncio.Future[Any]], txn: TxnId) -> None:
+        """A cancellation takes some turns to reach a handler's own tasks, which go on meanwhile.
+
+        So the locks stay, and the server undoes nothing, until the handlers have unwound.
+        """
+        await asyncio.wait(stopped, timeout=_UNWINDING_S)
+        self._end(txn, False)
+
+    def _stop_calls(self, txn: TxnId) -> list[asyncio.Future[Any]]:
+        """Returns the tasks that it has cancelled."""
+        stopped = []
         for call, task in self._calls.get(txn, {}).items():
             call._is_over = call._has_ended = True
-            if task:
-                task.cancel()
+            self._locks._withdraw(call)
+            if task and task.cancel():
+                stopped.append(task)
+        return stopped
 
     async def _work(self, call: Call, work: Callable[[], Awaitable[T]]) -> T | Aborted | Rejected:
         """Runs a handler or a voter, and waits for the calls that it made."""
@@ -130,7 +155,11 @@ class Session:
             if not call._has_ended:
                 outcome = _blame(error)
         calls[call] = None
+        self._locks._withdraw(call)
         await call._settle()
+        if isinstance(outcome, Rejected) and call._has_changed:
+            # A rejection lets the transaction go on, and half a call must never commit.
+            outcome = Vetoed(describe(outcome))
         del calls[call]
         if not calls:
             del self._calls[call.id]
@@ -147,6 +176,8 @@ class Session:
             result, offer = txn_pb2.CallResult(rejected=describe(outcome)), self._offer(call)
         else:
             result, offer = txn_pb2.CallResult(reply=outcome), self._offer(call)
+        if (self._sees_changes or offer == Vote.READ_ONLY.value) and not call._has_changed:
+            result.changed_nothing = True
         reply = local.Reply(call=number, result=result, offer=offer)
         if offer == Vote.RECOVERABLE.value and self.server.locks_are_logged(call.id):
             reply.locks_are_logged = True
@@ -160,11 +191,12 @@ class Session:
 
     async def _vote(self, call: Call, keep_locks: bool) -> None:
         outcome = await self._work(call, lambda: self.server.vote(call))
+        self._voters.pop(call.id, None)
         if call._has_ended:
             return
         vote = outcome if isinstance(outcome, Vote) else Vote.ABORT
         # A call that has come meanwhile voids the vote, and the server will be asked again.
-        if vote is Vote.READ_ONLY and not keep_locks and call.id not in self._calls:
+        if vote is Vote.READ_ONLY and not keep_locks and not call._is_overtaken:
             self._end(call.id, False)
         self._link.send(local.Ballot(txn=id_to_wire(call.id), vote=vote.value))
 

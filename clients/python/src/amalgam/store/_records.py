@@ -17,6 +17,7 @@ ENTRY_BYTES_MAX = 512 << 10
 #: Bulk data goes through the log in steps of this size, one force at a time.
 _BATCH_BYTES = 256 << 10
 _LENGTHS = struct.Struct("<Ii")
+HEADER_BYTES = _LENGTHS.size
 
 #: `None` deletes.
 Writes = dict[bytes, bytes | None]
@@ -32,6 +33,11 @@ class Part:
     size: int = 0
     #: Its first record.
     first: int | None = None
+    #: What `size` was when it last wrote one.
+    logged_size: int = 0
+
+    def has_full_batch(self) -> bool:
+        return self.size - self.logged_size >= _BATCH_BYTES
 
 
 def encode(writes: Mapping[bytes, bytes | None]) -> Iterator[bytes]:

@@ -4,15 +4,15 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, TypeVar
 
-from .._errors import Rejected, Unrecoverable, Vetoed, leaves
+from .._errors import Rejected, Unrecoverable
 from .._id import TxnId
 from .._link import Link, Path
 from ..server import Call, Door, Server, Start, Style, Vote
 from ..server._serve import attach
 from ..server._session import Session
-from ._records import ENTRY_BYTES_MAX, Part, encode, replay
+from ._records import ENTRY_BYTES_MAX, HEADER_BYTES, Part, encode, replay
 
-#: So much of a transaction's redo is written with its replies. More waits for its vote.
+#: So much of a transaction's redo is written with its replies. More goes in batches.
 _SMALL_BYTES = 128 << 10
 
 T = TypeVar("T")
@@ -31,8 +31,8 @@ async def serve(
 
     A store that is not recoverable is volatile: it never uses a disk, and starts empty whenever
     its process or its daemon does, and in the second case logs an error. A handler that raises
-    after it has written aborts the transaction, even with `Rejected`, so that half a call never
-    commits.
+    after it, or a server that it called, has written aborts the transaction, even with `Rejected`,
+    so that half a call never commits.
 
     Without `coordinator_log` it uses plain two-phase commit. A commit then takes three round trips
     instead of one, and in return the store's restart never waits for another host's group.
@@ -72,7 +72,6 @@ class Access:
         #: For calls to other servers, and the transaction's `id`.
         self.tx = call
         self._store = store
-        self._wrote = False
 
     async def get(self, key: bytes | str) -> bytes | None:
         """Reads under a shared lock."""
@@ -101,9 +100,10 @@ class Access:
             raise Rejected(f"{size} bytes are over the limit of {ENTRY_BYTES_MAX}")
         await self._store.locks.acquire(self.tx, key, exclusive=True)
         part = self._store.parts.setdefault(self.tx.id, Part())
+        await self._store.make_room(self.tx, part)
         part.writes[key] = part.unlogged[key] = value
-        part.size += size
-        self._wrote = True
+        part.size += size + HEADER_BYTES
+        self.tx._has_changed = True
 
 
 def _bytes(data: bytes | str) -> bytes:
@@ -111,6 +111,8 @@ def _bytes(data: bytes | str) -> bytes:
 
 
 class _Store(Server):
+    _notes_changes = True
+
     def __init__(
         self,
         start: Start,
@@ -122,6 +124,7 @@ class _Store(Server):
         self.locks, self.values, self.parts = start.locks, values, parts
         self._log, self._handler, self._recoverable = start.log, handler, recoverable
         self._ended = asyncio.Event()
+        self._turn_at_log = asyncio.Lock()
         # Read locks need not come back: a transaction that has voted reads nothing new.
         for txn, part in parts.items():
             for key in part.writes:
@@ -133,42 +136,29 @@ class _Store(Server):
         return await self.run(call, lambda access: handler(access, request))
 
     async def run(self, call: Call, work: Callable[[Access], Awaitable[T]]) -> T:
-        access = Access(self, call)
-        try:
-            return await work(access)
-        except Exception as error:
-            if access._wrote and all(isinstance(leaf, Rejected) for leaf in leaves(error)):
-                raise Vetoed(leaves(error)[0]) from error
-            raise
+        return await work(Access(self, call))
+
+    async def make_room(self, call: Call, part: Part) -> None:
+        """A large transaction is written as it goes, since there is little time for its vote."""
+        while self._recoverable and part.has_full_batch():
+            async with self._turn_at_log:
+                call._ensure_open()
+                if part.has_full_batch():
+                    self._write_redo(call.id, part)
+                    await self._log.force()
+            call._ensure_open()
 
     def offer(self, txn: TxnId) -> Vote | None:
         part = self.parts.get(txn)
-        if part is None:
-            return Vote.READ_ONLY
-        if not self._recoverable:
-            return Vote.VOLATILE
-        if part.size > _SMALL_BYTES:
-            return None
-        for batch in encode(part.unlogged):
-            self._write_redo(txn, part, batch)
-        part.unlogged.clear()
-        return Vote.RECOVERABLE
+        is_large = self._recoverable and part and part.size > _SMALL_BYTES
+        return None if is_large else self._prepare(txn)
 
     def locks_are_logged(self, txn: TxnId) -> bool:
         """Every key that it wrote is locked, so equal numbers mean that it locked no other."""
         return self.locks.count(txn) == len(self.parts[txn].writes)
 
     async def vote(self, call: Call) -> Vote:
-        while (vote := self.offer(call.id)) is None:
-            part = self.parts[call.id]
-            if not part.unlogged:
-                return Vote.RECOVERABLE
-            # A late call may write while this waits, and then this goes round again.
-            writes, part.unlogged = part.unlogged, {}
-            for batch in encode(writes):
-                self._write_redo(call.id, part, batch)
-                await self._log.force()
-        return vote
+        return self._prepare(call.id)
 
     def end(self, txn: TxnId, committed: bool) -> None:
         part = self.parts.pop(txn, None)
@@ -199,6 +189,18 @@ class _Store(Server):
         firsts = (part.first for part in self.parts.values() if part.first is not None)
         return min(firsts, default=self._log.next)
 
-    def _write_redo(self, txn: TxnId, part: Part, batch: bytes) -> None:
-        lsn = self._log.write(txn, batch)
-        part.first = lsn if part.first is None else part.first
+    def _prepare(self, txn: TxnId) -> Vote:
+        part = self.parts.get(txn)
+        if part is None:
+            return Vote.READ_ONLY
+        if not self._recoverable:
+            return Vote.VOLATILE
+        self._write_redo(txn, part)
+        return Vote.RECOVERABLE
+
+    def _write_redo(self, txn: TxnId, part: Part) -> None:
+        for batch in encode(part.unlogged):
+            lsn = self._log.write(txn, batch)
+            part.first = lsn if part.first is None else part.first
+        part.unlogged.clear()
+        part.logged_size = part.size
