@@ -86,7 +86,7 @@ impl Outbox {
         let mut notice = notice.into();
         if let Notice::Finished(Finished { abort: Some(abort), .. })
         | Notice::Returned(Returned {
-            result: CallResult { answer: Some(Answer::Aborted(abort)) },
+            result: CallResult { answer: Some(Answer::Aborted(abort)), .. },
             ..
         }) = &mut notice
         {
@@ -100,7 +100,7 @@ impl Outbox {
         let mut message = message.into();
         if let Message::Abort(peer::Abort { abort, .. })
         | Message::Return(Return {
-            result: CallResult { answer: Some(Answer::Aborted(abort)) },
+            result: CallResult { answer: Some(Answer::Aborted(abort)), .. },
             ..
         }) = &mut message
         {

@@ -1,17 +1,17 @@
 //! Calls, as owners and servers alike make them.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use amalgam_wire::{
     Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Call, Invoke, Notice, Prepare, Quit, Request},
+    local::{Call, Invoke, Notice, Prepare, Quit, Request, Returned},
 };
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     Error, Result,
-    link::{Link, unexpected},
+    link::{Link, lock, unexpected},
     owner::Deadline,
 };
 
@@ -33,6 +33,32 @@ pub struct Caller {
     /// Only an owner has one. A handler is stopped when its transaction ends.
     deadline: Option<Deadline>,
     outstanding: Arc<Semaphore>,
+    progress: Arc<Mutex<Progress>>,
+}
+
+/// What the clones of a caller have come to, on whichever threads.
+#[derive(Default)]
+struct Progress {
+    is_over: bool,
+    /// It, or a server that it has called, may have changed something.
+    has_changed: bool,
+    doom: Option<Abort>,
+}
+
+/// A call that the daemon has yet to answer, whether or not anybody still listens.
+pub(crate) struct Outstanding {
+    progress: Arc<Mutex<Progress>>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Outstanding {
+    pub fn note_answer(self, answer: &Notice) {
+        if let Notice::Returned(Returned { result, .. }) = answer
+            && matches!(result.answer, Some(Answer::Reply(_)))
+        {
+            lock(&self.progress).has_changed |= !result.changed_nothing();
+        }
+    }
 }
 
 impl Caller {
@@ -48,6 +74,7 @@ impl Caller {
             keeps_locks: false,
             deadline: None,
             outstanding,
+            progress: Arc::default(),
         }
     }
 
@@ -86,6 +113,24 @@ impl Caller {
     /// and give it: one that does not start at this transaction, or names another server, is a conflict.
     pub fn quit(&self, abort: Abort) {
         self.link.send(Quit { txn: self.txn, abort });
+    }
+
+    /// Makes sure that the transaction aborts, even if the error is swallowed: the owner's commit, the
+    /// handler's reply or the vote turns into the first such abort, and so do further calls. False if it
+    /// is too late, because that has been sent.
+    pub fn doom(&self, abort: Abort) -> bool {
+        let mut progress = lock(&self.progress);
+        let is_in_time = !self.outstanding.is_closed();
+        if is_in_time {
+            progress.doom.get_or_insert(abort);
+        }
+        is_in_time
+    }
+
+    /// Whether its handler or voter has returned or was stopped. A task that still has a clone must change
+    /// nothing after that. Ask while you hold the lock that the change and the vote both need.
+    pub fn is_over(&self) -> bool {
+        lock(&self.progress).is_over
     }
 
     /// Whether this vote is for a checkpoint, so that even a reader must keep its locks. Only a
@@ -130,9 +175,13 @@ impl Caller {
     }
 
     /// To be held for as long as a call is outstanding.
-    pub(crate) async fn permit(&self) -> Result<OwnedSemaphorePermit> {
+    pub(crate) async fn permit(&self) -> Result<Outstanding> {
         let permit = self.outstanding.clone().acquire_owned().await;
-        permit.map_err(|_| Error::Refused("the time for calls is over".into()))
+        let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
+        match &lock(&self.progress).doom {
+            Some(abort) => Err(abort.clone().into()),
+            None => Ok(Outstanding { progress: self.progress.clone(), _permit }),
+        }
     }
 
     pub(crate) fn result_of(notice: Notice) -> Result<Bytes> {
@@ -148,15 +197,30 @@ impl Caller {
     }
 
     /// Waits for every call to return, also those whose futures were dropped, and allows no more.
-    /// The daemon takes no commit, reply or vote before that.
-    pub(crate) async fn settle(&self) {
+    /// The daemon takes no commit, reply or vote before that. The error is its [doom](Self::doom).
+    pub(crate) async fn settle(&self) -> Result<()> {
         let _all = self.outstanding.acquire_many(CALLS_MAX).await;
+        let progress = lock(&self.progress);
         self.outstanding.close();
+        progress.doom.clone().map_or(Ok(()), |abort| Err(abort.into()))
     }
 
-    pub(crate) fn is_settled(&self) -> bool {
-        self.outstanding.is_closed()
+    pub(crate) fn finish(&self) {
+        lock(&self.progress).is_over = true;
     }
+
+    pub(crate) fn note_change(&self) {
+        lock(&self.progress).has_changed = true;
+    }
+
+    pub(crate) fn has_changed(&self) -> bool {
+        lock(&self.progress).has_changed
+    }
+}
+
+/// Refuses what a task asks for after its handler's time.
+pub(crate) fn call_is_over() -> Error {
+    Error::Refused("this handler's call is over".into())
 }
 
 /// Refuses here what would make the daemon close the connection that everybody shares.

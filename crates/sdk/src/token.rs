@@ -25,7 +25,8 @@ impl Caller {
     ///
     /// What `send` returned is passed on if it has a receipt, or if nobody redeemed the token, and
     /// then nobody ever will. In any other case the transaction aborts, as it does if this future is
-    /// dropped after the token was redeemed. An abort drops `send`.
+    /// dropped after the token was redeemed. An abort drops `send`. So what has no receipt is no
+    /// handler's: take it for a failure whatever it says, or [doom](Self::doom) the transaction.
     pub async fn carry<F: Future>(
         &self,
         send: impl FnOnce(String) -> F,
@@ -38,9 +39,11 @@ impl Caller {
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
             let issued = self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within });
             let mut recalling = Recalling { link: &self.link, recall };
-            let token = match issued.await? {
-                Notice::Issued(issued) => issued.token,
-                other => return Err(unexpected(other)),
+            let token = match issued.await {
+                Ok(Notice::Issued(issued)) => issued.token,
+                Ok(other) => return Err(unexpected(other)),
+                // Its return says whether that has aborted the transaction.
+                Err(error) => return Self::result_of(returned.await?).and(Err(error)),
             };
             let (response, returned) = match select(returned, pin!(send(token.clone()))).await {
                 Either::Left((returned, _)) => {

@@ -5,16 +5,19 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam::{Caller, Error, RECEIPT_HEADER, TOKEN_HEADER};
+use amalgam::{Abort, Caller, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
 use futures::future::BoxFuture;
-use http::{HeaderValue, Request, Response};
+use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use tower::{BoxError, Service};
+
+use crate::{CarriedBody, body::grpc_status};
 
 /// A client whose requests are calls of one transaction. It is cheap to make one for each.
 ///
-/// A response is passed on if it is the handler's, or if no handler has run and none ever will. The
-/// same goes for an error of the transport. In every other case the transaction aborts, and the
-/// error is an [`Error`], which [`cause`] finds.
+/// A response is passed on if it is the handler's, or if it says that the request has failed, no handler
+/// has run and none ever will. The same goes for an error of the transport. In every other case the
+/// transaction aborts, and the error is an [`Error`], which [`cause`] finds. That holds for the
+/// [body](CarriedBody) too.
 #[derive(Clone)]
 pub struct Carry<S> {
     client: S,
@@ -36,9 +39,9 @@ where
     B: Send + 'static,
     R: Send + 'static,
 {
-    type Response = Response<R>;
+    type Response = Response<CarriedBody<R>>;
     type Error = BoxError;
-    type Future = BoxFuture<'static, Result<Response<R>, BoxError>>;
+    type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         self.client.poll_ready(context).map_err(Into::into)
@@ -52,14 +55,42 @@ where
             let mut token = HeaderValue::try_from(token)?;
             token.set_sensitive(true);
             request.headers_mut().insert(TOKEN_HEADER, token);
+            request
+                .headers_mut()
+                .append(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
             client.call(request).await.map_err(Into::into)
         };
-        let has_receipt = |response: &Result<Response<R>, BoxError>, token: &str| {
-            let receipt = response.as_ref().ok().and_then(|it| it.headers().get(RECEIPT_HEADER));
-            receipt.is_some_and(|receipt| receipt == token)
-        };
-        Box::pin(async move { txn.carry(send, has_receipt).await? })
+        Box::pin(async move {
+            let mut is_handlers = false;
+            let has_receipt = |response: &Result<Response<R>, BoxError>, token: &str| {
+                let receipt =
+                    response.as_ref().ok().and_then(|it| it.headers().get(RECEIPT_HEADER));
+                is_handlers = receipt.is_some_and(|receipt| receipt == token);
+                is_handlers
+            };
+            let response = txn.carry(send, has_receipt).await??;
+            if !is_handlers && !is_turned_away(&response) {
+                // No retry, since a service outside of the transaction may have done the work.
+                let detail = format!("a response of {} was not the handler's", response.status());
+                let abort = Abort::new(Reason::Vetoed, detail);
+                return Err(match txn.doom(abort.clone()) {
+                    true => Error::from(abort).into(),
+                    false => abort.detail.into(),
+                });
+            }
+            Ok(CarriedBody::wrap(response, is_handlers.then_some(txn)))
+        })
     }
+}
+
+/// Whether a response says only that the request got nowhere. One with another request's receipt is a
+/// cache's, and "not found" and "gone" are answers that a cache keeps unasked.
+fn is_turned_away<R>(response: &Response<R>) -> bool {
+    let (status, headers) = (response.status(), response.headers());
+    let is_error = status.as_u16() >= 400 || grpc_status(headers).is_some_and(|code| code != "0");
+    is_error
+        && !headers.contains_key(RECEIPT_HEADER)
+        && !matches!(status, StatusCode::NOT_FOUND | StatusCode::GONE)
 }
 
 /// The transaction's own error, if that is what is behind a client's, such as a `tonic::Status`.

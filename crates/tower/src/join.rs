@@ -7,8 +7,10 @@ use std::{
 
 use amalgam::{Door, Error, RECEIPT_HEADER, TOKEN_HEADER};
 use futures::{FutureExt, channel::oneshot, future::BoxFuture};
-use http::{HeaderValue, Request, Response, StatusCode};
+use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use tower::{BoxError, Layer, Service};
+
+use crate::body::grpc_status;
 
 /// Unknown, deadline exceeded, aborted, internal, unavailable and data loss: the codes that say
 /// that a handler broke off, as 5xx does.
@@ -80,7 +82,7 @@ where
         let handle = move |txn: T| async move {
             _ = start.send(());
             request.extensions_mut().insert(txn);
-            // A panic would otherwise end the task that all handlers share.
+            // The client is owed an answer after a panic too.
             let response = AssertUnwindSafe(async move { inner.call(request).await });
             let response =
                 response.catch_unwind().await.map_err(|_| Error::veto("a handler panicked"))?;
@@ -113,7 +115,7 @@ fn judge<R>(response: &Response<R>) -> Result<(), Error> {
         return Err(error.clone());
     }
     let status = response.status();
-    match response.headers().get("grpc-status").and_then(|code| code.to_str().ok()) {
+    match grpc_status(response.headers()) {
         _ if status.is_server_error() => Err(Error::veto(format!("a handler answered {status}"))),
         _ if status.is_client_error() => Err(Error::rejected(status)),
         Some(code) if GRPC_FAILURES.contains(&code) => {
@@ -126,6 +128,8 @@ fn judge<R>(response: &Response<R>) -> Result<(), Error> {
 
 fn with_receipt<R>(mut response: Response<R>, token: HeaderValue) -> Response<R> {
     response.headers_mut().insert(RECEIPT_HEADER, token);
+    // It may show what is not committed, and is true only within its transaction.
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
 }
 

@@ -5,10 +5,12 @@
 //! redeems it, and its handler finds the transaction among the request's extensions.
 //! `docs/transports.md` has examples, and says what each kind of failure leads to.
 
+mod body;
 mod carry;
 mod join;
 
 pub use self::{
+    body::CarriedBody,
     carry::{Carry, cause},
     join::{Join, JoinLayer},
 };

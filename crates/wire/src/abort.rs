@@ -41,7 +41,7 @@ impl std::error::Error for Abort {}
 
 impl From<Answer> for CallResult {
     fn from(answer: Answer) -> Self {
-        Self { answer: Some(answer) }
+        Self { answer: Some(answer), changed_nothing: None }
     }
 }
 

@@ -245,3 +245,50 @@ async fn nor_for_anybody_if_the_cluster_requires_two_phase_commit() {
     assert!(stage.logged(BIRTH, "redo").await.is_empty());
     stage.assert_waits_for_nobody(stage.apply(Fault::Kill, stage.participant)).await;
 }
+
+/// A restart fills a gap in a server's records with one that is empty and aborted.
+#[tokio::test]
+async fn a_server_that_decodes_every_record_starts_again_after_a_crash() {
+    use amalgam::{
+        Bytes, Caller, Error, Result, Style, TxnId, Vote,
+        server::{self, Log, Offer, Server, Start},
+    };
+
+    struct Meter(Log);
+
+    impl Server for Meter {
+        const COORDINATOR_LOG: bool = true;
+
+        async fn handle(&self, txn: Caller, tons: Bytes) -> Result<Bytes> {
+            self.0.write(Some(txn.id()), tons).map(|_| Bytes::new())
+        }
+
+        fn offer(&self, _: TxnId) -> Option<Offer> {
+            Some(Vote::Recoverable.into())
+        }
+    }
+
+    async fn recover(Start { log, .. }: Start) -> Result<Meter> {
+        let mut records = log.scan(log.tail());
+        while let Some(record) = records.next().await? {
+            <[u8; 8]>::try_from(&record.data[..]).map_err(Error::rejected)?;
+        }
+        Ok(Meter(log))
+    }
+
+    let fleet = Fleet::start(&[]).await;
+    let serving =
+        tokio::spawn(server::serve(fleet.cluster.socket(1), "meter", Style::TwoPhase, recover));
+    let unload = async || {
+        let txn = fleet.hosts[0].begin().await?;
+        txn.call(1, "meter", vec![5; 8]).await.map(|_| txn)
+    };
+    for kills in 0..4 {
+        crate::fleet::eventually(async || serving.is_finished() || unload().await.is_ok()).await;
+        assert!(!serving.is_finished(), "after {kills} kills: {:?}", serving.await);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let _unfinished = unload().await.unwrap();
+        unload().await.unwrap().commit().await.unwrap();
+        fleet.bounce(Fault::KillManager, &[1]);
+    }
+}

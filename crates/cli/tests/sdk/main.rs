@@ -7,6 +7,7 @@ mod crashes;
 mod example;
 mod fleet;
 mod guides;
+mod handlers;
 mod long_work;
 mod oversize;
 mod owners;

@@ -171,3 +171,23 @@ async fn work_that_fails_without_the_daemons_knowledge_is_not_run_again_at_once(
     // The shortest pauses that it can draw add up to the patience by then.
     assert!(tries <= 12, "{tries}");
 }
+
+/// A program that is not async, and runs its one thread only for each transaction in turn.
+#[tokio::test]
+async fn transact_has_sent_its_abort_when_it_returns() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    let socket = fleet.cluster.socket(0);
+    let blocking = tokio::task::spawn_blocking(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let host = runtime.block_on(amalgam::Host::connect(socket)).unwrap();
+        let host = host.with_timeout(Duration::from_secs(3600));
+        let take = host.transact(|txn| async move { txn.call(1, "inventory", "take tea 1").await });
+        assert!(matches!(runtime.block_on(take), Err(Error::Rejected(_))));
+        (runtime, host)
+    });
+    let (runtime, _host) = blocking.await.unwrap();
+    let reader = fleet.hosts[2].begin().await.unwrap();
+    let count = reader.call(1, "inventory", "count tea").await;
+    runtime.shutdown_background();
+    assert_eq!(count, Ok("0".into()));
+}

@@ -11,6 +11,8 @@ pub(super) struct Call {
     pub caller: Caller,
     pub callee: Callee,
     pub since: Time,
+    /// For a token: its bearer has answered, and left everything as it was.
+    pub changed_nothing: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -156,6 +158,16 @@ impl Calls {
             }
             _ => None,
         })
+    }
+
+    pub fn note_no_change(&mut self, token: Stamp) {
+        if let Some(call) = self.0.iter_mut().find(|call| call.stamp == token) {
+            call.changed_nothing = true;
+        }
+    }
+
+    pub fn has_changed_nothing(&self, token: Stamp) -> bool {
+        self.0.iter().any(|call| call.stamp == token && call.changed_nothing)
     }
 
     /// Whether both the bearer's reply and the issuer's receipt have come.

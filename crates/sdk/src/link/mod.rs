@@ -11,23 +11,25 @@ use std::{
     collections::VecDeque,
     fmt::Display,
     future::poll_fn,
+    io::Write,
+    os::unix::net::UnixStream,
     path::Path,
     pin::{Pin, pin},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     task::{Context, Poll, Waker},
 };
 
 use amalgam_wire::{
     VERSION, Vote,
     frame::Framed,
-    local::{Cancel, Hello, Notice, Request, Welcome},
+    local::{Cancel, Hello, Notice, Refused, Request, Welcome},
 };
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use self::stream::Stream;
-use crate::{Error, Result};
+use crate::{Error, Result, caller::Outstanding};
 
 /// Tags below this are left to the store's machine, which matches its own answers.
 const TAG_FIRST: u64 = 16;
@@ -43,16 +45,21 @@ struct State {
     outgoing: BytesMut,
     /// Set between the socket's turns.
     socket: Option<Waker>,
+    /// Something changed during the turn, perhaps after the turn had looked at it.
+    wants_turn: bool,
+    /// The socket's own, for what cannot wait for a turn.
+    writer: Weak<UnixStream>,
     questions: FxHashMap<u64, Question>,
     asked: u64,
     closed: bool,
     has_voted_volatile: bool,
+    is_expelled: bool,
 }
 
 struct Question {
     answer: oneshot::Sender<Notice>,
     /// Given back when the daemon answers, even if the asker has stopped listening.
-    _permit: Option<OwnedSemaphorePermit>,
+    permit: Option<Outstanding>,
 }
 
 /// Locks a mutex whose holders do not panic.
@@ -77,12 +84,12 @@ impl State {
         }
     }
 
-    fn expect(&mut self, permit: Option<OwnedSemaphorePermit>) -> (u64, oneshot::Receiver<Notice>) {
+    fn expect(&mut self, permit: Option<Outstanding>) -> (u64, oneshot::Receiver<Notice>) {
         let (answer, asked) = oneshot::channel();
         let tag = TAG_FIRST + self.asked;
         self.asked += 1;
         if !self.closed {
-            self.questions.insert(tag, Question { answer, _permit: permit });
+            self.questions.insert(tag, Question { answer, permit });
         }
         (tag, asked)
     }
@@ -118,7 +125,7 @@ impl Link {
     pub async fn open(path: &Path) -> Result<(Self, Socket, Welcome)> {
         let stream = Stream::connect(path).await;
         let stream = stream.map_err(|error| lost(format!("{}: {error}", path.display())))?;
-        let state = Arc::<Mutex<State>>::default();
+        let state = Arc::new(Mutex::new(State { writer: stream.writer(), ..State::default() }));
         let link = Self(Arc::new(Closer(state.clone())));
         let mut socket =
             Socket { stream, state, incoming: BytesMut::new(), notices: VecDeque::new() };
@@ -135,6 +142,18 @@ impl Link {
         self.state().send(request.into());
     }
 
+    /// Like [`Self::send`], and writes without waiting for a turn, which a runtime of one thread may not
+    /// give the socket for a long time. What does not fit, and any error, is left to that turn.
+    pub fn send_now(&self, request: impl Into<Request>) {
+        let mut state = self.state();
+        state.send(request.into());
+        if let Some(writer) = state.writer.upgrade().filter(|_| !state.closed)
+            && let Ok(written) = (&*writer).write(&state.outgoing)
+        {
+            state.outgoing.advance(written);
+        }
+    }
+
     /// Sends a tagged request at once, and returns its future answer.
     pub fn ask<R: Into<Request>>(&self, request: impl FnOnce(u64) -> R) -> Asked {
         self.ask_holding(None, request)
@@ -143,7 +162,7 @@ impl Link {
     /// Like [`Self::ask`], and holds `permit` until the daemon has answered.
     pub fn ask_holding<R: Into<Request>>(
         &self,
-        permit: Option<OwnedSemaphorePermit>,
+        permit: Option<Outstanding>,
         request: impl FnOnce(u64) -> R,
     ) -> Asked {
         let mut state = self.state();
@@ -153,14 +172,16 @@ impl Link {
     }
 
     /// A new tag and its future answer, for a request that is yet to be sent.
-    pub fn expect(&self, permit: Option<OwnedSemaphorePermit>) -> (u64, Asked) {
+    pub fn expect(&self, permit: Option<Outstanding>) -> (u64, Asked) {
         let (tag, answer) = self.state().expect(permit);
         (tag, Asked { link: self.clone(), answer })
     }
 
-    /// Makes the socket take a turn, unless it is taking one.
+    /// Makes the socket take a turn that begins after this.
     pub fn wake(&self) {
-        self.state().wake_socket();
+        let mut state = self.state();
+        state.wants_turn = state.socket.is_none();
+        state.wake_socket();
     }
 
     pub fn close(&self) {
@@ -174,6 +195,11 @@ impl Link {
     /// Whether its server has kept committed changes in memory only, or was about to.
     pub fn has_voted_volatile(&self) -> bool {
         self.state().has_voted_volatile
+    }
+
+    /// Whether the daemon has closed the connection for a rule that was broken or a limit.
+    pub fn is_expelled(&self) -> bool {
+        self.state().is_expelled
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -226,7 +252,9 @@ impl Socket {
     ) -> Result<T> {
         poll_fn(|context| {
             // What is sent during the turn needs no wake-up.
-            lock(&self.state).socket = None;
+            let mut state = lock(&self.state);
+            (state.socket, state.wants_turn) = (None, false);
+            drop(state);
             let read = self.read(context);
             let done = work(context, &mut self.notices);
             match (read.and_then(|()| self.write(context)), done) {
@@ -258,11 +286,17 @@ impl Socket {
     }
 
     fn deliver(&mut self, notice: Notice) {
+        if let Notice::Refused(Refused { tag: 0, .. }) = notice {
+            lock(&self.state).is_expelled = true;
+        }
         let question = notice.tag().and_then(|tag| lock(&self.state).questions.remove(&tag));
         let Some(question) = question else { return self.notices.push_back(notice) };
         if let Notice::Invoke(_) = notice {
             // It answers a Redeem, and must also keep its place among the Ends.
             self.notices.push_back(notice.clone());
+        }
+        if let Some(call) = question.permit {
+            call.note_answer(&notice);
         }
         if let Err(unheard) = question.answer.send(notice) {
             lock(&self.state).discard(unheard);
@@ -275,6 +309,9 @@ impl Socket {
             return Err(lost("this process closed the connection"));
         }
         state.socket = Some(context.waker().clone());
+        if state.wants_turn {
+            state.wake_socket();
+        }
         _ = self.stream.poll_write(context, &mut state.outgoing).map_err(lost)?;
         Ok(())
     }
@@ -303,5 +340,41 @@ pub(crate) fn unexpected(notice: Notice) -> Error {
     match notice {
         Notice::Refused(refused) => Error::Refused(refused.why),
         other => lost(format!("it broke the protocol with {other:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixListener;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Another thread may change what the turn has already looked at, and then ask for a turn.
+    #[tokio::test]
+    async fn a_wake_up_during_a_turn_brings_another() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let _daemon = UnixListener::bind(&path).unwrap();
+        let (stream, state) = (Stream::connect(&path).await.unwrap(), Arc::<Mutex<_>>::default());
+        let link = Link(Arc::new(Closer(state.clone())));
+        let mut socket =
+            Socket { stream, state, incoming: BytesMut::new(), notices: VecDeque::new() };
+        let mut is_first = true;
+        let turns = tokio::spawn(async move {
+            let work = |_: &mut Context<'_>, _: &mut _| match std::mem::take(&mut is_first) {
+                true => {
+                    link.wake();
+                    Poll::Pending
+                }
+                false => Poll::Ready(()),
+            };
+            socket.run(work).await
+        });
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
+        }
+        assert!(matches!(turns.now_or_never(), Some(Ok(Ok(())))), "no second turn came");
     }
 }

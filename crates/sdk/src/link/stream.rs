@@ -9,6 +9,7 @@ use std::{
     os::unix::net::UnixStream,
     path::Path,
     pin::Pin,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
 };
 
@@ -20,7 +21,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 
 pub(super) struct Stream {
     reader: pipe::Receiver,
-    writer: UnixStream,
+    writer: Arc<UnixStream>,
     while_full: Option<pipe::Sender>,
 }
 
@@ -28,7 +29,12 @@ impl Stream {
     pub async fn connect(path: &Path) -> io::Result<Self> {
         let writer = tokio::net::UnixStream::connect(path).await?.into_std()?;
         let reader = pipe::Receiver::from_owned_fd_unchecked(writer.try_clone()?.into())?;
-        Ok(Self { reader, writer, while_full: None })
+        Ok(Self { reader, writer: Arc::new(writer), while_full: None })
+    }
+
+    /// It never blocks, and does not keep the connection open.
+    pub fn writer(&self) -> Weak<UnixStream> {
+        Arc::downgrade(&self.writer)
     }
 
     /// Appends to `incoming`, and says how much. Zero is the end.
@@ -70,7 +76,7 @@ impl Stream {
         while !outgoing.is_empty() {
             let written = match &mut self.while_full {
                 Some(watched) => ready!(Pin::new(watched).poll_write(context, outgoing)),
-                None => self.writer.write(outgoing),
+                None => (&*self.writer).write(outgoing),
             };
             match written {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {

@@ -8,7 +8,6 @@ use amalgam_wire::{
         Begin, Begun, Cancel, Checkpoint, Commit, Confirm, HandOver, Notice, Request, TakeOver,
     },
 };
-use futures::FutureExt;
 
 use super::Deadline;
 use crate::{
@@ -105,7 +104,7 @@ impl Transaction {
         &mut self,
         request: impl FnOnce(u64) -> R,
     ) -> Result<Option<Notice>> {
-        self.deadline.bound(self.settle().map(Ok)).await?;
+        self.deadline.bound(self.settle()).await?;
         if self.link.is_closed() {
             return Err(Error::Disconnected("the connection closed".into()).before_commit());
         }
@@ -140,7 +139,7 @@ impl Deref for Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         if !self.is_given_up {
-            self.link.send(Cancel { txn: self.id() });
+            self.link.send_now(Cancel { txn: self.id() });
         }
     }
 }

@@ -116,15 +116,15 @@ impl Door<Caller> {
     /// Any number of processes on a host may do so.
     pub async fn serve(&self, socket: impl AsRef<Path>) -> Result<Infallible> {
         let session = |link: Link, mut socket: Socket, _| async move {
-            let (visitors, mut handlers) = (self.open(&link), Handlers::default());
+            let (visitors, mut handlers) = (self.open(&link), Handlers::new(true));
             let turns = socket.run(|context, notices| {
                 for notice in notices.drain(..) {
                     let Notice::Invoke(invoke) = notice else {
                         return Poll::Ready(unexpected(notice));
                     };
                     let txn = Caller::for_handler(link.clone(), &invoke);
-                    let reply = visitors.admit(invoke.tag(), txn.clone());
-                    handlers.answer(invoke.call, txn, reply, || None);
+                    let reply = || visitors.admit(invoke.tag(), txn.clone());
+                    handlers.answer(invoke.call, txn.clone(), reply, || (), || None);
                 }
                 handlers.poll(context);
                 Poll::Pending

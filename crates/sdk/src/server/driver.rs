@@ -29,6 +29,7 @@ impl<S: Server> Door<Visit<S>> {
     {
         let recover = &recover;
         let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
+            let handlers_change_nothing = style == Style::Stateless;
             let (name, style, can_bequeath) = (name.into(), style.into(), Some(S::CAN_BEQUEATH));
             let coordinator_log = Some(S::COORDINATOR_LOG);
             let attach = |tag| Attach {
@@ -50,27 +51,28 @@ impl<S: Server> Door<Visit<S>> {
             let start = Start { host: welcome.host, log, in_doubt, waits: waits.clone() };
             let server = Arc::new(socket.run_until(recover(start)).await?);
             link.send(Ready {});
-            run(&server, self.open(&link), link, socket, waits, timer).await
+            let handlers = Handlers::new(handlers_change_nothing);
+            run(&server, handlers, self.open(&link), link, socket, waits, timer).await
         };
         keep_connected(socket.as_ref(), name, session).await
     }
 }
 
-async fn run<S: Server>(
-    server: &Arc<S>,
+async fn run<'a, S: Server>(
+    server: &'a Arc<S>,
+    mut handlers: Handlers<'a>,
     visitors: Visitors<Visit<S>>,
     link: Link,
     mut socket: Socket,
     waits: Waits,
     mut timer: Timer,
 ) -> Result<Infallible> {
-    let mut handlers = Handlers::default();
     let turns = socket.run(|context, notices| {
         for notice in notices.drain(..) {
             match notice {
                 Notice::Invoke(invoke) => {
                     let txn = Caller::for_handler(link.clone(), &invoke);
-                    let reply = match invoke.tag {
+                    let reply = || match invoke.tag {
                         None => server.handle(txn.clone(), invoke.payload).left_future(),
                         Some(tag) => {
                             server.expect_visit(&txn);
@@ -78,12 +80,13 @@ async fn run<S: Server>(
                             visitors.admit(tag, visit).right_future()
                         }
                     };
-                    let reply = escalate(&**server, invoke.txn, reply);
-                    handlers.answer(invoke.call, txn, reply, move || server.offer(invoke.txn));
+                    let reply = || escalate(&**server, invoke.txn, reply());
+                    let offer = move || server.offer(invoke.txn);
+                    handlers.answer(invoke.call, txn.clone(), reply, waits.admit(&txn), offer);
                 }
                 Notice::Prepare(prepare) => {
                     let txn = Caller::for_voter(link.clone(), &prepare);
-                    handlers.vote(txn.clone(), server.vote(txn));
+                    handlers.vote(txn.clone(), || server.vote(txn.clone()), waits.admit(&txn));
                 }
                 Notice::End(end) => {
                     handlers.stop(end.txn);

@@ -5,11 +5,12 @@
 
 use std::{
     collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
     task::{Context, Poll},
 };
 
 use amalgam_wire::{
-    Abort, Answer, Reason, TxnId, Vote,
+    Abort, Answer, CallResult, Reason, TxnId, Vote,
     local::{Ballot, Request},
 };
 use bytes::Bytes;
@@ -20,44 +21,78 @@ use futures::{
 };
 
 use super::Offer;
-use crate::{Caller, Result, caller::within_limit};
+use crate::{Caller, Error, Result, caller::within_limit};
+
+const PANICKED: &str = "a handler panicked";
 
 /// A handler's transaction, and its number among all handlers.
 type Key = (TxnId, u64);
 
 /// The daemon bounds their number, by what it admits.
-#[derive(Default)]
 pub(crate) struct Handlers<'a> {
+    /// Whether the handlers change nothing without a [note](Caller::note_change).
+    notes_changes: bool,
     running: FuturesUnordered<BoxFuture<'a, Option<Key>>>,
     stoppers: BTreeMap<Key, AbortHandle>,
     started: u64,
 }
 
 impl<'a> Handlers<'a> {
+    pub fn new(notes_changes: bool) -> Self {
+        let (running, stoppers) = Default::default();
+        Self { notes_changes, running, stoppers, started: 0 }
+    }
+
     /// Runs `handler`, and replies to `call` with what it returns, and with any `offer` of a vote.
-    pub fn answer(
+    ///
+    /// `tidy` runs as soon as the handler [is over](Caller::is_over), however that came about.
+    pub fn answer<F: Future<Output = Result<Bytes>> + Send + 'a>(
         &mut self,
         call: u64,
         caller: Caller,
-        handler: impl Future<Output = Result<Bytes>> + Send + 'a,
+        handler: impl FnOnce() -> F,
+        tidy: impl FnOnce() + Send + 'a,
         offer: impl FnOnce() -> Option<Offer> + Send + 'a,
     ) {
-        self.start(caller, handler, move |result| {
+        let notes_changes = self.notes_changes;
+        self.start(caller, handler, tidy, move |caller, result| {
             let answer = match result {
+                // A rejection lets the transaction go on, and half a call must never commit.
+                Some(Err(Error::Rejected(why))) if caller.has_changed() => Error::veto(why).into(),
                 Some(result) => {
                     result.and_then(within_limit).map_or_else(Into::into, Answer::Reply)
                 }
                 None => Answer::Aborted(Abort::new(Reason::Failure, "it ended during the call")),
             };
             let offer = if matches!(answer, Answer::Aborted(_)) { None } else { offer() };
-            Some(Offer::reply(call, answer.into(), offer).into())
+            let is_known = notes_changes || offer.is_some_and(|it| it.vote == Vote::ReadOnly);
+            let changed_nothing = (is_known && !caller.has_changed()).then_some(true);
+            let result = CallResult { answer: Some(answer), changed_nothing };
+            Some(Offer::reply(call, result, offer).into())
         });
     }
 
-    /// Runs `voter`, and casts its vote.
-    pub fn vote(&mut self, caller: Caller, voter: impl Future<Output = Vote> + Send + 'a) {
-        let txn = caller.id();
-        self.start(caller, voter, move |vote| Some(Ballot { txn, vote: vote?.into() }.into()));
+    /// Runs `voter`, and casts its vote. `tidy` is as for [`Self::answer`].
+    pub fn vote<F: Future<Output = Vote> + Send + 'a>(
+        &mut self,
+        caller: Caller,
+        voter: impl FnOnce() -> F,
+        tidy: impl FnOnce() + Send + 'a,
+    ) {
+        self.start(
+            caller,
+            || voter().map(Ok),
+            tidy,
+            |caller, vote| {
+                let vote = vote?.unwrap_or_else(|error| {
+                    if let Error::Aborted(abort) = error {
+                        caller.quit(abort);
+                    }
+                    Vote::Abort
+                });
+                Some(Ballot { txn: caller.id(), vote: vote.into() }.into())
+            },
+        );
     }
 
     /// Runs work that the end of no transaction stops.
@@ -79,24 +114,44 @@ impl<'a> Handlers<'a> {
         }
     }
 
-    /// `conclude` gets `None` if the work was stopped.
-    fn start<T: Send>(
+    /// `conclude` gets `None` if the work was stopped. A panic costs only its own transaction.
+    fn start<T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
         &mut self,
         caller: Caller,
-        work: impl Future<Output = T> + Send + 'a,
-        conclude: impl FnOnce(Option<T>) -> Option<Request> + Send + 'a,
+        work: impl FnOnce() -> F,
+        tidy: impl FnOnce() + Send + 'a,
+        conclude: impl FnOnce(&Caller, Option<Result<T>>) -> Option<Request> + Send + 'a,
     ) {
         let key = (caller.id(), self.started);
         self.started += 1;
-        let (work, stopper) = abortable(work);
+        let finishing = Finishing { caller: caller.clone(), tidy: Some(tidy) };
+        let work = catch_unwind(AssertUnwindSafe(work));
+        let (work, stopper) = abortable(async { AssertUnwindSafe(work?).catch_unwind().await });
         self.stoppers.insert(key, stopper);
         self.running.push(Box::pin(async move {
             let result = work.await.ok();
-            caller.settle().await;
-            if let Some(request) = conclude(result) {
+            let result = result.map(|it| it.unwrap_or_else(|_| Err(Error::veto(PANICKED))));
+            drop(finishing);
+            let settled = caller.settle().await;
+            if let Some(request) = conclude(&caller, result.map(|result| settled.and(result))) {
                 caller.link.send(request);
             }
             Some(key)
         }));
+    }
+}
+
+/// Ends a handler's time, also if it is dropped with its connection.
+struct Finishing<F: FnOnce()> {
+    caller: Caller,
+    tidy: Option<F>,
+}
+
+impl<F: FnOnce()> Drop for Finishing<F> {
+    fn drop(&mut self) {
+        self.caller.finish();
+        if let Some(tidy) = self.tidy.take() {
+            tidy();
+        }
     }
 }

@@ -104,16 +104,18 @@ impl Scan {
         scan
     }
 
-    /// The next record.
+    /// The next record. Those that are both aborted and empty are left out.
     pub async fn next(&mut self) -> Result<Option<LogRecord>> {
         while let (0, Some(asked)) = (self.page.len(), &mut self.next_page) {
             let answer = asked.await;
             self.next_page = None;
-            let page = match answer? {
+            let mut page = match answer? {
                 Notice::Scanned(page) => page,
                 other => return Err(unexpected(other)),
             };
             self.next_page = page.next.map(|from| self.ask(from));
+            // These only keep the numbers in order, and no server's decoder expects them.
+            page.records.retain(|record| !(record.aborted && record.data.is_empty()));
             self.page = page.records.into_iter();
         }
         Ok(self.page.next())

@@ -44,6 +44,8 @@ where
         }
         match &error {
             Error::Disconnected(_) => (backoff, first_refusal) = (Backoff::new(), None),
+            // The name was its own, and the next connection recovers as after any crash.
+            Error::Refused(_) if link.is_expelled() => first_refusal = None,
             Error::Refused(_) => {
                 if first_refusal.get_or_insert_with(Instant::now).elapsed() > REFUSAL_PATIENCE {
                     return Err(error);

@@ -1,6 +1,7 @@
 //! How a server with locks or pools of its own takes part in finding deadlocks.
 
 use std::{
+    collections::{BTreeMap, BTreeSet, hash_map::Entry},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -12,6 +13,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Caller, Error, Result,
+    caller::call_is_over,
     link::{Link, lock},
     locks::{Acquired, Blockers, LockTable, Mode, OwnWaits, Rank, Reporter, Ticket, WaitId},
 };
@@ -29,8 +31,23 @@ pub struct Waits {
 struct Tables {
     own: OwnWaits,
     locks: LockTable,
-    /// Where to say that a request for one of those has been granted.
-    requests: FxHashMap<TxnId, Vec<(Ticket, oneshot::Sender<()>)>>,
+    /// The requests for those that wait.
+    requests: FxHashMap<TxnId, BTreeMap<Ticket, Request>>,
+    /// Only a transaction that waits for this server's answer can wait for anything in it.
+    in_hand: FxHashMap<TxnId, InHand>,
+}
+
+struct Request {
+    /// The call that made it.
+    within: Option<u64>,
+    granted: oneshot::Sender<()>,
+}
+
+/// One transaction's handlers and voters that have not returned, and their own waits.
+#[derive(Default)]
+struct InHand {
+    handlers: usize,
+    waits: BTreeSet<WaitId>,
 }
 
 /// A request for a lock, which is withdrawn when this is dropped.
@@ -45,7 +62,9 @@ struct Queued {
 #[must_use = "the wait ends when this is dropped"]
 pub struct Waiting {
     waits: Waits,
-    id: WaitId,
+    txn: TxnId,
+    /// None if it came too late to count.
+    id: Option<WaitId>,
 }
 
 impl Waits {
@@ -54,16 +73,23 @@ impl Waits {
     }
 
     /// `txn` has begun to wait for `what`, which is shown to people. A short wait costs no message.
+    /// It counts only until the server has no call of the transaction left to answer, and no vote.
     pub fn begin(&self, txn: &Caller, what: impl AsRef<[u8]>, blockers: Blockers) -> Waiting {
         let (now, key) = (self.clock.elapsed(), Bytes::copy_from_slice(what.as_ref()));
-        let id = self.change(|it| it.own.begin(now, txn.id(), txn.age(), key, blockers));
-        Waiting { waits: self.clone(), id }
+        let id = self.change(|Tables { own, in_hand, .. }| {
+            let in_hand = in_hand.get_mut(&txn.id())?;
+            let id = own.begin(now, txn.id(), txn.age(), key, blockers);
+            in_hand.waits.insert(id);
+            Some(id)
+        });
+        Waiting { waits: self.clone(), txn: txn.id(), id }
     }
 
     /// Takes an exclusive lock on `key` from a [`LockTable`], until [`Self::unlock`]. Put it in front of
     /// a lock of your own that is much wanted, and its queue is served in our order and kept short.
     ///
-    /// The request is made at once, and not when the future is first polled.
+    /// The request is made at once, and not when the future is first polled. It is withdrawn when
+    /// the call [is over](Caller::is_over).
     pub fn lock(&self, txn: &Caller, key: &[u8]) -> impl Future<Output = Result<()>> + use<> {
         let queued = self.request(txn, Bytes::copy_from_slice(key));
         async move {
@@ -78,6 +104,9 @@ impl Waits {
             return Err(Error::veto("it asked for a lock while votes were collected"));
         }
         self.change(|Tables { locks, requests, .. }| {
+            if caller.is_over() {
+                return Err(call_is_over());
+            }
             if locks.turns_away(now, txn, &key, Mode::Exclusive, caller.marks) {
                 return Err(Abort::new(Reason::Overload, "a lock's queue is too long").into());
             }
@@ -87,7 +116,8 @@ impl Waits {
                 return Ok(None);
             };
             let (sender, granted) = oneshot::channel();
-            requests.entry(txn).or_default().push((ticket, sender));
+            let request = Request { within: caller.within, granted: sender };
+            requests.entry(txn).or_default().insert(ticket, request);
             Ok(Some(Queued { waits: self.clone(), txn, ticket, granted }))
         })
     }
@@ -98,6 +128,19 @@ impl Waits {
             tables.locks.release(txn);
             tables.requests.remove(&txn);
         });
+    }
+
+    /// A handler or a voter starts. What is returned must be called when that is over. A task of its may
+    /// go on waiting, but its transaction does not wait for that, and must not be taken for deadlocked.
+    pub(super) fn admit(&self, caller: &Caller) -> impl FnOnce() + Send + use<> {
+        let (waits, txn, within) = (self.clone(), caller.id(), caller.within);
+        lock(&self.tables).in_hand.entry(txn).or_default().handlers += 1;
+        move || {
+            // This runs in a turn, and ahead of its flush.
+            let mut tables = lock(&waits.tables);
+            tables.dismiss(txn, within);
+            tables.pass_on_grants();
+        }
     }
 
     pub(super) fn handle_detector(&self, notice: &FromDetector) {
@@ -118,9 +161,7 @@ impl Waits {
     fn change<T>(&self, change: impl FnOnce(&mut Tables) -> T) -> T {
         let mut tables = lock(&self.tables);
         let result = change(&mut tables);
-        while let Some(grant) = tables.locks.poll_grant() {
-            _ = tables.take_request(grant.txn, grant.ticket).map(|sender| sender.send(()));
-        }
+        tables.pass_on_grants();
         drop(tables);
         self.link.wake();
         result
@@ -128,9 +169,27 @@ impl Waits {
 }
 
 impl Tables {
-    fn take_request(&mut self, txn: TxnId, ticket: Ticket) -> Option<oneshot::Sender<()>> {
-        let requests = self.requests.get_mut(&txn)?;
-        Some(requests.extract_if(.., |(it, _)| *it == ticket).next()?.1)
+    fn take_request(&mut self, txn: TxnId, ticket: Ticket) -> Option<Request> {
+        self.requests.get_mut(&txn)?.remove(&ticket)
+    }
+
+    fn pass_on_grants(&mut self) {
+        while let Some(grant) = self.locks.poll_grant() {
+            _ = self.take_request(grant.txn, grant.ticket).map(|it| it.granted.send(()));
+        }
+    }
+
+    fn dismiss(&mut self, txn: TxnId, within: Option<u64>) {
+        if let Some(requests) = self.requests.get_mut(&txn) {
+            let left_behind = requests.extract_if(.., |_, it| it.within == within);
+            left_behind.for_each(|(ticket, _)| self.locks.cancel(txn, ticket));
+        }
+        if let Entry::Occupied(mut in_hand) = self.in_hand.entry(txn) {
+            in_hand.get_mut().handlers -= 1;
+            if in_hand.get().handlers == 0 {
+                in_hand.remove().waits.into_iter().for_each(|id| self.own.end(id));
+            }
+        }
     }
 }
 
@@ -146,12 +205,17 @@ impl Drop for Queued {
 impl Waiting {
     /// The wait is now for these.
     pub fn update(&self, blockers: Blockers) {
-        self.waits.change(|it| it.own.update(self.id, blockers));
+        let Some(id) = self.id else { return };
+        self.waits.change(|it| it.own.update(id, blockers));
     }
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.waits.change(|it| it.own.end(self.id));
+        let Some(id) = self.id else { return };
+        self.waits.change(|Tables { own, in_hand, .. }| {
+            own.end(id);
+            in_hand.entry(self.txn).and_modify(|it| _ = it.waits.remove(&id));
+        });
     }
 }

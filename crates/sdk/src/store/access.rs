@@ -1,20 +1,18 @@
 //! The machine's operations as futures.
 
 use std::{
+    collections::BTreeMap,
     ops::Deref,
-    sync::{
-        Arc, Mutex, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step};
 use crate::{
-    Abort, Caller, Error, Result,
+    Caller, Error, Result,
+    caller::call_is_over,
     link::{Link, lock},
     locks::Mode,
     server::Offer,
@@ -25,12 +23,15 @@ pub(super) struct Shared {
     pub machine: Machine,
     clock: Instant,
     /// Dropping a sender wakes its operation.
-    waiters: FxHashMap<Hurdle, Vec<oneshot::Sender<()>>>,
+    waiters: BTreeMap<(Hurdle, u64), oneshot::Sender<()>>,
+    /// The same waits, by the call that each is for and by its number.
+    by_call: BTreeMap<(u64, u64), Hurdle>,
+    waits_begun: u64,
 }
 
 impl Shared {
     pub fn new(machine: Machine, clock: Instant) -> Self {
-        Self { machine, clock, waiters: FxHashMap::default() }
+        Self { machine, clock, waiters: BTreeMap::new(), by_call: BTreeMap::new(), waits_begun: 0 }
     }
 
     /// Sends the machine's requests, and wakes the operations that can go on.
@@ -40,8 +41,18 @@ impl Shared {
             link.send(request);
         }
         while let Some(hurdle) = self.machine.poll_cleared() {
-            self.waiters.remove(&hurdle);
+            self.waiters.extract_if((hurdle, 0)..=(hurdle, u64::MAX), |_, _| true).for_each(drop);
         }
+    }
+
+    /// Ends a wait, and says whether it was still in a queue.
+    fn withdraw(&mut self, call: u64, number: u64) -> bool {
+        let Some(hurdle) = self.by_call.remove(&(call, number)) else { return false };
+        let was_waiting = self.waiters.remove(&(hurdle, number)).is_some();
+        if was_waiting {
+            self.machine.withdraw(hurdle);
+        }
+        was_waiting
     }
 }
 
@@ -52,16 +63,13 @@ pub struct Access(Arc<Handler>);
 
 struct Handler {
     caller: Caller,
+    call: u64,
     shared: Arc<Mutex<Shared>>,
-    wrote: AtomicBool,
-    /// Why the store would not go on.
-    abort: OnceLock<Box<Abort>>,
 }
 
 impl Access {
-    pub(super) fn new(caller: Caller, shared: Arc<Mutex<Shared>>) -> Self {
-        let (wrote, abort) = Default::default();
-        Self(Arc::new(Handler { caller, shared, wrote, abort }))
+    pub(super) fn new(caller: Caller, call: u64, shared: Arc<Mutex<Shared>>) -> Self {
+        Self(Arc::new(Handler { caller, call, shared }))
     }
 
     /// Reads under a shared lock.
@@ -85,13 +93,14 @@ impl Access {
         self.write(copy(key), None).await
     }
 
-    /// A rejection lets the transaction go on, which is safe only if the handler changed nothing.
-    /// And the store's own reason counts, whatever a handler or a web framework has made of it.
-    pub(super) fn escalate(&self, error: Error) -> Error {
-        match (self.0.abort.get(), error) {
-            (Some(abort), _) => Abort::clone(abort).into(),
-            (None, Error::Rejected(why)) if self.0.wrote.load(Relaxed) => Error::veto(why),
-            (None, other) => other,
+    /// The handler is over, so what its tasks still wait for is withdrawn, and they wake to a refusal.
+    /// Taking the mutex also sees out an operation that passed its check just before.
+    pub(super) fn close(&self) {
+        let (call, mut shared) = (self.0.call, lock(&self.0.shared));
+        while let Some((&(_, number), _)) =
+            shared.by_call.range((call, 0)..=(call, u64::MAX)).next()
+        {
+            shared.withdraw(call, number);
         }
     }
 
@@ -107,34 +116,41 @@ impl Access {
         if bytes > ENTRY_BYTES_MAX {
             return Err(Error::rejected(format!("{bytes} bytes are over {ENTRY_BYTES_MAX}")));
         }
-        self.execute(Operation::Write(key, value)).await?;
-        self.0.wrote.store(true, Relaxed);
-        Ok(())
+        self.execute(Operation::Write(key, value)).await.map(drop)
     }
 
     async fn execute(&self, operation: Operation) -> Result<Option<Bytes>> {
         loop {
-            if self.is_settled() || self.link.is_closed() {
-                return Err(Error::Refused("this handler's call is over".into()));
-            }
-            let (hurdle, cleared) = {
+            let (number, cleared) = {
+                // Asked under the mutex, so that no write can follow the redo that goes with the reply.
                 let mut shared = lock(&self.0.shared);
+                if self.is_over() || self.link.is_closed() {
+                    return Err(call_is_over());
+                }
                 let now = shared.clock.elapsed();
                 let hurdle = match shared.machine.execute(now, self.id(), &operation) {
-                    Step::Done(value) => return Ok(value),
+                    Step::Done(value) => {
+                        if let Operation::Write(..) = operation {
+                            self.note_change();
+                        }
+                        return Ok(value);
+                    }
                     Step::Aborted(abort) => {
-                        self.0.abort.get_or_init(|| abort.clone().into());
+                        // The store's own reason counts, whatever a handler makes of it.
+                        self.doom(abort.clone());
                         return Err(abort.into());
                     }
                     Step::Wait(hurdle) => hurdle,
                 };
-                let (waiter, cleared) = oneshot::channel();
-                shared.waiters.entry(hurdle).or_default().push(waiter);
-                (hurdle, cleared)
+                shared.waits_begun += 1;
+                let (number, (waiter, cleared)) = (shared.waits_begun, oneshot::channel());
+                shared.waiters.insert((hurdle, number), waiter);
+                shared.by_call.insert((self.0.call, number), hurdle);
+                (number, cleared)
             };
-            let mut waiting = Waiting { handler: &self.0, hurdle, cleared };
+            let _waiting = Waiting { handler: &self.0, number };
             self.link.wake();
-            _ = (&mut waiting.cleared).await;
+            _ = cleared.await;
         }
     }
 }
@@ -150,19 +166,12 @@ impl Deref for Access {
 /// Takes an operation out of its queue if its future is dropped.
 struct Waiting<'a> {
     handler: &'a Handler,
-    hurdle: Hurdle,
-    cleared: oneshot::Receiver<()>,
+    number: u64,
 }
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.cleared.close();
-        let mut shared = lock(&self.handler.shared);
-        let Some(waiters) = shared.waiters.get_mut(&self.hurdle) else { return };
-        waiters.retain(|waiter| !waiter.is_closed());
-        if waiters.is_empty() {
-            shared.waiters.remove(&self.hurdle);
-            shared.machine.withdraw(self.hurdle);
+        if lock(&self.handler.shared).withdraw(self.handler.call, self.number) {
             self.handler.caller.link.wake();
         }
     }

@@ -80,7 +80,8 @@ impl From<Durability> for Options {
 /// only if the name is taken or its records are not a store's.
 ///
 /// Handlers run concurrently on the calling task. One whose transaction aborts is dropped. One that
-/// fails after it has written aborts the transaction, so that half a call never commits.
+/// fails after it, or a server that it called, has written aborts the transaction, so that half a call
+/// never commits. So does one that panics.
 pub async fn serve<F>(
     socket: impl AsRef<Path>,
     name: &str,
@@ -125,7 +126,7 @@ where
     let timer = Timer::new();
     let shared = Arc::new(Mutex::new(Shared::new(machine, timer.clock())));
     let mut driver =
-        Driver { link, door, visitors: None, shared, handlers: Handlers::default(), timer };
+        Driver { link, door, visitors: None, shared, handlers: Handlers::new(true), timer };
     let turn = socket.run(|context, notices| match driver.turn(context, notices, &handler) {
         Ok(()) => Poll::Pending,
         Err(error) => Poll::Ready(error),
@@ -181,13 +182,13 @@ impl<'a> Driver<'a> {
         F: Future<Output = Result<Bytes>> + Send + 'a,
     {
         let caller = Caller::for_handler(self.link.clone(), &invoke);
-        let access = Access::new(caller.clone(), self.shared.clone());
-        let reply = match invoke.tag.zip(self.visitors.as_ref()) {
+        let access = Access::new(caller.clone(), invoke.call, self.shared.clone());
+        let reply = || match invoke.tag.zip(self.visitors.as_ref()) {
             None => handler(access.clone(), invoke.payload).left_future(),
             Some((tag, visitors)) => visitors.admit(tag, access.clone()).right_future(),
         };
-        let voter = access.clone();
-        let reply = async move { reply.await.map_err(|error| access.escalate(error)) };
-        self.handlers.answer(invoke.call, caller, reply, move || voter.offer());
+        let (closer, voter) = (access.clone(), access.clone());
+        let (close, offer) = (move || closer.close(), move || voter.offer());
+        self.handlers.answer(invoke.call, caller, reply, close, offer);
     }
 }

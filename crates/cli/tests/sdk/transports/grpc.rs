@@ -82,7 +82,7 @@ async fn till_server(request: http::Request<Body>) -> Result<http::Response<Body
     Ok(tonic::server::Grpc::new(ProstCodec::default()).unary(service_fn(ring_up), request).await)
 }
 
-async fn till_client(channel: Carry<Channel>, amount: u64) -> Result<Response<u64>, Status> {
+pub async fn till_client(channel: Carry<Channel>, amount: u64) -> Result<Response<u64>, Status> {
     let mut client = tonic::client::Grpc::new(channel);
     client.ready().await.map_err(Status::from_error)?;
     let path = http::uri::PathAndQuery::from_static("/freight.Till/RingUp");

@@ -2,6 +2,7 @@
 
 mod grpc;
 mod http;
+mod responses;
 mod storm;
 mod web;
 

@@ -185,6 +185,7 @@ impl Branch {
         if reply.has_waited() {
             self.participants.note_wait();
         }
+        let changed_nothing = reply.result.changed_nothing;
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
         let abort = match reply.result.answer {
             // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
@@ -203,7 +204,8 @@ impl Branch {
                 if cx.servers[server].style == Style::TwoPhase {
                     self.view.note_shown(shared.eras.present(), self.voucher(cx, shared));
                 }
-                return self.answer(cx, shared, caller, answer.into());
+                let result = CallResult { answer: Some(answer), changed_nothing };
+                return self.answer(cx, shared, caller, result);
             }
             None => veto("a reply was empty"),
         };
@@ -277,7 +279,12 @@ impl Branch {
                 self.view.show(cx, self.txn, caller, result);
             }
             Caller::Session { .. } => caller.answer(cx, result),
-            Caller::Token(stamp) => self.close_token_if_done(cx, shared, stamp),
+            Caller::Token(stamp) => {
+                if result.changed_nothing() || matches!(result.answer, Some(Answer::Rejected(_))) {
+                    self.calls.note_no_change(stamp);
+                }
+                self.close_token_if_done(cx, shared, stamp);
+            }
         }
     }
 
@@ -295,7 +302,7 @@ impl Branch {
         }
         let stamp = shared.next_stamp();
         shared.calls.insert(stamp.sequence, self.txn);
-        self.calls.push(Call { stamp, caller, callee, since: cx.now });
+        self.calls.push(Call { stamp, caller, callee, since: cx.now, changed_nothing: false });
         self.moved_at = cx.now;
         Some(stamp)
     }
@@ -350,7 +357,7 @@ impl Branch {
             Presented::Never => {
                 cx.out.count("tokens_unused");
                 let answer = Answer::Rejected("nobody redeemed the token".into());
-                self.close_token(cx, shared, call.stamp, answer);
+                self.close_token(cx, shared, call.stamp, answer.into());
             }
             _ if recall.has_receipt => {
                 *presented = Presented::WithReceipt;
@@ -367,13 +374,21 @@ impl Branch {
     /// The bearer's reply and the issuer's recall come by different ways, in either order.
     fn close_token_if_done(&mut self, cx: &mut Context, shared: &mut Shared, stamp: Stamp) {
         if self.calls.is_token_done(stamp) {
-            self.close_token(cx, shared, stamp, Answer::Reply(Bytes::new()));
+            let changed_nothing = self.calls.has_changed_nothing(stamp).then_some(true);
+            let result = CallResult { answer: Some(Answer::Reply(Bytes::new())), changed_nothing };
+            self.close_token(cx, shared, stamp, result);
         }
     }
 
-    fn close_token(&mut self, cx: &mut Context, shared: &mut Shared, stamp: Stamp, answer: Answer) {
+    fn close_token(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        stamp: Stamp,
+        result: CallResult,
+    ) {
         if let Some(caller) = self.untrack(cx, shared, stamp.sequence, |_| true) {
-            self.answer(cx, shared, caller, answer.into());
+            self.answer(cx, shared, caller, result);
         }
     }
 

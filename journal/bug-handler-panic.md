@@ -1,0 +1,15 @@
+# One panic in a Rust handler ended its whole server
+
+H20. Fixed.
+
+## How it showed
+A volatile store lost its data while its process and its daemon lived, and the caller heard `failure`, which is retried.
+
+## The cause
+All handlers share the task of `serve`.
+
+## The fix
+A panic in a handler or a voter is caught, and vetoes its own transaction. A program that is built to abort on a panic still does.
+
+## Tests
+`a_handler_that_panics_vetoes_and_costs_a_volatile_store_nothing`, after the first reproducer.
