@@ -267,13 +267,14 @@ impl LockTable {
         while let Some((ticket, request)) = followers.pop_first() {
             let (txn, key) = (request.txn, request.key.clone());
             let acquired = self.submit(request);
+            let is_upgrade = self.holds(txn, &key, Mode::Shared);
             let party = self.parties.entry(txn).or_default();
             if acquired == Acquired::Granted {
                 party.keys.remove(&ticket);
                 self.grants.push_back(Grant { txn, ticket });
             } else if let Some(wait) = party.wait_for(&key)
                 && wait.followers.is_empty()
-                && !self.locks.get(&key).is_some_and(|lock| lock.held_by(txn).is_some())
+                && !is_upgrade
             {
                 // The rest would have to wait as well. Behind an upgrade, a reader need not.
                 wait.followers = followers;
