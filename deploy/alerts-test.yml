@@ -156,3 +156,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a, server: hoarder }
             exp_annotations: { summary: hoarder at a does not checkpoint. }
+
+  - name: copies aside
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_copies_with_excess{instance="returned"}', values: 0 0 0 1 }
+      - { series: 'amalgam_copies_with_excess{instance="discarded"}', values: 1 1 1 0 }
+    alert_rule_test:
+      - alertname: AmalgamCommitsMayBeLost
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: returned }
+            exp_annotations:
+              summary: returned keeps a copy of a log aside that holds more than its group does.

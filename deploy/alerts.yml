@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: "The log of host {{ $labels.group }} has no majority."
 
+      - alert: AmalgamCommitsMayBeLost
+        expr: amalgam_copies_with_excess > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} keeps a copy of a log aside that holds more than its group does."
+
       - alert: AmalgamStuckInDoubt
         expr: amalgam_longest_doubt_seconds > 5
         labels: { severity: critical }

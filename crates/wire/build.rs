@@ -1,7 +1,8 @@
 //! Compiles the `.proto` files, with no need for `protoc`.
 
 const FILES: [&str; 3] = ["local.proto", "peer.proto", "record.proto"];
-const SHOWN_AS_JSON: &str = "Summary ClosedServer Branch Member Subordinate Lock Claim Stream";
+const SHOWN_AS_JSON: &str =
+    "Summary CopyAside ClosedServer Branch Member Subordinate Lock Claim Stream";
 const ENUMS_AS_WORDS: [(&str, &str); 4] = [
     ("Branch.phase", "Phase"),
     ("Branch.vote", "crate::Vote"),

@@ -118,6 +118,9 @@ impl Steward {
             transactions: status.transactions,
             servers: status.servers,
             replicas: replicas(parts.host),
+            groups_with_excess: (parts.host.replicas().copies_aside().into_iter())
+                .filter_map(|copy| copy.excess.and(Some(copy.group)))
+                .collect(),
         }
     }
 
@@ -131,6 +134,7 @@ impl Steward {
                 tracing::info!(it.group, it.from, it.to, "the operator moves a guardian");
             }
             Some(Action::Reopening(order)) => host.handle_reopening(now, order),
+            Some(Action::Discard(it)) => host.discard_copies(it.group).map_err(Error::msg)?,
             Some(Action::Refound(it)) => {
                 return host.refound(now, it.group, it.members).map(Some).map_err(Error::msg);
             }

@@ -74,7 +74,9 @@ pub fn run(args: Args) -> Result<bool> {
         host.address = members.get(host.host as usize).map(|member| member.address.to_string());
     }
     let is_well = status.hosts.iter().all(|host| host.state == State::Open)
-        && survey.reports.values().all(|report| report.summary.longest_doubt_ms < DOUBT_LATE_MS);
+        && survey.reports.values().all(|report| report.summary.longest_doubt_ms < DOUBT_LATE_MS)
+        && (survey.reports.values().flat_map(|report| &report.summary.copies_aside))
+            .all(|copy| copy.excess.is_none());
     if args.json {
         text::print_json(&status)?;
     } else {
@@ -272,6 +274,13 @@ impl<'a> Host<'a> {
         let guarded = report.replicas.iter().filter(|it| it.group != host);
         let stalls =
             guarded.filter_map(|it| Some(format!("group {}: {}", it.group, it.stall.as_ref()?)));
+        let copies = summary.copies_aside.iter().map(|copy| match &copy.excess {
+            Some(why) => format!(
+                "COMMITS MAY BE LOST: it keeps a copy of the log of host {} aside, since {why}",
+                copy.group
+            ),
+            None => format!("keeps its void copy of the log of host {} aside", copy.group),
+        });
         let state = match summary.open {
             false => State::Closed,
             true if closed > 0 || !awaited.is_empty() => State::Waiting,
@@ -281,7 +290,7 @@ impl<'a> Host<'a> {
             host,
             address: None,
             state,
-            notes: notes.chain(stalls).collect(),
+            notes: copies.chain(notes).chain(stalls).collect(),
             summary: Some(summary),
             counters: report.figures.as_ref().map(|figures| &figures.counters),
         }

@@ -129,6 +129,11 @@ impl Host {
         self.cx.replicas.refound(now, group, members, &mut self.cx.out)
     }
 
+    /// Destroys the copies of a group's log that this host has set aside.
+    pub fn discard_copies(&mut self, group: HostId) -> Result<(), String> {
+        self.cx.replicas.discard_copies(group)
+    }
+
     /// Fires timers, and sends and writes what this turn has gathered.
     pub fn flush(&mut self, now: Time) {
         self.cx.now = now;

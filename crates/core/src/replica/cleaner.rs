@@ -89,6 +89,11 @@ impl Cleaner {
         }
     }
 
+    pub fn rename(&mut self, old: HostId, new: HostId) {
+        let cursors = self.pass.iter_mut().flat_map(|pass| &mut pass.cursors);
+        cursors.filter(|it| it.group == Some(old)).for_each(|it| it.group = Some(new));
+    }
+
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
         self.pass.as_ref().filter(|pass| !pass.is_reading).and(disk.bulk_at())
     }

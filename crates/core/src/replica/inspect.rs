@@ -17,6 +17,8 @@ use crate::{
 pub struct Examined {
     /// Its ward.
     pub group: HostId,
+    /// It is a copy that was set aside under this name.
+    pub aside: Option<HostId>,
     /// The latest term that this replica knew of.
     pub term: u64,
     /// The index of the last entry that it knew to be committed.
@@ -37,7 +39,8 @@ impl Replicas {
         storage: &mut impl Storage,
     ) -> Result<Option<Vec<Examined>>, Fatal> {
         let examined = |store: &store::Store| Examined {
-            group: store.group,
+            group: store.promises.roster.group,
+            aside: store.promises.aside.as_ref().map(|aside| aside.name),
             term: store.promises.term,
             applied: store.applied.index,
             rebuilding: store.promises.rebuilding,
@@ -51,6 +54,7 @@ impl Replicas {
     pub(crate) fn inspect(&self, question: &Question, report: &mut Report) {
         let (disk, summary) = (&self.shared.disk, &mut report.summary);
         summary.caught_up = self.is_caught_up();
+        summary.copies_aside = self.copies_aside();
         summary.disk_full = self.is_short_of_space();
         summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;
         summary.live_bytes = self.groups.iter().map(|group| group.store.live_bytes()).sum();

@@ -5,9 +5,11 @@
 //! writes the entry to its `disk` and, once it is committed, applies it to the ledger. An `event`
 //! then tells the host. The `cleaner` wins back space.
 //!
-//! The `directory` says who is in which group, and `rosters` makes and drops replicas to match.
+//! The `directory` says who is in which group, and `rosters` makes and drops replicas to match. What
+//! a void replica held is set `aside`.
 //! This file holds the replicas, and passes each input to the one that it is for.
 
+mod aside;
 mod cleaner;
 mod consensus;
 mod directory;
@@ -220,6 +222,7 @@ impl Replicas {
         self.drain_disk(now, out);
         self.index_read_back(out);
         self.dismiss_apprentices(now, out);
+        self.drop_needless_copies();
         self.outbid_rivals(now, out);
         std::mem::take(&mut self.stalled_reads).into_iter().for_each(|read| self.start_read(read));
         let turn = &mut self.shared.turn(now, out);

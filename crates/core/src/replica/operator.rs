@@ -44,7 +44,7 @@ impl Replicas {
             leads: group.open_term().is_some(),
             moving: group.moving().map(|it| (group.roster().members[it.seat], it.newcomer)),
         };
-        self.groups.iter().map(report).collect()
+        self.groups.iter().filter(|group| !group.is_aside()).map(report).collect()
     }
 
     /// Takes a later version of the cluster's map.

@@ -125,7 +125,8 @@ impl Replicas {
         }
         for at in 0..self.groups.len() {
             if self.groups[at].is_overruled {
-                self.void(now, at, self.groups[at].roster().clone(), out);
+                let excess = Some("its group has committed other entries in the place of its own");
+                self.void(now, at, self.groups[at].roster().clone(), excess, out);
             }
         }
     }
@@ -177,27 +178,41 @@ impl Replicas {
                 self.create(now, roster.clone(), out)
             };
         };
-        let (old, applied) = (self.groups[at].roster(), self.groups[at].store.applied);
-        let has_survived = roster.founded == old.epoch + 1
-            && roster.survivors.contains(&self.shared.directory.host);
-        // Former members with bad disks have revived an epoch that had ended, and committed in it.
-        let has_overrun = applied.index > roster.after.index || applied.term > roster.after.term;
-        if old.epoch >= roster.epoch || self.groups[at].is_halted {
-        } else if at == OWN && !is_member {
+        let (replica, host) = (&self.groups[at], self.shared.directory.host);
+        let old = replica.roster();
+        if old.epoch >= roster.epoch || replica.is_halted {
+            return;
+        }
+        let has_survived = roster.founded == old.epoch + 1 && roster.survivors.contains(&host);
+        let is_left_out = old.founded != roster.founded && !has_survived;
+        let excess = replica.excess_over(roster);
+        // A handover waits until a majority has every record, and a reopening until all survivors have.
+        let is_held_elsewhere = excess.is_none() && (!is_left_out || !roster.survivors.is_empty())
+            || replica.last().index == 0;
+        if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
-        } else if !is_member {
+        } else if !is_member && is_held_elsewhere {
             self.drop_replica(at);
             out.count("replicas_dropped");
-        } else if (old.founded == roster.founded || has_survived) && !has_overrun {
+        } else if !is_member {
+            self.set_aside(now, at, excess, out);
+        } else if is_left_out || replica.has_overrun(roster) {
+            self.void(now, at, roster.clone(), excess, out);
+        } else {
             let incarnation = self.groups[OWN].established_incarnation();
             self.groups[at].enter(roster.clone(), incarnation, &mut self.shared.turn(now, out));
-        } else {
-            self.void(now, at, roster.clone(), out);
         }
     }
 
     /// Puts an empty replica in the place of one whose log may be no prefix of the group's.
-    fn void(&mut self, now: Time, at: usize, roster: Roster, out: &mut Outbox) {
+    fn void(
+        &mut self,
+        now: Time,
+        at: usize,
+        roster: Roster,
+        excess: Option<&str>,
+        out: &mut Outbox,
+    ) {
         if at == OWN && self.writer.has_opened() {
             // Its servers may have built on records that are no more.
             return self.groups[OWN].halt(&mut self.shared.turn(now, out));
@@ -205,7 +220,11 @@ impl Replicas {
         // The others may still know the void replica's incarnation, and would take it for a rival's.
         let namesake = if self.groups[at].is_apprentice() { OWN } else { at };
         let incarnation = self.groups[namesake].established_incarnation();
-        self.drop_replica(at);
+        if self.groups[at].last().index == 0 {
+            self.drop_replica(at);
+        } else {
+            self.set_aside(now, at, excess, out);
+        }
         self.create_as(now, roster, incarnation, out);
         self.groups[at..].rotate_right(1);
     }
@@ -229,7 +248,7 @@ impl Replicas {
         self.groups.push(group);
     }
 
-    fn drop_replica(&mut self, at: usize) {
+    pub(super) fn drop_replica(&mut self, at: usize) {
         let store = self.groups.remove(at).store;
         self.cleaner.skip(store.group);
         store.discard(&mut self.shared.disk);

@@ -37,6 +37,7 @@ pub struct Process {
     pub paused_until: Time,
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
 enum Input {
     Message(HostId, GroupMessage),
     LinkLost(HostId),

@@ -53,6 +53,9 @@ fn assert_only_true_commits(stage: &mut Stage, txn: TxnId, commits: usize) {
     let [own, others @ ..] = [0, 5, 6, 7].map(&mut ledger);
     assert_eq!(own.outcome(txn), Outcome::Committed);
     assert!(others.iter().all(|other| *other == own));
+    // What the revived epoch committed is kept.
+    let copies = |stage: &mut Stage, host| stage.host(host).replicas().copies_aside();
+    assert!(matches!(&copies(stage, 0)[..], [copy] if copy.excess.is_some()));
 }
 
 #[test]

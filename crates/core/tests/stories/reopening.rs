@@ -2,11 +2,14 @@
 
 use amalgam_core::{
     log::MemoryStorage,
-    replica::reopening::{Next, Refusal, Reopening, States},
+    replica::{
+        Replicas,
+        reopening::{Next, Refusal, Reopening, States},
+    },
 };
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
-    local::{Force, Write},
+    local::{Force, MoveTail, Write},
     peer::Message,
     replica::{Body, GroupMessage, Roster},
 };
@@ -213,4 +216,125 @@ fn it_is_refused_unless_just_enough_replicas_answer_and_all_of_them_are_sound() 
     stage.swap_disk(2, MemoryStorage::new());
     stage.pass_ms(1000);
     assert_eq!(refusal(&mut stage, &[1, 2], true), too_few);
+}
+
+/// The records of host 0's servers in each copy that a host has set aside, as its disk has them.
+fn records_aside(stage: &Stage, host: HostId) -> Vec<u64> {
+    let examined = Replicas::examine(stage.config(host), &mut stage.backup(host)).unwrap().unwrap();
+    let copies = examined.iter().filter(|it| it.aside.is_some() && it.group == 0);
+    copies.map(|it| it.streams.iter().map(|it| it.next - it.tail).sum()).collect()
+}
+
+/// A server on `host` writes so many records, and keeps only the last unless it `hoards`.
+fn write_records(stage: &mut Stage, host: HostId, count: u64, hoards: bool) {
+    let server = stage.server(host, "s");
+    for lsn in 0..count {
+        stage.ask(server, Write { lsn, txn: None, data: vec![7; 500].into() });
+        if !hoards {
+            stage.ask(server, MoveTail { lsn });
+        }
+        stage.ask(server, Force { tag: lsn });
+    }
+    // A disk learns that an entry is committed from the next one.
+    stage.pass_ms(2000);
+    stage.server(host, "store");
+    stage.pass_ms(2000);
+}
+
+#[test]
+fn a_member_that_returns_with_more_than_the_survivors_had_keeps_it_until_it_is_discarded() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    let backup = stage.backup(0);
+    stage.crash(3);
+    write_records(&mut stage, 0, 20, true);
+    // The operator is wrong about host 0's disk.
+    (0..3).for_each(|host| stage.crash(host));
+    stage.swap_disk(0, backup);
+    stage.restart(3);
+    let roster = agree(&mut stage, &[0, 3], 10).unwrap();
+    assert_eq!(roster.members, [0, 6, 2, 3]);
+    stage.publish(roster, &[0, 3, 6]);
+    [1, 2].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(3000);
+
+    // One has lost its seat and one has not. Neither cleaning nor a restart takes the copy away.
+    for host in [1, 2] {
+        write_records(&mut stage, host, 400, false);
+        assert!(stage.counter(host, "cleanings") > 3);
+        stage.restart(host);
+        stage.pass_ms(30_000);
+        let copies = stage.host(host).replicas().copies_aside();
+        assert!(matches!(&copies[..], [copy] if copy.excess.is_some() && copy.bytes > 10_000));
+        assert_eq!(records_aside(&stage, host), [20]);
+        assert!(stage.host(host).replicas().is_caught_up());
+
+        stage.host(host).discard_copies(0).unwrap();
+        stage.pass_ms(10);
+        assert_eq!(records_aside(&stage, host), []);
+    }
+}
+
+#[test]
+fn a_void_replica_is_kept_until_it_is_rebuilt_and_no_longer() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    write_records(&mut stage, 0, 20, true);
+    [0, 3].into_iter().for_each(|host| stage.crash(host));
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.publish(roster, &[1, 2, 6]);
+    stage.pass_ms(1000);
+
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Fetch(_)), .. }))
+    });
+    stage.restart(0);
+    stage.pass_ms(3000);
+    let copies = stage.host(0).replicas().copies_aside();
+    assert!(matches!(&copies[..], [copy] if copy.excess.is_none()));
+    assert_eq!(records_aside(&stage, 0), [20]);
+    stage.heal();
+    stage.pass_ms(3000);
+    assert!(stage.status(0).open);
+    assert_eq!(records_aside(&stage, 0), []);
+}
+
+#[test]
+fn the_last_resort_from_a_replica_that_lacks_records_destroys_no_other() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    write_records(&mut stage, 0, 20, true);
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Fetch(_)), .. }))
+    });
+    stage.swap_disk(2, MemoryStorage::new());
+    stage.pass_ms(1000);
+    [0, 1, 3].into_iter().for_each(|host| stage.crash(host));
+    let now = stage.now;
+    stage.host(2).refound(now, 0, vec![0, 1, 2, 6]).unwrap();
+    stage.heal();
+    [0, 1, 3].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open);
+    assert_eq!([0, 1, 3].map(|host| records_aside(&stage, host)), [[20]; 3]);
+}
+
+#[test]
+fn the_one_replica_that_has_what_three_old_disks_lost_says_so_and_keeps_it() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    let backups = [0, 1, 2].map(|host| stage.backup(host));
+    write_records(&mut stage, 0, 20, true);
+    let sound = stage.backup(3);
+    // For a while host 3 has an old disk too, so that no gate waits for it.
+    (0..4).for_each(|host| stage.crash(host));
+    (0..).zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.swap_disk(3, MemoryStorage::new());
+    stage.pass_ms(3000);
+    stage.restart(0);
+    stage.pass_ms(1000);
+    write_records(&mut stage, 0, 3, true);
+
+    stage.swap_disk(3, sound);
+    stage.pass_ms(3000);
+    assert_eq!(records_aside(&stage, 3), [20]);
+    assert!(stage.host(3).replicas().copies_aside()[0].excess.is_some());
+    let ledgers = [0, 3].map(|host| stage.host(host).replicas().ledger(0).cloned());
+    assert_eq!(ledgers[0], ledgers[1]);
 }

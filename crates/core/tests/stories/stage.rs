@@ -194,6 +194,10 @@ impl Stage {
         self.hosts[host as usize].as_mut().unwrap()
     }
 
+    pub fn config(&self, host: HostId) -> &Config {
+        &self.configs[host as usize]
+    }
+
     pub fn is_up(&self, host: HostId) -> bool {
         self.hosts[host as usize].is_some()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam_core::copysets;
 use amalgam_wire::{
     HostId,
-    fleet::{MoveGuardian, Refound, Replica, State},
+    fleet::{Discard, MoveGuardian, Refound, Replica, State},
 };
 use anyhow::{Context, Result, bail, ensure};
 
@@ -124,6 +124,11 @@ impl Fleet {
             (!is_back).then(|| format!("the new members are copying the log of host {ward}"))
         })?;
         Ok(lost)
+    }
+
+    /// Has `host` destroy what it has set aside of the log of `ward`.
+    pub fn discard(&self, ward: HostId, host: HostId) -> Result<()> {
+        self.order(host, Discard { group: ward }).map(drop)
     }
 
     /// It was added, but its guardians have never heard from it. So it has no data.

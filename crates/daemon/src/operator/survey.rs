@@ -87,6 +87,12 @@ impl Fleet {
             (0..self.cluster.hosts.len() as HostId).map(|it| self.view(it, &groups)).collect();
         let mut problems = Vec::new();
         for HostView { host, trouble, certificate_days_left, .. } in &hosts {
+            let kept = self.reply(*host).into_iter().flat_map(|it| &it.answer.groups_with_excess);
+            problems.extend(kept.map(|ward| {
+                format!(
+                    "host {host} keeps a copy of the log of host {ward} that may hold lost commits"
+                )
+            }));
             problems.extend(trouble.iter().map(|why| format!("host {host}: {why}")));
             problems.extend(certificate_days_left.filter(|&days| days < WARNING_DAYS).map(
                 |days| {

@@ -81,6 +81,9 @@ impl Collector for Scrape {
         )?;
         let awaited = host.awaited_groups.iter().map(|it| ([("group", it.to_string())], 1));
         page.gauges("restart_awaits", "1 for each group that its restart waits for", awaited)?;
+        let lost = host.copies_aside.iter().filter(|copy| copy.excess.is_some()).count();
+        let help = "Copies that it has set aside, and that may hold lost commits";
+        page.begin("copies_with_excess", help, MetricType::Gauge)?.encode_gauge(&(lost as f64))?;
         page.replicas(replicas)?;
         page.streams(streams)?;
         page.counter(

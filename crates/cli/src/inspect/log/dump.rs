@@ -96,6 +96,9 @@ fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
         Some(Content::Roster(it)) => {
             vec![("roster", json!({ "epoch": it.epoch, "members": it.members }))]
         }
+        Some(Content::SetAside(it)) => {
+            vec![("set aside", json!({ "as": it.promises.aside.map(|aside| aside.name) }))]
+        }
         Some(Content::Dropped(_)) => vec![("dropped", json!({}))],
         Some(Content::Promises(it) | Content::Entered(Entered { promises: it })) => {
             let fields = json!({ "term": it.term, "members": it.roster.members, "rebuilding": it.rebuilding });

@@ -111,7 +111,7 @@ fn verify(disk: Disk) -> Result<bool> {
     if disk.json {
         let groups = groups.iter().map(|it| {
             json!({ "group": it.group, "term": it.term, "applied": it.applied,
-                "rebuilding": it.rebuilding, "open": it.open })
+                "rebuilding": it.rebuilding, "aside": it.aside, "open": it.open })
         });
         let groups: Vec<_> = groups.collect();
         text::print_json(
@@ -122,7 +122,11 @@ fn verify(disk: Disk) -> Result<bool> {
         if !groups.is_empty() {
             writeln!(out, "\nGROUP\tTERM\tCOMMITTED UP TO\tOPEN TRANSACTIONS\tNOTE")?;
             for it in groups {
-                let note = if it.rebuilding { "not yet rebuilt" } else { "" };
+                let note = match it.aside {
+                    Some(name) => format!("set aside, as group {name}"),
+                    None if it.rebuilding => "not yet rebuilt".into(),
+                    None => String::new(),
+                };
                 writeln!(out, "{}\t{}\t{}\t{}\t{note}", it.group, it.term, it.applied, it.open)?;
             }
             write!(out, "\n{}", table(&pins[..pins.len().min(10)])?)?;

@@ -106,6 +106,17 @@ pub(super) enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// Destroy a copy of a log that a host has set aside, and that may be the last of some commits
+    Discard {
+        /// The host whose log it is
+        host: HostId,
+        /// The host that keeps the copy
+        #[arg(long)]
+        on: HostId,
+        /// Do it. Otherwise this only says what would happen, and exits 1
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
 }
 
 #[derive(Clone)]

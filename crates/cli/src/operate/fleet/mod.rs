@@ -78,6 +78,14 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
                 )),
             }
         }
+        Command::Discard { host, on, accept_data_loss: false } => not_done(format!(
+            "What host {on} has set aside of the log of host {host} may be the last copy of some \
+             commits.\nNothing was changed. To go ahead, say --accept-data-loss."
+        )),
+        Command::Discard { host, on, .. } => {
+            fleet.discard(host, on)?;
+            done(format!("Host {on} has discarded what it kept of the log of host {host}."))
+        }
         Command::Add { address, failure_domain, edge } => {
             let failure_domain = failure_domain.unwrap_or_else(|| domain_of(&address, fleet));
             let host = fleet.add(&Site { address: address.socket, failure_domain, edge })?;

@@ -282,6 +282,20 @@ impl Node {
         tail.commit < self.committed() && term != own.map(|own| own.term)
     }
 
+    /// Whether another log has something else in the place of an entry that is committed here. It is
+    /// believed up to `through`: a leader's in full, and any other as far as it is committed.
+    pub fn is_overruled_by(&self, append: &Append, through: u64) -> bool {
+        let window = self.raft.store();
+        let committed_term = window.position(self.committed()).map_or(0, |it| it.term);
+        let terms = [append.after.term].into_iter().chain(append.entries.iter().map(|it| it.term));
+        let differs = |(index, term)| match window.position(index) {
+            Some(own) => own.term != term,
+            None => term > committed_term,
+        };
+        (append.after.index..=self.committed().min(through)).zip(terms).any(differs)
+            && is_plausible(append, self.term())
+    }
+
     /// Whether adopting `tail` would replace entries of this log.
     pub fn conflicts_with(&self, tail: &Append) -> bool {
         (tail.after.index + 1..).zip(&tail.entries).any(|(index, entry)| {

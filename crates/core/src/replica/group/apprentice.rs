@@ -28,7 +28,7 @@ impl Group {
     }
 
     pub fn is_engaged(&self, now: Time) -> bool {
-        self.is_apprentice() && now.since(self.invited_at) < ENGAGEMENT
+        self.is_apprentice() && !self.is_aside() && now.since(self.invited_at) < ENGAGEMENT
     }
 
     /// When its copy is dropped, unless it has been invited again or given a seat.
@@ -36,7 +36,8 @@ impl Group {
         // No handover names an apprentice that has gaps, unless they are only of this start's making.
         let has_gaps = self.store.lacks_records() && !self.store.awaits_index();
         let wait = if has_gaps { RESPITE } else { grace + RESPITE };
-        (self.is_apprentice() && self.node.last().index > 0).then(|| self.invited_at + wait)
+        let is_dismissible = self.is_apprentice() && !self.is_aside() && self.node.last().index > 0;
+        is_dismissible.then(|| self.invited_at + wait)
     }
 
     pub(super) fn handle_as_apprentice(

@@ -72,7 +72,7 @@ pub struct Group {
     is_current: bool,
     /// The group has committed something else in the place of entries that this replica has applied.
     pub is_overruled: bool,
-    /// The host is about to stop.
+    /// It does nothing: it is set aside, or the host is about to stop.
     pub is_halted: bool,
     rival: Option<Rival>,
     /// The last term in which this run led.
@@ -99,11 +99,11 @@ pub struct Group {
 }
 
 impl Group {
-    /// Starts at the gate, unless it is an apprentice.
+    /// Starts at the gate, unless it has no seat.
     pub fn new(store: Store, disk: &Disk, now: Time) -> Self {
         let members = &store.promises.roster.members;
-        let seat =
-            members.iter().position(|&host| host == store.promises.host).unwrap_or(members.len());
+        let seat = members.iter().position(|&host| host == store.promises.host);
+        let seat = seat.filter(|_| store.promises.aside.is_none()).unwrap_or(members.len());
         let batch_bytes = disk.limits.batch_bytes;
         let mut node =
             Node::new(seat, members.len(), store.applied, store.unapplied(), batch_bytes);
@@ -118,7 +118,7 @@ impl Group {
             passed_with: None,
             is_current: false,
             is_overruled: false,
-            is_halted: false,
+            is_halted: store.promises.aside.is_some(),
             rival: None,
             led_in: None,
             outbid_in: None,
@@ -141,6 +141,11 @@ impl Group {
     pub fn open_term(&self) -> Option<u64> {
         let term = self.node.term();
         (self.leader.is_some() && self.store.applied.term == term).then_some(term)
+    }
+
+    /// Such a copy has no seat, and so passes for an apprentice too.
+    pub fn is_aside(&self) -> bool {
+        self.store.promises.aside.is_some()
     }
 
     pub fn is_leader(&self) -> bool {

@@ -102,6 +102,9 @@ impl Group {
         let tail = &copy.tail;
         self.note_copy(holder, consensus::end_of(tail), turn.now);
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
+        if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
+            return self.note_overruled(turn);
+        }
         if fits && self.node.is_worse_than(tail) && !self.node.has_overruled(tail) {
             self.adopt(copy, turn);
             if self.is_overruled {

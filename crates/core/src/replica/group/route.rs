@@ -88,6 +88,9 @@ impl Group {
         if !fits || turn.disk.is_overloaded() {
             return turn.out.count("appends_shed");
         }
+        if self.node.is_overruled_by(&append, u64::MAX) {
+            return self.note_overruled(turn);
+        }
         self.node.receive(from, append.into());
     }
 

@@ -3,7 +3,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Promises, Roster},
+    replica::{Founding, Promises, Roster},
 };
 
 use super::{Gate, Group, post::Word};
@@ -64,9 +64,11 @@ impl Group {
             turn.out.push(Output::Stop(fatal));
         }
         let (old, epoch) = (&self.store.promises, self.roster().epoch + LEAP);
+        let founding = Founding { after: self.store.applied, previous: old.roster.founded };
         let roster = Roster {
             epoch,
             founded: epoch,
+            founding: (!self.store.lacks_records()).then_some(founding),
             after: self.store.applied,
             incarnations: vec![0; members.len()],
             tickets: Vec::new(),

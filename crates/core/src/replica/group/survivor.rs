@@ -3,7 +3,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Append, Entry, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
+    replica::{Append, Entry, Founding, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
 };
 use bytes::Bytes;
 
@@ -69,7 +69,8 @@ impl Group {
                 *incarnation = 0;
             }
         }
-        let next = Roster { founded: next.epoch, members, survivors, ..next };
+        let founding = Some(Founding { after, previous: next.founded });
+        let next = Roster { founded: next.epoch, founding, members, survivors, ..next };
         let is_elected = self.node.has_voted_for(self.seat) && after.term < term;
         let has_earlier_epochs = after.index >= self.roster().after.index;
         if !(is_elected && after == self.node.last() && has_earlier_epochs && is_sensible(&next)) {

@@ -19,8 +19,8 @@ use amalgam_wire::{
     HostId, Lsn,
     record::{Data, Record},
     replica::{
-        Batch, BatchId, Content, Copies, Dropped, Entered, Entry, Frame, NumberedEntry, Position,
-        Promises, Roster, Snapshot,
+        Aside, Batch, BatchId, Content, Copies, Dropped, Entered, Entry, Frame, NumberedEntry,
+        Position, Promises, Roster, SetAside, Snapshot,
     },
 };
 use prost::Message;
@@ -38,7 +38,10 @@ const OVERHEAD_BYTES: usize = 96;
 
 #[derive(Default)]
 pub struct Store {
+    /// Its ward, or its name once it is set aside.
     pub group: HostId,
+    /// What that was when this run started.
+    group_at_start: HostId,
     /// Whoever changes them calls [`Self::write_promises`].
     pub promises: Promises,
     pub ledger: Ledger,
@@ -82,6 +85,14 @@ impl Store {
 
     pub fn discard(mut self, disk: &mut Disk) {
         self.write(Dropped {}, disk);
+    }
+
+    /// Leaves its group with all that it holds, in one frame.
+    pub fn set_aside(&mut self, aside: Aside, disk: &mut Disk) {
+        let name = aside.name;
+        self.promises.aside = Some(aside);
+        self.write(SetAside { promises: self.promises.clone() }, disk);
+        self.group = name;
     }
 
     /// Goes over to a later epoch, and gives up the entries that are not applied, in one frame.

@@ -11,7 +11,10 @@ use std::collections::BTreeMap;
 
 use amalgam_wire::{
     HostId,
-    replica::{Append, Content, Entered, Frame, NumberedEntry, Part, Position, Promises, Snapshot},
+    replica::{
+        Append, Content, Entered, Frame, NumberedEntry, Part, Position, Promises, SetAside,
+        Snapshot,
+    },
 };
 use bytes::Bytes;
 use prost::Message;
@@ -132,9 +135,13 @@ pub fn replay(
             let exists = |it: &Replay| {
                 it.has_promises || it.store.applied.index > 0 || !it.store.unapplied.is_empty()
             };
+            let is_own_aside = |it: &Replay| {
+                it.store.promises.aside.is_some() && it.store.promises.roster.group == config.host
+            };
+            let was_voided = replays.values().any(is_own_aside);
             let own = match (own.filter(exists), directory.roster(config.host)) {
                 (Some(own), _) => own.finish(&mut disk)?,
-                (None, Some(roster)) if roster.founded > 0 => {
+                (None, Some(roster)) if roster.founded > 0 || was_voided => {
                     let promises = Store::first_promises(config.host, roster);
                     Store::create(Promises { rebuilding: true, ..promises }, &mut disk)
                 }
@@ -145,7 +152,7 @@ pub fn replay(
             // The last resort enters its epoch before it writes the roster.
             for store in &stores {
                 if directory.learn(&store.promises.roster) {
-                    directory.write(store.group, &mut disk);
+                    directory.write(store.promises.roster.group, &mut disk);
                 }
             }
             Ok(Some((disk, directory, stores)))
@@ -180,7 +187,7 @@ impl Indexer {
     /// of its group may have had other records under the same names.
     pub fn finish<'a>(mut self, stores: impl Iterator<Item = &'a mut Store>) {
         for store in stores.filter(|store| store.awaits_index) {
-            let found = self.replays.remove(&store.group).map(|replay| replay.store.index);
+            let found = self.replays.remove(&store.group_at_start).map(|replay| replay.store.index);
             store.complete_index(found.unwrap_or_default());
         }
     }
@@ -219,6 +226,12 @@ fn dispatch(
         Content::Copies(copies) => {
             copies.records.iter().for_each(|data| replay.store.index.insert(data, location));
         }
+        Content::SetAside(SetAside { promises }) => {
+            let mut replay = replays.remove(&group).expect("it was just found or made");
+            replay.store.group = promises.aside.as_ref().ok_or_else(foreign)?.name;
+            replay.visit_promises(promises, directory)?;
+            replays.insert(replay.store.group, replay);
+        }
         Content::Dropped(_) => drop(replays.remove(&group)),
         Content::Entry(_) | Content::Roster(_) => return Err(foreign()),
     }
@@ -245,7 +258,7 @@ impl Replay {
         }
         let first = first_roster(&directory.map, roster.group).filter(|_| roster.epoch == 0);
         let makes_sense = is_sensible(roster)
-            && roster.group == self.store.group
+            && promises.aside.as_ref().map_or(roster.group, |it| it.name) == self.store.group
             && first.is_none_or(|first| first == *roster)
             && (roster.members.contains(&host)
                 || roster.group != host && !roster.members.is_empty())
@@ -290,9 +303,11 @@ impl Replay {
 
     fn finish(self, disk: &mut Disk) -> Result<Store, Fatal> {
         let mut store = self.store;
+        store.group_at_start = store.group;
         store.gaps = Gaps::between(&store.index, &store.ledger);
         store.awaits_index = disk.log.is_reading_back();
-        let is_alone = store.promises.roster.members == [store.promises.host];
+        let is_alone = store.promises.roster.members == [store.promises.host]
+            && store.promises.aside.is_none();
         let has_lost_records = is_alone && !store.awaits_index && store.lacks_records();
         if !self.has_promises || !self.has_ledger || has_lost_records {
             return Err(Fatal::Damaged(format!("part of host {}'s log is missing", store.group)));

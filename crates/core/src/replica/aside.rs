@@ -1,0 +1,111 @@
+//! Copies that are set aside: what a void replica held is not destroyed on somebody's word.
+//!
+//! Such a copy stays in the shared log under a name that no group has. It has no seat, hears nothing
+//! and says nothing, but recovery and the cleaner keep it like any replica. If the log that replaces it
+//! has all that it has, it goes as soon as this host has that log in full. Otherwise it may be the last
+//! trace of a commit, so it raises an alert and stays until an operator discards it.
+
+use amalgam_wire::{
+    HostId,
+    inspect::CopyAside,
+    replica::{Aside, Roster},
+};
+
+use super::{Replicas, group::Group};
+use crate::{Outbox, Time};
+
+impl Group {
+    /// Why its log may hold a commit that the roster's lacks. None if it is sure not to.
+    pub(super) fn excess_over(&self, roster: &Roster) -> Option<&'static str> {
+        let (own, last, applied) = (self.roster(), self.last(), self.store.applied);
+        if own.founded == roster.founded || last.index == 0 {
+            return self
+                .has_overrun(roster)
+                .then_some("it has committed in an epoch that had ended");
+        }
+        match roster.founding.filter(|it| it.previous == own.founded) {
+            None => Some("the log was founded anew, from replicas that may have lacked some of it"),
+            Some(founding) if applied.index > founding.after.index || self.has_overrun(roster) => {
+                Some("it has commits that were missing when the log was reopened or founded anew")
+            }
+            Some(founding) if last > founding.after => Some(
+                "its last entries, which may have been committed, were missing when the log was \
+                 reopened or founded anew",
+            ),
+            Some(_) => None,
+        }
+    }
+
+    /// Former members with bad disks can revive an epoch that has ended, and commit in it.
+    pub(super) fn has_overrun(&self, roster: &Roster) -> bool {
+        let (applied, end) = (self.store.applied, roster.after);
+        applied.index > end.index || applied.term > end.term
+    }
+}
+
+impl Replicas {
+    /// Takes a replica out of its group, and keeps what it holds.
+    pub(super) fn set_aside(
+        &mut self,
+        now: Time,
+        at: usize,
+        excess: Option<&str>,
+        out: &mut Outbox,
+    ) {
+        let is_free = |name: &HostId| self.groups.iter().all(|it| it.store.group != *name);
+        let name = (0..=HostId::MAX).rev().find(is_free).expect("a host has few replicas");
+        let mut store = self.groups.remove(at).store;
+        let (group, disk) = (store.group, &mut self.shared.disk);
+        match excess {
+            Some(why) => {
+                tracing::error!(group, "COMMITS MAY BE LOST. A replica is set aside: {why}")
+            }
+            None => tracing::error!(group, "a replica is void, and set aside until it is rebuilt"),
+        }
+        self.cleaner.rename(group, name);
+        store.set_aside(Aside { name, excess: excess.map(str::to_owned) }, disk);
+        self.groups.push(Group::new(store, disk, now));
+        out.count(if excess.is_some() {
+            "copies_set_aside_with_excess"
+        } else {
+            "copies_set_aside"
+        });
+    }
+
+    /// Drops those that hold nothing which this disk does not hold again.
+    pub(super) fn drop_needless_copies(&mut self) {
+        let is_needless = |copy: &Group| {
+            let mut replicas = self.groups.iter().filter(|it| !it.is_apprentice());
+            copy.store.promises.aside.as_ref().is_some_and(|aside| aside.excess.is_none())
+                && replicas.any(|it| {
+                    it.store.group == copy.roster().group && it.is_caught_up(&self.shared.disk)
+                })
+        };
+        if let Some(at) = self.groups.iter().position(is_needless) {
+            self.drop_replica(at);
+        }
+    }
+
+    /// The copies that this host has set aside.
+    pub fn copies_aside(&self) -> Vec<CopyAside> {
+        let describe = |copy: &Group| {
+            let Aside { name, excess } = copy.store.promises.aside.clone()?;
+            let (group, bytes) = (copy.roster().group, copy.store.live_bytes());
+            Some(CopyAside { group, name, last: copy.last().index, bytes, excess })
+        };
+        self.groups.iter().filter_map(describe).collect()
+    }
+
+    /// At the operator's wish, destroys those of one group.
+    pub fn discard_copies(&mut self, group: HostId) -> Result<(), String> {
+        let is_meant = |it: &Group| it.is_aside() && it.roster().group == group;
+        if !self.groups.iter().any(is_meant) {
+            return Err(format!("it has set no copy of the log of host {group} aside"));
+        }
+        tracing::warn!(group, "the operator discards what was set aside");
+        while let Some(at) = self.groups.iter().position(is_meant) {
+            self.drop_replica(at);
+        }
+        Ok(())
+    }
+}
