@@ -9,7 +9,7 @@ use std::{
 };
 
 use amalgam::{
-    Bytes, Caller, HostId, Result, TxnId, Vote,
+    Bytes, Caller, Result, TxnId, Vote,
     server::{Server, Visit},
 };
 use futures::future::BoxFuture;
@@ -18,22 +18,26 @@ use crate::{
     Sql, Task,
     connection::{Connection, Trouble},
     control::Control,
-    janitor, lock,
+    janitor::{self, Janitor},
+    lock,
     names::Names,
     part::Part,
     pool::Pool,
     promises::Promises,
+    reasons::Place,
     watch::Watch,
 };
 
 /// What the handlers and the two background tasks share.
 pub struct Adapter {
-    pub host: HostId,
-    pub service: String,
+    pub place: Place,
+    /// False if the service has asked for unlocked reads throughout.
+    pub locks_reads: bool,
     pub names: Names,
     pub promises: Promises,
     pub pool: Pool,
     pub control: Control,
+    pub janitor: Janitor,
     pub watch: Watch,
     pub parts: Mutex<HashMap<TxnId, Arc<Part>>>,
 }
@@ -47,7 +51,7 @@ impl Adapter {
         let living = if holders.is_empty() { Vec::new() } else { new.backends().await? };
         for (part, backend) in holders {
             if !living.contains(&backend) && part.lock_keeper().is_some() {
-                part.txn.quit(self.explain(part.txn.id(), Trouble::Away("its backend has gone")));
+                part.fail(self.place.explain(&Trouble::Away("its backend has gone")));
             }
         }
         Ok(())
@@ -106,8 +110,7 @@ impl Server for Postgres {
 
     async fn may_reject(&self, txn: TxnId) -> bool {
         let Some(part) = lock(&self.adapter.parts).get(&txn).cloned() else { return true };
-        let has_written = part.has_written(&self.adapter).await;
-        has_written.map_err(|abort| part.txn.quit(abort)) == Ok(false)
+        part.has_written(&self.adapter).await == Ok(false)
     }
 
     async fn vote(&self, txn: Caller) -> Vote {
@@ -127,6 +130,8 @@ impl Server for Postgres {
         self.adapter.promises.end_inherited(txn, committed);
         let part = lock(&self.adapter.parts).remove(&txn);
         if let Some(part) = part {
+            // If this was a victim, its seat must go to the member of its cycle that waits for one.
+            self.adapter.pool.prefer(&self.adapter.watch.waits().suspects());
             part.end(&self.adapter, committed).await;
             self.adapter.watch.waits().unlock(txn);
         }

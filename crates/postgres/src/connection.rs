@@ -3,18 +3,34 @@
 use std::{
     collections::HashMap,
     fmt,
+    future::poll_fn,
     sync::Mutex,
     time::{Duration, SystemTime},
 };
 
+use amalgam::Reason;
 use tokio::sync::watch;
-use tokio_postgres::{Client, Config, NoTls, Row, Statement, error::SqlState, types::ToSql};
+use tokio_postgres::{
+    AsyncMessage, Client, Config, NoTls, Row, Statement, error::SqlState, types::ToSql,
+};
 
-use crate::{Task, lock, reasons::describe};
+use crate::{
+    Task, history, lock,
+    reasons::{describe, reason},
+    rivals,
+};
 
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
 const PATIENCE: Duration = Duration::from_secs(5);
-const STATEMENTS_MAX: usize = 256;
+const STATEMENTS_MAX: usize = 512;
+
+/// What the database or the login role has chosen for transactions.
+const DEFAULTS: &str = "
+    SELECT nullif(quote_ident(current_user), quote_ident(session_user)) AS role,
+           current_setting('default_transaction_isolation') AS isolation";
+/// Only the login role sees its backends, and only the role that prepared a transaction may finish
+/// it. So the adapter does all its own work in that role.
+const OWN_WAYS: &str = "SET ROLE NONE; SET default_transaction_isolation = 'read committed'";
 
 /// The second column makes a backend that waits for a lock notice when its client has gone.
 const GREETING: &str = "
@@ -22,6 +38,7 @@ const GREETING: &str = "
            set_config('client_connection_check_interval', '250ms', false),
            pg_is_in_recovery() AS is_standby,
            current_setting('max_prepared_transactions')::int > 0 AS can_prepare,
+           current_setting('track_counts')::bool AS counts_scans,
            pid, backend_start
     FROM pg_control_system(), pg_stat_get_activity(pg_backend_pid())";
 
@@ -34,6 +51,10 @@ pub enum Trouble {
     Away(&'static str),
     /// It will not do until somebody mends it.
     Unfit(String),
+    /// Another service has it.
+    Taken(String),
+    /// The adapter will not let the transaction go on.
+    Refused(Reason, String),
 }
 
 impl Trouble {
@@ -53,7 +74,7 @@ impl fmt::Display for Trouble {
         match self {
             Self::Postgres(error) => f.write_str(&describe(error)),
             Self::Away(why) => f.write_str(why),
-            Self::Unfit(why) => f.write_str(why),
+            Self::Unfit(why) | Self::Taken(why) | Self::Refused(_, why) => f.write_str(why),
         }
     }
 }
@@ -77,6 +98,10 @@ pub struct Address {
     /// The instance and database that must be there, if that is known. Any other would seem to have
     /// finished everything that is prepared in the right one.
     pub origin: Option<String>,
+    /// The identity in the service's names, or nothing if it has none yet.
+    pub identity: String,
+    /// The name by which a connection claims the database. One without it only looks.
+    pub application: Option<String>,
 }
 
 /// Closes when it is dropped.
@@ -85,20 +110,41 @@ pub struct Connection {
     pub backend: Backend,
     pub origin: String,
     statements: Mutex<HashMap<String, Statement>>,
-    /// Its sender lives as long as the socket.
-    life: watch::Receiver<()>,
+    /// The role that a handler's statements have at first, if that is not the login role.
+    role: Option<String>,
+    isolation: String,
+    /// Its sender lives as long as the socket, and may say why that closed.
+    life: watch::Receiver<Option<(Reason, String)>>,
     _socket: Task,
 }
 
 impl Address {
     pub async fn connect(&self) -> Result<Connection, Trouble> {
-        let (client, socket) = promptly(async { Ok(self.config.connect(NoTls).await?) }).await?;
-        let (alive, life) = watch::channel(());
+        promptly(self.open()).await
+    }
+
+    async fn open(&self) -> Result<Connection, Trouble> {
+        let (client, mut socket) = self.config.connect(NoTls).await?;
+        let (alive, life) = watch::channel(None);
         let _socket = Task::spawn(async move {
-            _ = socket.await;
-            drop(alive);
+            while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {
+                match message {
+                    // A wait for the standby that is cancelled ends in success, with only this warning.
+                    Ok(AsyncMessage::Notice(it)) if it.routine() == Some("SyncRepWaitForLSN") => {
+                        return;
+                    }
+                    Ok(_) => {}
+                    Err(error) => {
+                        let trouble = Trouble::from(error);
+                        _ = alive.send(Some((reason(&trouble), trouble.to_string())));
+                        return;
+                    }
+                }
+            }
         });
-        let row = promptly(async { Ok(client.query_typed_one(GREETING, &[]).await?) }).await?;
+        let defaults = client.query_typed_one(DEFAULTS, &[]).await?;
+        client.batch_execute(OWN_WAYS).await?;
+        let row = client.query_typed_one(GREETING, &[]).await?;
         let origin: String = row.get("origin");
         if row.get("is_standby") {
             return Err(Trouble::Away("it is a standby"));
@@ -110,18 +156,32 @@ impl Address {
                     .into(),
             ));
         }
+        if !row.get::<_, bool>("counts_scans") {
+            return Err(Trouble::Unfit("PostgreSQL has track_counts = off. Turn it on".into()));
+        }
         if let Some(known) = self.origin.as_ref().filter(|known| **known != origin) {
             return Err(Trouble::Unfit(format!(
                 "the service's data is in the database {known}, but this is {origin}. If it was \
                  moved on purpose, use Database::moved"
             )));
         }
+        history::make_table(&client).await?;
+        rivals::claim(&client, &self.identity, self.application.as_deref()).await?;
+        let (role, isolation) = (defaults.get("role"), defaults.get("isolation"));
         let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
-        Ok(Connection { client, backend, origin, statements: Mutex::default(), life, _socket })
+        let statements = Mutex::default();
+        Ok(Connection { client, backend, origin, statements, role, isolation, life, _socket })
     }
 }
 
 impl Connection {
+    /// Begins a transaction for a handler. That takes no snapshot yet.
+    pub async fn begin(&self, locks_reads: bool) -> Result<(), Trouble> {
+        let isolation = if locks_reads { "read committed" } else { &self.isolation };
+        let role = self.role.as_ref().map(|role| format!("; SET LOCAL ROLE {role}"));
+        self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await
+    }
+
     /// Has PostgreSQL parse a statement, the first time that it is used here.
     pub async fn statement(&self, text: &str) -> Result<Statement, Trouble> {
         if let Some(known) = lock(&self.statements).get(text) {
@@ -135,10 +195,15 @@ impl Connection {
         Ok(statement)
     }
 
-    /// Waits until it has closed.
-    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+    /// Waits until it has closed, and says why.
+    pub fn closed(&self) -> impl Future<Output = Trouble> + use<> {
         let mut life = self.life.clone();
-        async move { _ = life.changed().await }
+        async move {
+            match life.wait_for(Option::is_some).await.as_deref() {
+                Ok(Some((Reason::Timeout, why))) => Trouble::Refused(Reason::Timeout, why.clone()),
+                _ => Trouble::Away("its connection closed"),
+            }
+        }
     }
 
     /// All that this role has in PostgreSQL now.
@@ -162,8 +227,8 @@ impl Connection {
         promptly(async { Ok(self.client.batch_execute(text).await?) }).await
     }
 
-    /// Ends a prepared transaction. One that is not there has been ended before, and in the same
-    /// way, since only its one outcome is ever applied.
+    /// Ends a prepared transaction. One that is not there has been ended before, or else `history`
+    /// finds that its commit is missing.
     pub async fn finish(&self, gid: &str, committed: bool) -> Result<(), Trouble> {
         let verb = if committed { "COMMIT" } else { "ROLLBACK" };
         match self.script(&format!("{verb} PREPARED '{gid}'")).await {

@@ -1,4 +1,4 @@
-//! The adapter's own connection, with which it looks at PostgreSQL and cleans up there. It is
+//! A connection of the adapter's own, with which it looks at PostgreSQL or cleans up there. It is
 //! outside the pool, which may be full of waiters.
 
 use std::sync::Arc;
@@ -21,17 +21,21 @@ impl Control {
         let connection = self.connection().await?;
         let rows = promptly(connection.query(text, parameters)).await;
         if let Err(Trouble::Away(_)) = rows {
-            self.connection.lock().await.take_if(|kept| Arc::ptr_eq(kept, &connection));
+            self.discard(&connection).await;
         }
         rows
     }
 
+    pub async fn discard(&self, connection: &Arc<Connection>) {
+        self.connection.lock().await.take_if(|kept| Arc::ptr_eq(kept, connection));
+    }
+
     /// Ends a backend with its transaction. A request to cancel would not do: it is lost if it comes
-    /// before its statement, and hits the next one if it comes after.
-    pub async fn terminate(&self, Backend { pid, started }: Backend) -> Result<(), Trouble> {
+    /// before its statement, and hits the next one if it comes after. False if it had gone.
+    pub async fn terminate(&self, Backend { pid, started }: Backend) -> Result<bool, Trouble> {
         let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity($1)
                          WHERE backend_start = $2";
-        self.query(terminate, &[&pid, &started]).await.map(drop)
+        Ok(!self.query(terminate, &[&pid, &started]).await?.is_empty())
     }
 
     pub async fn connection(&self) -> Result<Arc<Connection>, Trouble> {

@@ -1,30 +1,56 @@
-//! Finishes the prepared transactions that no part will.
+//! Finishes the prepared transactions that no part will, and ends the backends that nobody uses.
 //!
 //! It sweeps for as long as the service runs, not just at its start. A PREPARE that was on its way
 //! when its client died may land at any later time, and no wait at the start could rule that out.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, sync::Mutex, time::Duration};
 
 use tokio_postgres::error::SqlState;
 
 use crate::{
     adapter::Adapter,
-    connection::{Backend, Trouble},
+    connection::{Backend, Connection, Trouble},
+    control::Control,
+    history::{Entry, Found, History},
+    lock,
     promises::Keeper,
 };
 
 const PERIOD: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 
+pub struct Janitor {
+    /// Its own, since a commit may wait for a standby, and the detector's looks must not.
+    control: Control,
+    /// Backends whose connections were dropped in mid-transaction. After a cut they may never notice.
+    strays: Mutex<HashSet<Backend>>,
+}
+
+impl Janitor {
+    pub fn new(control: Control) -> Self {
+        Self { control, strays: Mutex::default() }
+    }
+}
+
+/// Has the janitor end a backend, however long that takes.
+pub fn dismiss(adapter: &Adapter, backend: Backend) {
+    lock(&adapter.janitor.strays).insert(backend);
+    adapter.promises.chores.notify_one();
+}
+
 pub async fn run(adapter: &Adapter) {
-    let mut was_away = false;
+    let mut complaint = None;
     loop {
         let swept = sweep(adapter).await;
-        if let (Err(trouble), false) = (&swept, was_away) {
-            tracing::warn!(%trouble, "waiting for PostgreSQL");
+        let former =
+            std::mem::replace(&mut complaint, swept.as_ref().err().map(Trouble::to_string));
+        match &swept {
+            _ if complaint == former => {}
+            Err(trouble @ Trouble::Unfit(_)) => tracing::error!(%trouble, "refusing the database"),
+            Err(trouble) => tracing::warn!(%trouble, "waiting for PostgreSQL"),
+            Ok(_) => {}
         }
-        was_away = swept.is_err();
-        adapter.promises.set_away(was_away);
+        adapter.promises.set_away(swept.is_err());
         let pause = if swept.unwrap_or(false) { PERIOD } else { PAUSE };
         _ = tokio::time::timeout(pause, adapter.promises.chores.notified()).await;
     }
@@ -32,42 +58,83 @@ pub async fn run(adapter: &Adapter) {
 
 /// True if nothing is left to do.
 pub async fn sweep(adapter: &Adapter) -> Result<bool, Trouble> {
-    let Adapter { names, promises, control, .. } = adapter;
-    let mut is_done = !dismiss_orphans(adapter).await?;
+    let had_strays = end_strays(adapter).await?;
+    // One connection throughout, so that all is done in the database that was checked.
+    let connection = adapter.janitor.control.connection().await?;
+    let is_done = settle(adapter, &connection).await;
+    if let Err(Trouble::Away(_) | Trouble::Postgres(_)) = is_done {
+        adapter.janitor.control.discard(&connection).await;
+    }
+    Ok(is_done? && !had_strays)
+}
 
-    // What the janitor must commit is read first. All of it was prepared by then, so whatever
-    // PostgreSQL does not list below has been committed already.
-    let mut owed: HashSet<_> = promises.kept_by(Keeper::Janitor).into_iter().collect();
-    let list = "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()";
-    for row in control.query(list, &[]).await? {
-        let gid: &str = row.get(0);
-        // One that a part has committed since the list was made is gone, and cannot be harmed.
-        let committed = owed.contains(gid);
-        if !names.is_ours(gid) || (promises.contains(gid) && !committed) {
-            continue;
-        }
-        match control.connection().await?.finish(gid, committed).await {
-            // Somebody's backend is finishing it, and may yet fail to.
-            Err(trouble) if trouble.is(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
-                owed.remove(gid);
-                is_done = false;
+async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trouble> {
+    let (promises, mut is_done) = (&adapter.promises, true);
+    let voted = promises.voted();
+    let history = History::read(adapter, connection).await?;
+    history.check(adapter, &voted)?;
+
+    for (gid, promise) in voted.iter().filter(|(_, promise)| promise.keeper != Keeper::Part) {
+        match history.find(gid, promise) {
+            Found::Superseded => promises.forget(gid),
+            Found::Committed if promise.is_committed() || promise.has_row => promises.kept(gid),
+            Found::Prepared if promise.is_committed() => {
+                promises.reopen(gid);
+                match finish(connection, gid, &history.prepared[gid], true).await? {
+                    true => promises.kept(gid),
+                    false => is_done = false,
+                }
             }
-            other => other?,
+            _ => {}
         }
     }
-    owed.iter().for_each(|gid| promises.kept(gid));
+    for (gid, entry) in history.prepared.iter().filter(|(gid, _)| !promises.contains(gid)) {
+        if entry.is_in_reach {
+            is_done &= finish(connection, gid, entry, false).await?;
+        } else {
+            tracing::debug!(gid, "another role has prepared a transaction under our name");
+        }
+    }
+    history.tidy(adapter, connection).await?;
     Ok(is_done)
 }
 
-/// Ends the backends of earlier runs, whose locks would stay while such a run is merely paused.
-/// True if there were any.
-async fn dismiss_orphans(Adapter { names, control, .. }: &Adapter) -> Result<bool, Trouble> {
-    let list = "SELECT application_name, pid, backend_start FROM pg_stat_activity
-                WHERE usename = current_user AND datname = current_database()";
-    let mut orphans = control.query(list, &[]).await?;
-    orphans.retain(|row| row.get::<_, Option<&str>>(0).is_some_and(|it| names.is_inherited(it)));
-    for row in &orphans {
-        control.terminate(Backend { pid: row.get(1), started: row.get(2) }).await?;
+/// False if somebody's backend is finishing it, and may yet fail to.
+async fn finish(
+    connection: &Connection,
+    gid: &str,
+    entry: &Entry,
+    committed: bool,
+) -> Result<bool, Trouble> {
+    if let Some(role) = &entry.role {
+        connection.script(&format!("SET ROLE {role}")).await?;
     }
-    Ok(!orphans.is_empty())
+    let is_finished = match connection.finish(gid, committed).await {
+        Err(trouble) if trouble.is(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => false,
+        other => other.map(|()| true)?,
+    };
+    if entry.role.is_some() {
+        connection.script("SET ROLE NONE").await?;
+    }
+    Ok(is_finished)
+}
+
+/// Ends this run's strays, and all backends of earlier runs, whose locks would stay while such a run
+/// is merely paused. True if there were any.
+async fn end_strays(Adapter { names, janitor, .. }: &Adapter) -> Result<bool, Trouble> {
+    let list = "SELECT application_name, pid, backend_start FROM pg_stat_activity
+                WHERE usename = session_user AND datname = current_database()";
+    let mut orphans = janitor.control.query(list, &[]).await?;
+    orphans.retain(|row| row.get::<_, Option<&str>>(0).is_some_and(|it| names.is_inherited(it)));
+    let mut strays = lock(&janitor.strays).clone();
+    strays.extend(orphans.iter().map(|row| Backend { pid: row.get(1), started: row.get(2) }));
+    let mut had_any = false;
+    for backend in strays {
+        if janitor.control.terminate(backend).await? {
+            had_any = true;
+        } else {
+            lock(&janitor.strays).remove(&backend);
+        }
+    }
+    Ok(had_any)
 }

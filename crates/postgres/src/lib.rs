@@ -6,27 +6,35 @@
 //! | module | |
 //! | --- | --- |
 //! | `sql`, `part` | run a part's statements, prepare it and finish it |
-//! | `pool`, `control` | lend connections to parts, and keep one for the adapter itself |
-//! | `promises` | what has been voted for and is not finished, which reads wait for |
+//! | `locking`, `keyed`, `scans` | lock what a statement reads: the row that a key finds, or else the table |
+//! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
+//! | `promises` | what has been voted for, until the database is known to have it for good |
+//! | `history`, `rivals` | refuse a database that lacks a commit, or that another service has |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod adapter;
 mod connection;
 mod control;
+mod history;
 mod janitor;
+mod keyed;
+mod locking;
 mod names;
 mod part;
 mod pool;
 mod promises;
 mod reasons;
 mod recovery;
+mod rivals;
+mod scans;
 mod sql;
+mod tokens;
 mod watch;
 
 use std::{convert::Infallible, path::Path, sync::Arc};
 
-use amalgam::{Bytes, Error, Result, Style, server};
+use amalgam::{Bytes, Error, Result, Style, TxnId, server};
 pub use tokio_postgres::{self, Row};
 
 use self::adapter::Handler;
@@ -38,31 +46,45 @@ pub struct Database {
     config: tokio_postgres::Config,
     connections: usize,
     has_moved: bool,
+    lost: Option<TxnId>,
+    locks_reads: bool,
 }
 
 impl Database {
     /// From a connection string, such as `host=/run/postgresql user=billing`, or a URL.
     pub fn new(address: &str) -> Result<Self> {
         let wrong = |error| Error::Refused(reasons::describe(&error));
-        Ok(Self { config: address.parse().map_err(wrong)?, connections: 16, has_moved: false })
+        let config = address.parse().map_err(wrong)?;
+        Ok(Self { config, connections: 16, has_moved: false, lost: None, locks_reads: true })
     }
 
-    /// Lets this many transactions use it at once, instead of 16. The adapter needs one more
-    /// connection for itself.
+    /// Lets this many transactions use it at once, instead of 16. The adapter needs two more
+    /// connections for itself.
     pub fn with_connections(self, connections: usize) -> Self {
         Self { connections: connections.max(1), ..self }
     }
 
     /// Accepts a database other than the one that the service last used, as after `pg_upgrade`.
-    /// This is your word that it has all of the old one's commits, and that nothing was left
-    /// prepared there.
+    /// It must still have all of the old one's commits.
     pub fn moved(self) -> Self {
         Self { has_moved: true, ..self }
+    }
+
+    /// Accepts a database that was put back to an earlier state, and gives up its half of all later
+    /// commits. `lost` is the transaction that the refusal named, so this excuses no other loss.
+    pub fn restored_without(self, lost: TxnId) -> Self {
+        Self { lost: Some(lost), ..self }
+    }
+
+    /// Runs every statement as [`Sql::unlocked`] does, at the database's own isolation level.
+    pub fn with_unlocked_reads(self) -> Self {
+        Self { locks_reads: false, ..self }
     }
 }
 
 /// Serves calls to `name` with `handler`, through any number of restarts of the daemon and of
-/// PostgreSQL. Returns only if the name is taken, or the database is unfit or not the service's.
+/// PostgreSQL. Returns only if the name is taken, or the database is unfit, lacks a commit, or is
+/// not this service's.
 ///
 /// Handlers run concurrently on the calling task. One whose transaction aborts is dropped.
 pub async fn serve<F>(

@@ -4,37 +4,55 @@ use std::sync::Mutex;
 
 use amalgam::{Abort, Caller, Error, Reason, Vote};
 use futures::FutureExt;
-use tokio::time::Instant;
-use tokio_postgres::{Client, Statement};
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Task,
     adapter::Adapter,
-    connection::{Backend, Trouble},
-    lock,
+    connection::{Backend, Connection, Trouble},
+    history, janitor, lock,
+    locking::{Done, Locking, Query, Rows},
     pool::Loan,
 };
 
-/// Deferred constraints are checked now, and may meet a lock. The detector does not follow a
-/// transaction that is voting, so such a wait is cut short, as a conflict.
-const PREPARE: &str = "SET LOCAL lock_timeout = '50ms'; PREPARE TRANSACTION";
+/// A write to a foreign table gives the transaction no id here.
+const EFFECTS: &str = "
+    SELECT pg_current_xact_id_if_assigned() IS NOT NULL,
+           EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
+               SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
+               WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock')),
+           (SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable)";
+/// The detector does not follow a transaction that is voting, so a deferred constraint's wait for a
+/// lock is cut short, as a conflict.
+const VOTE_PATIENCE: &str = "SET LOCAL lock_timeout = '50ms'";
+/// Only the role that prepares a transaction may finish it.
+const OWN_ROLE: &str = "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE";
+/// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
+const LET_GO: &str = "SET LOCAL synchronous_commit = off; COMMIT";
 
 pub struct Part {
     pub txn: Caller,
     /// No other part of this run has the same.
     pub serial: u64,
+    pub rows: Rows,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
+    /// Stops a statement that runs in a task of the handler's own.
+    has_ended: watch::Sender<bool>,
 }
 
 #[derive(Default)]
 struct State {
     activity: Activity,
+    /// The call whose statement is running.
+    call: Option<Caller>,
     doom: Option<Abort>,
     /// It has begun to vote or to end.
     is_closed: bool,
-    /// A notification is the one effect for which PostgreSQL gives a transaction no id.
+    /// If not, it has an id only for the rows that it has locked.
+    may_have_written: bool,
+    /// PostgreSQL gives a transaction no id for a notification.
     may_notify: bool,
     /// From just before PREPARE is sent.
     gid: Option<String>,
@@ -53,9 +71,17 @@ pub struct Activity {
     pub busy_since: Option<Instant>,
 }
 
+/// What a part has left to commit.
+struct Effects {
+    has_any: bool,
+    /// Nothing if no check can be deferred here. True if that may be a trigger of the user's.
+    deferred: Option<bool>,
+}
+
 impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
-        Self { txn, serial, state: Mutex::default(), loan: None.into() }
+        let (rows, state, loan, has_ended) = Default::default();
+        Self { txn, serial, rows, state, loan, has_ended }
     }
 
     /// One that refuses every statement.
@@ -73,35 +99,53 @@ impl Part {
         state.activity.backend.filter(|_| !state.is_closed)
     }
 
-    /// Fails if one of its statements did, whether or not the handler passed that on.
+    /// Aborts the transaction, whatever its handlers do next. Returns the first reason that it had.
+    pub fn fail(&self, abort: Abort) -> Abort {
+        let mut state = lock(&self.state);
+        if state.doom.is_none() {
+            self.txn.quit(abort.clone());
+        }
+        state.doom.get_or_insert(abort).clone()
+    }
+
+    /// Fails if one of its statements did, or is running although its call has returned.
     pub fn check(&self) -> Result<(), Abort> {
+        if lock(&self.state).call.as_ref().is_some_and(Caller::is_over) {
+            self.fail(Abort::new(Reason::Vetoed, "it ran SQL after its call had returned"));
+        }
         lock(&self.state).doom.clone().map_or(Ok(()), Err)
     }
 
     /// Runs one of a handler's statements.
-    pub async fn run<T>(
+    pub async fn run(
         &self,
         adapter: &Adapter,
-        text: &str,
-        work: impl AsyncFnOnce(&Client, Statement) -> Result<T, tokio_postgres::Error>,
-    ) -> Result<T, Abort> {
-        let caught_up = adapter.promises.catch_up().await;
+        call: &Caller,
+        query: Query<'_>,
+        locks_reads: bool,
+    ) -> Result<Done, Abort> {
+        let caught_up = if locks_reads { Ok(()) } else { adapter.promises.catch_up().await };
         let mut loan = self.loan.lock().await;
         if lock(&self.state).is_closed {
-            return Err(Abort::new(Reason::Vetoed, "it ran SQL after its vote or its end"));
+            return Err(
+                self.fail(Abort::new(Reason::Vetoed, "it ran SQL after its vote or its end"))
+            );
         }
         let notify = |word: &[u8]| word.eq_ignore_ascii_case(b"notify");
-        lock(&self.state).may_notify |= text.as_bytes().windows(6).any(notify);
+        lock(&self.state).may_notify |= query.text.as_bytes().windows(6).any(notify);
+        lock(&self.state).call = Some(call.clone());
         self.attempt(adapter, async {
             caught_up?;
-            adapter.watch.wake();
             let Loan { connection, .. } = match &mut *loan {
                 Some(loan) => loan,
                 none => none.insert(self.begin(adapter).await?),
             };
-            let done = work(&connection.client, connection.statement(text).await?).await;
-            // A change to a table can spoil a statement that was parsed before it.
-            Ok(done.inspect_err(|_| connection.forget_statements())?)
+            let done = match locks_reads {
+                true => self.locking(adapter, connection).run(query).await?,
+                false => query.run(connection).await?,
+            };
+            lock(&self.state).may_have_written |= done.may_have_written;
+            Ok(done)
         })
         .await
     }
@@ -116,14 +160,10 @@ impl Part {
         granted.await
     }
 
-    /// Whether PostgreSQL has anything to commit for it. A locked row counts.
+    /// Whether PostgreSQL has anything to commit for it.
     pub async fn has_written(&self, adapter: &Adapter) -> Result<bool, Abort> {
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return Ok(false) };
-        self.attempt(adapter, async {
-            let has_id = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
-            Ok(!connection.query(has_id, &[]).await?.is_empty() || lock(&self.state).may_notify)
-        })
-        .await
+        Ok(self.attempt(adapter, self.effects(connection)).await?.has_any)
     }
 
     pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {
@@ -132,51 +172,63 @@ impl Part {
         if lock(&self.state).is_prepared {
             return Ok(Vote::Recoverable);
         }
-        // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
-        // would roll back without an error.
-        let has_written = self.has_written(adapter).await?;
         let mut loan = self.loan.lock().await;
         let Some(Loan { connection, .. }) = &*loan else {
             return self.check().map(|()| Vote::ReadOnly);
         };
-        if !has_written {
-            // Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read.
-            self.attempt(adapter, connection.script("COMMIT")).await?;
+        // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
+        // would roll back without an error.
+        let Effects { has_any, deferred } = self.attempt(adapter, self.effects(connection)).await?;
+        if !has_any {
+            self.attempt(adapter, connection.script(LET_GO)).await?;
             lock(&self.state).activity.has_seat = false;
             loan.take().into_iter().for_each(|loan| adapter.pool.give_back(loan));
             return Ok(Vote::ReadOnly);
         }
+        if let Some(has_triggers) = deferred {
+            self.attempt(adapter, async {
+                connection.script(VOTE_PATIENCE).await?;
+                let locking = self.locking(adapter, connection);
+                locking.check_deferred(has_triggers && adapter.locks_reads).await
+            })
+            .await?;
+        }
         let gid = adapter.names.gid(self.serial, self.txn.id());
-        adapter.promises.reserve(&gid);
+        let row = history::row(&gid, adapter.promises.reserve(&gid));
         lock(&self.state).gid = Some(gid.clone());
-        self.attempt(adapter, connection.script(&format!("{PREPARE} '{gid}'"))).await?;
+        let prepare = format!("{OWN_ROLE}; {row}; PREPARE TRANSACTION '{gid}'");
+        self.attempt(adapter, connection.script(&prepare)).await?;
         adapter.promises.make(&gid, self.txn.id());
         lock(&self.state).is_prepared = true;
         Ok(Vote::Recoverable)
     }
 
     /// Applies the outcome. If anything is amiss the connection is closed, never used again, and
-    /// the janitor sees to what may be prepared.
+    /// the janitor sees to its backend and to what may be prepared.
     pub async fn end(&self, adapter: &Adapter, committed: bool) {
-        let Activity { backend, busy_since, .. } = self.close();
-        if let (Some(backend), Some(_)) = (backend, busy_since) {
-            // If this fails, the backend ends when it notices that its connection has closed.
-            _ = adapter.control.terminate(backend).await;
-        }
+        self.close();
+        self.has_ended.send_replace(true);
         let Some(loan) = self.loan.lock().await.take() else { return };
-        let (gid, is_prepared) = {
+        let (gid, is_prepared, is_idle) = {
             let state = lock(&self.state);
-            (state.gid.clone(), state.is_prepared)
+            (state.gid.clone(), state.is_prepared, state.activity.busy_since.is_none())
         };
         let connection = &loan.connection;
+        if !is_idle {
+            _ = adapter.control.terminate(connection.backend).await;
+        }
         match gid {
-            None if busy_since.is_none() && connection.script("ROLLBACK").await.is_ok() => {
-                adapter.pool.give_back(loan);
+            None if is_idle && connection.script("ROLLBACK").await.is_ok() => {
+                return adapter.pool.give_back(loan);
             }
             None => {}
             Some(gid) if is_prepared && connection.finish(&gid, committed).await.is_ok() => {
-                adapter.promises.kept(&gid);
-                adapter.pool.give_back(loan);
+                if committed {
+                    adapter.promises.kept(&gid)
+                } else {
+                    adapter.promises.forget(&gid)
+                }
+                return adapter.pool.give_back(loan);
             }
             Some(gid) => {
                 if !is_prepared {
@@ -186,28 +238,42 @@ impl Part {
                 adapter.promises.hand_over(&gid, committed);
             }
         }
+        janitor::dismiss(adapter, connection.backend);
     }
 
     async fn begin(&self, adapter: &Adapter) -> Result<Loan, Trouble> {
-        let seat = adapter.pool.seat().await;
+        let seat = adapter.pool.seat(self.txn.id()).await;
         lock(&self.state).activity.has_seat = true;
         let loan = adapter.pool.begin(seat, adapter).await?;
-        let (txn, closed) = (self.txn.clone(), loan.connection.closed());
-        let abort = adapter.explain(txn.id(), Trouble::Away("its connection closed"));
+        let (txn, place) = (self.txn.clone(), adapter.place.clone());
+        let quit = move |trouble| txn.quit(place.explain(&trouble));
         let mut state = lock(&self.state);
         state.activity.backend = Some(loan.connection.backend);
-        state.sentry =
-            (!state.is_closed).then(|| Task::spawn(closed.map(move |()| txn.quit(abort))));
+        state.sentry = (!state.is_closed).then(|| Task::spawn(loan.connection.closed().map(quit)));
         Ok(loan)
     }
 
-    fn close(&self) -> Activity {
+    fn close(&self) {
         let mut state = lock(&self.state);
         (state.is_closed, state.sentry) = (true, None);
-        state.activity
     }
 
-    /// Does `work` on the connection. Unless it runs to its end and succeeds, the part is doomed.
+    fn locking<'a>(&'a self, adapter: &'a Adapter, connection: &'a Connection) -> Locking<'a> {
+        Locking { connection, promises: &adapter.promises, rows: &self.rows }
+    }
+
+    async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {
+        let row = &connection.query(EFFECTS, &[]).await?[0];
+        if row.get(1) {
+            let why = "it wrote to a foreign table, which cannot be prepared";
+            return Err(Trouble::Refused(Reason::Vetoed, why.into()));
+        }
+        let state = lock(&self.state);
+        let has_any = state.may_have_written && row.get(0) || state.may_notify;
+        Ok(Effects { has_any, deferred: row.get(2) })
+    }
+
+    /// Does `work` on the connection. Unless it runs to its end and succeeds, the transaction aborts.
     async fn attempt<T>(
         &self,
         adapter: &Adapter,
@@ -220,21 +286,30 @@ impl Part {
             activity.statements += 1;
             activity.busy_since = Some(Instant::now());
         }
-        let done = work.await.map_err(|trouble| adapter.explain(self.txn.id(), trouble));
+        adapter.watch.wake();
+        let mut has_ended = self.has_ended.subscribe();
+        let done = tokio::select! {
+            biased;
+            // The part stays busy, so that its backend is ended too.
+            _ = has_ended.wait_for(|&it| it) => {
+                return Err(self.fail(Abort::new(Reason::Failure, "it ended during the statement")));
+            }
+            done = work => done,
+        };
         std::mem::forget(abandoned);
+        let done = done.map_err(|trouble| self.fail(adapter.explain(self.txn.id(), &trouble)));
+        let checked = self.check();
         let mut state = lock(&self.state);
-        state.activity.busy_since = None;
-        state.doom = done.as_ref().err().cloned();
-        done
+        (state.activity.busy_since, state.call) = (None, None);
+        checked.and(done)
     }
 }
 
-/// Dooms a part whose statement was dropped: it may be running still, and nobody knows what it did.
+/// Aborts a transaction whose statement was dropped: it may be running still, and nobody knows what it did.
 struct Abandoned<'a>(&'a Part);
 
 impl Drop for Abandoned<'_> {
     fn drop(&mut self) {
-        let abort = Abort::new(Reason::Vetoed, "a handler dropped a statement that had begun");
-        lock(&self.0.state).doom = Some(abort);
+        self.0.fail(Abort::new(Reason::Vetoed, "a handler dropped a statement that had begun"));
     }
 }

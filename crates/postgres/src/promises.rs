@@ -1,16 +1,22 @@
 //! The prepared transactions that must not be rolled back, and their records in the host's log.
 //!
-//! A vote writes one record, which holds the gid. The log marks it if its transaction aborts, and
-//! the tail never passes it before PostgreSQL has finished. So the log alone says what to do with a
-//! prepared transaction, however long PostgreSQL was away, and long after the birth host has
-//! forgotten. One of ours that is not listed here was aborted or never voted for.
+//! A vote writes one record, which holds the gid. The log marks it if its transaction aborts. A commit
+//! stays in the log until a later one stands for it (see `history`), because a standby that takes over
+//! may still have it prepared. So the log alone says what to do with a prepared transaction, however
+//! long PostgreSQL was away, and long after the birth host has forgotten. In a database that has all
+//! the commits listed here, one of ours that is not listed was aborted or never voted for.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use amalgam::{Lsn, Result, TxnId, server::Log};
+use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
 use tokio::sync::{Notify, watch};
 
 use crate::connection::Trouble;
+
+/// Follows the gid in a record. Earlier versions wrote the gid alone, and no row.
+const HAS_ROW: &str = " row";
+/// Begins a checkpoint's copy of a record, and is followed by that record's number and a space.
+const COPY: &str = "committed ";
 
 pub struct Promises {
     log: Log,
@@ -21,88 +27,154 @@ pub struct Promises {
     pub chores: Notify,
 }
 
+/// All by gid.
 #[derive(Default)]
 struct State {
-    by_gid: HashMap<String, Promise>,
+    /// About to be prepared.
+    reserved: HashSet<String>,
+    /// Voted for, and not known to be finished.
+    open: HashMap<String, Promise>,
+    /// Committed in PostgreSQL.
+    kept: HashMap<String, Promise>,
     is_away: bool,
 }
 
+#[derive(Clone)]
 pub struct Promise {
-    /// Its record, once it has been voted for.
-    pub lsn: Option<Lsn>,
+    /// The record of its vote.
+    pub lsn: Lsn,
     pub keeper: Keeper,
+    pub has_row: bool,
 }
 
 /// Who sees to a promise.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Keeper {
     /// Its part, on its own connection.
     Part,
     /// Nobody yet: an earlier run voted for this transaction, which is in doubt.
     Inherited(TxnId),
-    /// The janitor, who must commit it.
+    /// The janitor, who must commit it whenever it is found prepared.
     Janitor,
+}
+
+impl Promise {
+    /// From a record that is not marked as aborted.
+    pub fn read(record: &LogRecord, in_doubt: &[TxnId]) -> Option<(String, Self)> {
+        let text = str::from_utf8(&record.data).ok()?;
+        let (lsn, text, keeper) = match record.txn {
+            Some(txn) if in_doubt.contains(&txn) => (record.lsn, text, Keeper::Inherited(txn)),
+            Some(_) => (record.lsn, text, Keeper::Janitor),
+            None => {
+                let (lsn, text) = text.strip_prefix(COPY)?.split_once(' ')?;
+                (lsn.parse().ok()?, text, Keeper::Janitor)
+            }
+        };
+        let gid = text.strip_suffix(HAS_ROW);
+        Some((gid.unwrap_or(text).to_owned(), Self { lsn, keeper, has_row: gid.is_some() }))
+    }
+
+    pub fn is_committed(&self) -> bool {
+        self.keeper == Keeper::Janitor
+    }
 }
 
 impl State {
     fn oldest(&self) -> Lsn {
-        self.by_gid.values().filter_map(|promise| promise.lsn).min().unwrap_or(Lsn::MAX)
+        self.open.values().map(|promise| promise.lsn).min().unwrap_or(Lsn::MAX)
     }
 }
 
 impl Promises {
-    pub fn new(log: Log, header: String, by_gid: HashMap<String, Promise>) -> Self {
-        let state = watch::Sender::new(State { by_gid, is_away: false });
+    pub fn new(log: Log, header: String, open: HashMap<String, Promise>) -> Self {
+        let state = watch::Sender::new(State { open, ..State::default() });
         Self { log, header, state, chores: Notify::new() }
     }
 
-    /// Keeps the janitor off a gid that is about to be prepared.
-    pub fn reserve(&self, gid: &str) {
-        let promise = Promise { lsn: None, keeper: Keeper::Part };
-        self.state.send_modify(|state| _ = state.by_gid.insert(gid.to_owned(), promise));
+    /// Keeps the janitor off a gid that is about to be prepared. Returns the floor for its row.
+    pub fn reserve(&self, gid: &str) -> Lsn {
+        self.state.send_modify(|state| _ = state.reserved.insert(gid.to_owned()));
+        let next = self.log.next();
+        next.min(self.state.borrow().oldest())
     }
 
     /// Writes the record of a transaction that PostgreSQL has prepared.
     pub fn make(&self, gid: &str, txn: TxnId) {
         self.state.send_modify(|state| {
-            let lsn = self.log.write(Some(txn), gid.to_owned()).expect("a gid is short");
-            state.by_gid.insert(gid.to_owned(), Promise { lsn: Some(lsn), keeper: Keeper::Part });
+            let lsn = self.log.write(Some(txn), format!("{gid}{HAS_ROW}")).expect("a gid is short");
+            state.reserved.remove(gid);
+            state.open.insert(gid.to_owned(), Promise { lsn, keeper: Keeper::Part, has_row: true });
         });
     }
 
-    /// PostgreSQL has finished it.
+    /// PostgreSQL has committed it.
     pub fn kept(&self, gid: &str) {
-        self.state.send_modify(|state| _ = state.by_gid.remove(gid));
+        self.state.send_if_modified(|state| {
+            let Some((gid, promise)) = state.open.remove_entry(gid) else { return false };
+            state.kept.insert(gid, Promise { keeper: Keeper::Janitor, ..promise });
+            true
+        });
+    }
+
+    /// PostgreSQL had committed it, and now has not.
+    pub fn reopen(&self, gid: &str) {
+        let is_news = self.state.send_if_modified(|state| {
+            let Some((gid, promise)) = state.kept.remove_entry(gid) else { return false };
+            state.open.insert(gid, promise);
+            true
+        });
+        if is_news {
+            self.chores.notify_one();
+        }
+    }
+
+    /// It has aborted, or a later commit stands for it.
+    pub fn forget(&self, gid: &str) {
+        self.state.send_if_modified(|state| {
+            state.reserved.remove(gid);
+            state.kept.remove(gid);
+            state.open.remove(gid).is_some()
+        });
     }
 
     /// Leaves it to the janitor to apply an outcome.
     pub fn hand_over(&self, gid: &str, committed: bool) {
-        self.state.send_modify(|state| match state.by_gid.get_mut(gid) {
-            Some(promise) if committed => promise.keeper = Keeper::Janitor,
-            _ => _ = state.by_gid.remove(gid),
-        });
+        if committed {
+            self.state.send_modify(|state| {
+                state.open.entry(gid.to_owned()).and_modify(|it| it.keeper = Keeper::Janitor);
+            });
+        } else {
+            self.forget(gid);
+        }
         self.chores.notify_one();
     }
 
     pub fn end_inherited(&self, txn: TxnId, committed: bool) {
-        for gid in self.kept_by(Keeper::Inherited(txn)) {
-            self.hand_over(&gid, committed);
-        }
+        let is_its = |(_, promise): &(&String, &Promise)| promise.keeper == Keeper::Inherited(txn);
+        let its: Vec<_> =
+            self.state.borrow().open.iter().filter(is_its).map(|it| it.0.clone()).collect();
+        its.iter().for_each(|gid| self.hand_over(gid, committed));
     }
 
-    pub fn kept_by(&self, keeper: Keeper) -> Vec<String> {
+    /// All that have been voted for, and not forgotten.
+    pub fn voted(&self) -> Vec<(String, Promise)> {
         let state = self.state.borrow();
-        let its = state.by_gid.iter().filter(|(_, promise)| promise.keeper == keeper);
-        its.map(|(gid, _)| gid.clone()).collect()
+        state.open.iter().chain(&state.kept).map(|(gid, it)| (gid.clone(), it.clone())).collect()
     }
 
     pub fn contains(&self, gid: &str) -> bool {
-        self.state.borrow().by_gid.contains_key(gid)
+        let State { reserved, open, kept, .. } = &*self.state.borrow();
+        reserved.contains(gid) || open.contains_key(gid) || kept.contains_key(gid)
     }
 
     pub fn set_away(&self, is_away: bool) {
         self.state
             .send_if_modified(|state| std::mem::replace(&mut state.is_away, is_away) != is_away);
+    }
+
+    /// Whether PostgreSQL has finished all that has been voted for.
+    pub fn is_caught_up(&self) -> bool {
+        self.state.borrow().open.is_empty()
     }
 
     /// Waits until PostgreSQL has finished all that has been voted for so far. Any of those owners
@@ -116,9 +188,16 @@ impl Promises {
         }
     }
 
+    /// The last commits are copied, or they would hold the tail back for as long as no other follows.
     pub fn checkpoint(&self) -> Result<()> {
-        let header = self.log.write(None, self.header.clone())?;
-        self.log.move_tail(header.min(self.state.borrow().oldest()));
+        let state = self.state.borrow();
+        let tail = self.log.next().min(state.oldest());
+        for (gid, Promise { lsn, has_row, .. }) in state.kept.iter().filter(|it| it.1.lsn < tail) {
+            self.log
+                .write(None, format!("{COPY}{lsn} {gid}{}", if *has_row { HAS_ROW } else { "" }))?;
+        }
+        self.log.write(None, self.header.clone())?;
+        self.log.move_tail(tail);
         Ok(())
     }
 }

@@ -1,11 +1,16 @@
 //! PostgreSQL's errors as aborts.
 
-use std::{error::Error as _, io};
+use std::{error::Error as _, io, sync::Arc};
 
-use amalgam::{Abort, Reason, TxnId, Wait};
+use amalgam::{Abort, HostId, Reason, TxnId, Wait};
 use tokio_postgres::Error;
 
-use crate::{adapter::Adapter, connection::Trouble};
+use crate::{
+    adapter::Adapter,
+    connection::Trouble,
+    lock,
+    part::{Activity, Part},
+};
 
 /// The error and its cause, which it does not show by itself.
 pub fn describe(error: &Error) -> String {
@@ -18,7 +23,11 @@ pub fn describe(error: &Error) -> String {
 
 /// Whether another try may go better, and if so why this one failed.
 pub fn reason(trouble: &Trouble) -> Reason {
-    let Trouble::Postgres(error) = trouble else { return Reason::Failure };
+    let error = match trouble {
+        Trouble::Postgres(error) => error,
+        Trouble::Refused(reason, _) => return *reason,
+        _ => return Reason::Failure,
+    };
     let is_cut = error.is_closed() || error.source().is_some_and(|it| it.is::<io::Error>());
     let routine = error.as_db_error().and_then(|db| db.routine());
     match error.code().map(|code| code.code()) {
@@ -27,6 +36,8 @@ pub fn reason(trouble: &Trouble) -> Reason {
         Some("40P01") if routine == Some("DeadLockReport") => Reason::Deadlock,
         // The others are a serialization failure, and a lock that was not to be waited for.
         Some("40P01" | "40001" | "55P03") => Reason::Conflict,
+        // A table has changed under the adapter's parsed copy of a sound statement.
+        Some("0A000") if routine == Some("RevalidateCachedQuery") => Reason::Conflict,
         Some("57014" | "25P03") => Reason::Timeout,
         Some(code) if code.starts_with("53") => Reason::Overload,
         Some(code) if matches!(code.get(..2), Some("08" | "57" | "58")) => Reason::Failure,
@@ -34,21 +45,46 @@ pub fn reason(trouble: &Trouble) -> Reason {
     }
 }
 
-impl Adapter {
-    /// What `txn`'s owner is told.
-    pub fn explain(&self, txn: TxnId, trouble: Trouble) -> Abort {
-        let Self { host, service, .. } = self;
+/// Where a service runs.
+#[derive(Clone)]
+pub struct Place {
+    pub host: HostId,
+    pub service: String,
+}
+
+impl Place {
+    /// What a transaction's owner is told.
+    pub fn explain(&self, trouble: &Trouble) -> Abort {
+        let Self { host, service } = self;
         let detail = format!("the database of {service:?} on host {host}: {trouble}");
-        match (reason(&trouble), &trouble) {
-            (Reason::Failure, _) => Abort::lost(*host, detail),
-            // PostgreSQL found the cycle with all of its lock table held still, so it was real.
-            (Reason::Deadlock, Trouble::Postgres(error)) => {
-                let key = error.as_db_error().and_then(|db| db.detail()).unwrap_or_default();
-                let (server, key) = (service.clone(), key.to_owned().into());
-                let cycle = vec![Wait { waiter: txn, host: *host, server, key }];
-                Abort { cycle, ..Abort::new(Reason::Deadlock, detail) }
-            }
-            (reason, _) => Abort::new(reason, detail),
+        match reason(trouble) {
+            Reason::Failure => Abort::lost(*host, detail),
+            reason => Abort::new(reason, detail),
         }
+    }
+}
+
+impl Adapter {
+    /// The same, with the cycle if `txn` is PostgreSQL's victim. It finds one with all of its lock
+    /// table held still, so that was real. Sessions that bypass the adapter have no name in it.
+    pub fn explain(&self, txn: TxnId, trouble: &Trouble) -> Abort {
+        let abort = self.place.explain(trouble);
+        let (Reason::Deadlock, Trouble::Postgres(error)) = (abort.reason(), trouble) else {
+            return abort;
+        };
+        let parts = Vec::from_iter(lock(&self.parts).values().cloned());
+        // Each line is a wait, from the victim's on, and its first number is the waiter's pid.
+        let lines = error.as_db_error().and_then(|db| db.detail()).unwrap_or("a lock").lines();
+        let waits = lines.enumerate().filter_map(|(index, line)| {
+            let pid = line.split(|it: char| !it.is_ascii_digit()).find_map(|it| it.parse().ok());
+            let is_its = |part: &&Arc<Part>| {
+                let Activity { backend, has_seat, .. } = part.activity();
+                has_seat && backend.is_some_and(|it| Some(it.pid) == pid)
+            };
+            let waiter = if index == 0 { txn } else { parts.iter().find(is_its)?.txn.id() };
+            let (host, server) = (self.place.host, self.place.service.clone());
+            Some(Wait { waiter, host, server, key: line.to_owned().into() })
+        });
+        Abort { cycle: waits.collect(), ..abort }
     }
 }

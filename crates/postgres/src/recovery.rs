@@ -3,21 +3,25 @@
 use std::{collections::HashMap, time::Duration};
 
 use amalgam::{Error, Reason, Result, server::Start};
+use tokio::time::Instant;
 
 use crate::{
     Database,
     adapter::Adapter,
     connection::{Address, Trouble},
     control::Control,
-    janitor,
+    history,
+    janitor::{self, Janitor},
     names::Names,
     pool::Pool,
-    promises::{Keeper, Promise, Promises},
-    reasons::reason,
+    promises::{Promise, Promises},
+    reasons::{Place, reason},
     watch::Watch,
 };
 
 const PAUSE: Duration = Duration::from_millis(50);
+/// The sessions of a service that has just stopped take a moment to end.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A header is this, the identity in our names, a space, and the origin of the database.
 const HEADER: &str = "postgres ";
 
@@ -27,42 +31,50 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
     let mut records = log.scan(log.tail());
     while let Some(record) = records.next().await? {
         let text = String::from_utf8_lossy(&record.data);
-        let Some(txn) = record.txn else {
-            let header = text.strip_prefix(HEADER).and_then(|rest| rest.split_once(' '));
-            known = header.map(|(identity, origin)| (identity.to_owned(), origin.to_owned()));
-            continue;
-        };
-        if !record.aborted {
-            let keeper =
-                if in_doubt.contains(&txn) { Keeper::Inherited(txn) } else { Keeper::Janitor };
-            promises.insert(text.into_owned(), Promise { lsn: Some(record.lsn), keeper });
+        if let Some(header) = text.strip_prefix(HEADER).and_then(|rest| rest.split_once(' ')) {
+            known = Some((header.0.to_owned(), header.1.to_owned()));
+        } else if !record.aborted {
+            promises.extend(Promise::read(&record, &in_doubt));
         }
     }
-    if known.is_none() && log.next() > 0 {
+    if known.is_none() && log.next() > log.tail() {
         return Err(Error::Unrecoverable(format!("{service:?} has another kind of server's log")));
     }
 
     let (identity, origin) = known.unzip();
-    let origin = origin.filter(|_| !database.has_moved);
-    let mut address = Address { config: database.config.clone(), origin };
+    let mut address = Address {
+        config: database.config.clone(),
+        origin: origin.filter(|_| !database.has_moved),
+        identity: identity.clone().unwrap_or_default(),
+        application: None,
+    };
     let (origin, drawn) = persist(|| introduce(&address)).await?;
     let identity = identity.unwrap_or(drawn);
     let header = format!("{HEADER}{identity} {origin}");
-    let names = Names::new(identity, log.write(None, header.clone())?, host, service);
+    let names = Names::new(identity.clone(), log.write(None, header.clone())?, host, service);
     log.force().await?;
 
-    address.origin = Some(origin);
-    address.config.application_name(names.application());
+    address = Address {
+        origin: Some(origin),
+        identity,
+        application: Some(names.application()),
+        ..address
+    };
     let adapter = Adapter {
-        host,
-        service: service.to_owned(),
+        place: Place { host, service: service.to_owned() },
+        locks_reads: database.locks_reads,
         names,
         promises: Promises::new(log, header, promises),
         pool: Pool::new(address.clone(), database.connections),
-        control: Control::new(address),
+        control: Control::new(address.clone()),
+        janitor: Janitor::new(Control::new(address)),
         watch: Watch::new(waits),
         parts: Default::default(),
     };
+    if let Some(lost) = database.lost {
+        persist(|| history::write_off(&adapter, lost)).await?;
+        adapter.promises.checkpoint()?;
+    }
     persist(|| janitor::sweep(&adapter)).await?;
     Ok(adapter)
 }
@@ -80,7 +92,7 @@ async fn persist<T, F>(work: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T, Trouble>>,
 {
-    let mut has_warned = false;
+    let (mut has_warned, mut taken_since) = (false, None);
     loop {
         match work().await {
             Ok(done) => return Ok(done),
@@ -88,6 +100,11 @@ where
                 if matches!(trouble, Trouble::Unfit(_)) || reason(&trouble) == Reason::Vetoed =>
             {
                 return Err(Error::Unrecoverable(trouble.to_string()));
+            }
+            Err(Trouble::Taken(why)) => {
+                if taken_since.get_or_insert_with(Instant::now).elapsed() > RIVAL_PATIENCE {
+                    return Err(Error::Unrecoverable(why));
+                }
             }
             Err(trouble) if !std::mem::replace(&mut has_warned, true) => {
                 tracing::warn!(%trouble, "waiting for PostgreSQL");

@@ -2,10 +2,15 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use amalgam::{Caller, Error, Result};
-use tokio_postgres::{Client, Row, Statement, types::ToSql};
+use amalgam::{Abort, Caller, Error, Reason, Result};
+use tokio_postgres::{Row, types::ToSql};
 
-use crate::{adapter::Adapter, part::Part};
+use crate::{
+    adapter::Adapter,
+    connection::Parameters,
+    locking::{Done, Query},
+    part::Part,
+};
 
 /// The adapter alone may do what these do.
 const RESERVED: [&str; 7] = ["abort", "begin", "commit", "end", "prepare", "rollback", "start"];
@@ -14,32 +19,43 @@ const RESERVED: [&str; 7] = ["abort", "begin", "commit", "end", "prepare", "roll
 ///
 /// Each method runs one statement, with `$1` and so on for its parameters. Any error aborts the
 /// transaction, as it does in PostgreSQL, and so does dropping a statement that has begun.
+///
+/// What a statement reads stays locked until the transaction votes: the row, if a unique key finds
+/// it, and otherwise the table. A statement may be undone and run again to find out which.
 #[derive(Clone)]
 pub struct Sql {
     caller: Caller,
     adapter: Arc<Adapter>,
     part: Arc<Part>,
+    locks_reads: bool,
 }
 
 impl Sql {
     pub(crate) fn new(caller: Caller, adapter: Arc<Adapter>, part: Arc<Part>) -> Self {
-        Self { caller, adapter, part }
+        Self { caller, locks_reads: adapter.locks_reads, adapter, part }
+    }
+
+    /// The same transaction, for statements that take only the locks that PostgreSQL itself would.
+    /// They see every acknowledged commit. But what they read may change before the transaction ends,
+    /// so it need not fit anything else that the transaction reads.
+    pub fn unlocked(&self) -> Self {
+        Self { locks_reads: false, ..self.clone() }
     }
 
     /// Returns the number of rows that it changed.
     pub async fn execute(&self, text: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<u64> {
-        self.run(text, async |client, statement| client.execute(&statement, parameters).await).await
+        Ok(self.run(text, parameters).await?.count)
     }
 
     /// Returns all rows.
     pub async fn query(&self, text: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>> {
-        self.run(text, async |client, statement| client.query(&statement, parameters).await).await
+        Ok(self.run(text, parameters).await?.rows)
     }
 
     /// Returns the only row. None, or several, are an error.
     pub async fn query_one(&self, text: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row> {
-        let query = async |client: &Client, it| client.query_one(&it, parameters).await;
-        self.run(text, query).await
+        let row = self.query_opt(text, parameters).await?;
+        row.ok_or_else(|| self.veto("a query for one row returned none"))
     }
 
     /// Returns the row, if there is one. Several are an error.
@@ -48,34 +64,38 @@ impl Sql {
         text: &str,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Option<Row>> {
-        let query = async |client: &Client, it| client.query_opt(&it, parameters).await;
-        self.run(text, query).await
+        let mut rows = self.query(text, parameters).await?;
+        if rows.len() > 1 {
+            return Err(self.veto("a query for one row returned several"));
+        }
+        Ok(rows.pop())
     }
 
     /// Waits until this transaction alone has `name`, which it then keeps until it ends. Do that before the
     /// first statement, for a row that many want. They then wait without a connection, and only in a short queue.
     /// PostgreSQL knows nothing of it, so it protects no data.
     pub async fn lock(&self, name: impl AsRef<[u8]>) -> Result<()> {
-        self.part.lock(&self.adapter, &self.caller, name.as_ref()).await
+        match self.part.lock(&self.adapter, &self.caller, name.as_ref()).await {
+            Err(Error::Aborted(abort)) => Err(self.part.fail(abort).into()),
+            other => other,
+        }
     }
 
-    async fn run<T>(
-        &self,
-        text: &str,
-        work: impl AsyncFnOnce(&Client, Statement) -> Result<T, tokio_postgres::Error>,
-    ) -> Result<T> {
+    async fn run(&self, text: &str, parameters: Parameters<'_>) -> Result<Done> {
         let verb = first_word(text);
         if RESERVED.iter().any(|it| it.eq_ignore_ascii_case(verb)) {
-            return Err(Error::veto(format!("a handler may not run {verb}")));
+            return Err(self.veto(&format!("a handler may not run {verb}")));
         }
         if self.is_late() {
-            return Err(Error::veto("it ran SQL while votes were collected"));
+            return Err(self.veto("it ran SQL while votes were collected"));
         }
-        Ok(self
-            .part
-            .run(&self.adapter, text, work)
-            .await
-            .inspect_err(|it| self.quit(it.clone()))?)
+        let query = Query { text, parameters };
+        Ok(self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?)
+    }
+
+    /// Aborts the transaction, whether or not the handler passes the error on.
+    fn veto(&self, why: &str) -> Error {
+        self.part.fail(Abort::new(Reason::Vetoed, why)).into()
     }
 }
 

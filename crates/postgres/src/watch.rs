@@ -3,7 +3,8 @@
 //! The detector hears of a wait, and later asks whether it still stands. A yes must mean that it
 //! stood all the time between. But PostgreSQL announces nothing, and can only be queried now and
 //! then. So each confirmation queries it afresh, and a wait counts as the same as at the last look
-//! only if nothing can have happened in between. Otherwise it is reported as a new one.
+//! only if it began at the same time. Otherwise it is reported as a new one. Whoever blocked it at
+//! both looks blocked it in between: had it let go, it would have had to queue behind the waiter.
 //!
 //! Waits for prepared transactions are left out. Those wait for no lock, so they close no cycle.
 
@@ -17,6 +18,7 @@ use std::{
 };
 
 use amalgam::{
+    TxnId,
     locks::Blockers,
     server::{Waiting, Waits},
 };
@@ -42,7 +44,7 @@ const AWAITED: &str = "
     SELECT a.pid, backend_start, waitstart, concat_ws(' ', locktype, transactionid,
                relation::regclass, page, tuple, virtualxid, classid, objid, mode)
     FROM pg_stat_get_activity(NULL) a LEFT JOIN pg_locks l ON l.pid = a.pid AND NOT granted
-    WHERE a.pid = ANY($1) AND backend_start IS NOT NULL AND (granted IS NULL OR waitstart IS NOT NULL)";
+    WHERE a.pid = ANY($1) AND backend_start IS NOT NULL";
 const BLOCKERS: &str = "SELECT pid, pg_blocking_pids(pid) FROM unnest($1::int[]) pid";
 
 pub struct Watch {
@@ -56,14 +58,13 @@ pub struct Watch {
 struct Reported {
     /// The number of the look that all this is from.
     look: u64,
-    locks: HashMap<Stance, (Waiting, Vec<Stance>)>,
+    locks: HashMap<Stance, Waiting>,
     /// Parts by their serials. A part takes one seat, once, so a set of holders never returns.
     seated: BTreeSet<u64>,
     queued: HashMap<u64, Waiting>,
 }
 
-/// Where a part stands. If that is the same in two looks, and it is idle or waits, then it has
-/// neither taken nor let go of a lock between them.
+/// Where a part stands. If that is the same in two looks, and it waits, then it waited all the time.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Stance {
     serial: u64,
@@ -131,24 +132,18 @@ impl Reported {
         self.locks.is_empty() && self.queued.is_empty()
     }
 
-    fn show_locks(&mut self, waits: &Waits, blocked: Vec<(Sighted, Vec<Sighted>)>) {
+    fn show_locks(&mut self, waits: &Waits, blocked: Vec<(Sighted, Vec<TxnId>)>) {
         let mut former = std::mem::take(&mut self.locks);
         for ((part, stance), blockers) in blocked {
             let Some(Awaited { lock, .. }) = &stance.awaited else { continue };
-            let those = |wanted: &dyn Fn(&Stance) -> bool| {
-                let those = blockers.iter().filter(|(_, stance)| wanted(stance));
-                Blockers::All(those.map(|(part, _)| part.txn.id()).collect())
-            };
             let waiting = match former.remove(&stance) {
-                Some((waiting, known)) => {
-                    // A blocker that has moved is taken out first, so that it gets a new name.
-                    waiting.update(those(&|stance| known.contains(stance)));
-                    waiting.update(those(&|_| true));
+                Some(waiting) => {
+                    waiting.update(Blockers::All(blockers));
                     waiting
                 }
-                None => waits.begin(&part.txn, lock, those(&|_| true)),
+                None => waits.begin(&part.txn, lock, Blockers::All(blockers)),
             };
-            self.locks.insert(stance, (waiting, blockers.into_iter().map(|it| it.1).collect()));
+            self.locks.insert(stance, waiting);
         }
     }
 
@@ -171,7 +166,7 @@ impl Reported {
     }
 }
 
-/// Those that may yet commit. The others let go by themselves.
+/// Those that may yet commit. The others have quit, so their ends are on the way.
 fn parts(adapter: &Adapter) -> Vec<(Arc<Part>, Activity)> {
     let all = lock(&adapter.parts);
     let seen = all.values().map(|part| (part.clone(), part.activity()));
@@ -186,31 +181,42 @@ fn age(activity: &Activity) -> Option<Duration> {
 ///
 /// `pg_blocking_pids` says neither which wait it speaks of, nor whose transaction a pid was running.
 /// So it is asked between two readings of those, and believed only where they agree.
-async fn find_blocked(adapter: &Adapter) -> Result<Vec<(Sighted, Vec<Sighted>)>, Trouble> {
-    let mut sighted = read_stances(adapter).await?;
-    let waiters = sighted.iter().filter(|(_, (_, stance))| stance.awaited.is_some());
+async fn find_blocked(adapter: &Adapter) -> Result<Vec<(Sighted, Vec<TxnId>)>, Trouble> {
+    let before = read_stances(adapter).await?;
+    let waiters = before.iter().filter(|(_, (_, stance))| stance.awaited.is_some());
     let waiters: Vec<i32> = waiters.map(|(&pid, _)| pid).collect();
     if waiters.is_empty() {
         return Ok(Vec::new());
     }
     let rows = adapter.control.query(BLOCKERS, &[&waiters]).await?;
     let after = read_stances(adapter).await?;
-    sighted.retain(|pid, (_, stance)| after.get(pid).is_some_and(|(_, after)| after == stance));
+    // A part has one backend, once, so it had that between the readings too.
+    let part_at = |pid: &i32| {
+        let ((part, _), (later, _)) = (before.get(pid)?, after.get(pid)?);
+        Arc::ptr_eq(part, later).then_some(part)
+    };
 
     let blocked = rows.iter().filter_map(|row| {
-        let waiter = sighted.get(&row.get(0))?;
-        // A backend that is at work may let go of a lock and take it again, but not of its own id.
-        let is_for_id = waiter.1.awaited.as_ref()?.lock.starts_with("transactionid");
-        let is_still = |it: &Stance| it.activity.busy_since.is_none() || it.awaited.is_some();
-        let blockers = row.get::<_, Vec<i32>>(1).into_iter().filter_map(|pid| sighted.get(&pid));
-        let blockers: Vec<_> =
-            blockers.filter(|it| is_for_id || is_still(&it.1)).cloned().collect();
+        let pid = row.get(0);
+        let waiter =
+            before.get(&pid).filter(|it| after.get(&pid).is_some_and(|now| now.1 == it.1))?;
+        let mut blockers = Vec::from_iter(row.get::<_, Vec<i32>>(1).iter().filter_map(part_at));
+        // PostgreSQL waits for those who share a row one after the other, and names only the first.
+        let lock = &waiter.1.awaited.as_ref()?.lock;
+        let is_for_row = lock.starts_with("transactionid") || lock.starts_with("tuple");
+        if let Some(row) = waiter.0.rows.wanted().filter(|_| is_for_row)
+            && waiter.0.activity() == waiter.1.activity
+        {
+            let others = before.keys().filter(|&&it| it != pid).filter_map(part_at);
+            blockers.extend(others.filter(|part| part.rows.shares(&row)));
+        }
+        let blockers = Vec::from_iter(blockers.iter().map(|part| part.txn.id()));
         (!blockers.is_empty()).then(|| (waiter.clone(), blockers))
     });
     Ok(blocked.collect())
 }
 
-/// By pid. Leaves out the parts that moved on while PostgreSQL was asked.
+/// By pid. One that moved on while PostgreSQL was asked counts as waiting for nothing.
 async fn read_stances(adapter: &Adapter) -> Result<HashMap<i32, Sighted>, Trouble> {
     let by_backend = |(part, it): (Arc<Part>, Activity)| Some((it.backend?, (part, it)));
     let mut parts: HashMap<_, _> = parts(adapter).into_iter().filter_map(by_backend).collect();
@@ -223,10 +229,12 @@ async fn read_stances(adapter: &Adapter) -> Result<HashMap<i32, Sighted>, Troubl
     let sighted = rows.iter().filter_map(|row| {
         let backend = Backend { pid: row.get(0), started: row.get(1) };
         let (part, activity) = parts.remove(&backend)?;
-        let awaited = row.get::<_, Option<_>>(2).map(|since| Awaited { since, lock: row.get(3) });
+        let (since, now) = (row.get::<_, Option<_>>(2), part.activity());
+        let awaited =
+            since.filter(|_| now == activity).map(|since| Awaited { since, lock: row.get(3) });
         let stance = Stance { serial: part.serial, activity, awaited };
         let is_live = live.get(&part.txn.id()).is_some_and(|it| Arc::ptr_eq(it, &part));
-        (is_live && part.activity() == activity).then_some((backend.pid, (part, stance)))
+        (is_live && now.has_seat).then_some((backend.pid, (part, stance)))
     });
     Ok(sighted.collect())
 }

@@ -1,9 +1,12 @@
 //! Four hosts. Hosts 1 and 2 each have a PostgreSQL server behind the service "db", and host 3 has
 //! a native inventory.
 
-use std::time::{Duration, Instant};
+use std::{
+    process::Command,
+    time::{Duration, Instant},
+};
 
-use amalgam::{Bytes, Caller, Error, Host, HostId, Result, Transaction};
+use amalgam::{Bytes, Caller, Error, Host, HostId, Reason, Result, Transaction};
 use amalgam_daemon::Settings;
 use amalgam_lab::{
     cluster::{LocalCluster, Spec},
@@ -19,12 +22,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::tripwire::Tripwire;
+use crate::tripwire::{Held, Tripwire};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_amalgam");
 pub const BANKS: [HostId; 2] = [1, 2];
 /// Only ends a test that has hung.
 pub const LIMIT: Duration = Duration::from_secs(60);
+
+/// For a transaction that a bug would leave waiting.
+pub const PATIENCE: Duration = Duration::from_secs(8);
 
 const SCHEMA: &str = "CREATE TABLE cells (id int PRIMARY KEY, n bigint CHECK (n >= 0));
                       INSERT INTO cells SELECT generate_series(0, 9), 0";
@@ -58,8 +64,12 @@ impl Fleet {
     }
 
     pub async fn with_settings(connections: usize, settings: Settings) -> Self {
+        Self::with_hosts(4, connections, settings).await
+    }
+
+    pub async fn with_hosts(hosts: u32, connections: usize, settings: Settings) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let spec = Spec { settings, ..Spec::new(BINARY, directory.path().join("cluster"), 4) };
+        let spec = Spec { settings, ..Spec::new(BINARY, directory.path().join("cluster"), hosts) };
         let cluster = LocalCluster::start(spec.service("inventory", ["freight", "inventory"]));
         let (cluster, databases) = (cluster.unwrap(), Instances::start(Setup::new(2)).unwrap());
         let mut hosts = Vec::new();
@@ -123,6 +133,11 @@ impl Fleet {
         connect(&self.address(bank)).await
     }
 
+    /// The same, for another role.
+    pub async fn session(&self, bank: HostId, user: &str) -> Client {
+        connect(&format!("{} user={user}", self.address(bank))).await
+    }
+
     /// The first column of every row, as such a session sees it.
     pub async fn peek(&self, bank: HostId, query: &str) -> Vec<String> {
         let rows = self.bypass(bank).await.query(query, &[]).await.unwrap();
@@ -148,6 +163,29 @@ impl Fleet {
         self.hosts[3].transact(read).await.unwrap().parse().unwrap()
     }
 
+    /// A transaction that is aborted after 8 s.
+    pub async fn begin_briefly(&self) -> Transaction {
+        self.hosts[0].with_timeout(PATIENCE).begin().await.unwrap()
+    }
+
+    /// Like [`Self::read`], but it gives up sooner, and says why.
+    pub async fn try_read(&self, bank: HostId, cell: u32) -> Result<String> {
+        let host = self.hosts[3].with_patience(PATIENCE).with_timeout(PATIENCE);
+        host.transact(|txn| async move { sql(&txn, bank, &get(cell)).await }).await
+    }
+
+    /// Runs `lines` at the first bank, and adds one at the second. The transaction then stays in
+    /// doubt until the second bank's vote is delivered.
+    pub async fn leave_in_doubt(&self, lines: &str) -> (Held, JoinHandle<Result<()>>) {
+        let txn = self.begin().await;
+        sql(&txn, 1, lines).await.unwrap();
+        sql(&txn, 2, &bump(0)).await.unwrap();
+        let (late, commit) = (self.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
+        let late = late.await;
+        eventually(async || !self.hosts[1].status().await.unwrap().in_doubt.is_empty()).await;
+        (late, commit)
+    }
+
     /// Waits until all hosts are at rest, both services answer, and nothing is left prepared.
     pub async fn settle(&self) {
         for (id, host) in (0..).zip(&self.hosts) {
@@ -164,14 +202,15 @@ impl Fleet {
     }
 }
 
-async fn connect(address: &str) -> Client {
+pub async fn connect(address: &str) -> Client {
     let (client, connection) = tokio_postgres::connect(address, NoTls).await.unwrap();
     tokio::spawn(connection);
     client
 }
 
 /// Runs each line as a statement, and replies with the last text that one returned. A line may also
-/// be `reject`, `lock` a name, or start with `ignoring` its error or `dropping` it while it runs.
+/// be `reject`, `lock` a name, or start with `ignoring` its error or `dropping` it while it runs, or
+/// with `unlocked`.
 pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
     let mut reply = String::new();
     for line in str::from_utf8(&request).unwrap().lines() {
@@ -182,8 +221,11 @@ pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
             ("dropping", rest) => {
                 _ = timeout(Duration::from_millis(50), txn.execute(rest, &[])).await
             }
-            _ => {
-                let rows = txn.query(line, &[]).await?;
+            (first, rest) => {
+                let rows = match first {
+                    "unlocked" => txn.unlocked().query(rest, &[]).await?,
+                    _ => txn.query(line, &[]).await?,
+                };
                 reply = rows.first().and_then(|row| row.try_get(0).ok()).unwrap_or(reply);
             }
         }
@@ -210,4 +252,29 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
         assert!(start.elapsed() < LIMIT, "it never happened");
         sleep(Duration::from_millis(2)).await;
     }
+}
+
+pub fn signal(name: &str, pid: &str) {
+    assert!(Command::new("kill").args([name, pid]).status().unwrap().success());
+}
+
+pub async fn tea(txn: &Caller) -> Result<()> {
+    txn.call(3, "inventory", "add tea 1").await.map(drop)
+}
+
+/// Closes a cycle with these two waits, and says why and when the first of them was aborted.
+pub async fn first_abort(
+    one: impl Future<Output = Result<()>>,
+    other: impl Future<Output = Result<()>>,
+) -> (Option<Reason>, Duration) {
+    let closed = Instant::now();
+    let ended = tokio::try_join!(one, other);
+    (ended.err().and_then(|error| error.reason()), closed.elapsed())
+}
+
+#[track_caller]
+pub fn assert_broken(case: &str, (reason, took): (Option<Reason>, Duration)) {
+    println!("{case}: {reason:?} after {took:?}");
+    let is_in_time = reason == Some(Reason::Deadlock) && took < Duration::from_secs(3);
+    assert!(is_in_time, "{case}: {reason:?} after {took:?}");
 }

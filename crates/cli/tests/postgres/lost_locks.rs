@@ -1,12 +1,18 @@
 //! PostgreSQL's locks die with it, and whoever held them must not go on as if they stood.
 
-use std::path::{Path, PathBuf};
+use std::{
+    future::pending,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use amalgam::{Reason, Transaction};
 use amalgam_postgres::Database;
 use tokio::{
-    io::{AsyncReadExt, copy},
+    io::{AsyncReadExt, copy, copy_bidirectional},
     net::{UnixListener, UnixStream},
+    sync::watch,
+    time::sleep,
 };
 
 use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, sql};
@@ -68,4 +74,46 @@ async fn one_whose_connection_stays_silent_is_aborted_before_a_writer_gets_in() 
         sql(&reader, 2, &get(0)).await.map_err(|it| it.reason()),
         Err(Some(Reason::Failure))
     );
+}
+
+/// While it is cut, nothing passes. A connection that its client gave up meanwhile stays open at the
+/// server, as it does when a cut outlasts the client's tries to send its FIN.
+async fn relay(listener: UnixListener, target: PathBuf, is_cut: watch::Receiver<bool>) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let (target, mut is_cut) = (target.clone(), is_cut.clone());
+        tokio::spawn(async move {
+            if !*is_cut.borrow() {
+                let mut server = UnixStream::connect(target).await.unwrap();
+                tokio::select! {
+                    _ = copy_bidirectional(&mut client, &mut server) => return,
+                    _ = is_cut.wait_for(|&it| it) => {}
+                }
+                pending::<()>().await;
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn the_rows_of_an_abort_are_freed_when_a_cut_is_mended() {
+    let (mut fleet, directory) = (Fleet::start(2).await, tempfile::tempdir().unwrap());
+    let address = fleet.databases.address(index(1));
+    let target = Path::new(address.split('\'').nth(1).unwrap()).join(SOCKET);
+    let (cut, is_cut) = watch::channel(false);
+    tokio::spawn(relay(UnixListener::bind(directory.path().join(SOCKET)).unwrap(), target, is_cut));
+    fleet.stop_service(1).await;
+    let address =
+        format!("host='{}' port=1 user=clerk dbname=postgres", directory.path().display());
+    let _service = fleet.serve(1, Database::new(&address).unwrap());
+    assert_eq!(fleet.read(1, 0).await, 0);
+
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &bump(0)).await.unwrap();
+    cut.send_replace(true);
+    txn.abort();
+    // The adapter gives a statement of its own 5 s.
+    sleep(Duration::from_secs(12)).await;
+    cut.send_replace(false);
+    assert_eq!(fleet.read(1, 1).await, 0, "the service works again");
+    assert_eq!(sql(&*fleet.begin_briefly().await, 1, &bump(0)).await.map(drop), Ok(()));
 }

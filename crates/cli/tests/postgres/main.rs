@@ -2,11 +2,15 @@
 
 mod crashes;
 mod example;
+mod failover;
 mod fleet;
 mod hot_row;
 mod http;
+mod isolation;
 mod lost_locks;
 mod mixed_trees;
+mod rivals;
+mod roles;
 mod statements;
 #[allow(dead_code)]
 #[path = "../sdk/tripwire.rs"]

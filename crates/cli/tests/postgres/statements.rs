@@ -7,7 +7,7 @@ use amalgam_lab::postgres::{Instances, Setup};
 use amalgam_postgres::{Database, Door, Sql, serve_with};
 use tokio::time::timeout;
 
-use crate::fleet::{BANKS, Fleet, bump, eventually, get, obey, sql};
+use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, obey, sql};
 
 #[tokio::test]
 async fn two_databases_and_a_store_commit_or_abort_together() {
@@ -71,6 +71,8 @@ async fn no_handler_commits_half_a_call() {
     for (then, reason) in [
         ("reject", Reason::Vetoed),
         ("/* all done */ commit", Reason::Vetoed),
+        ("ignoring ROLLBACK", Reason::Vetoed),
+        ("SAVEPOINT here\nignoring ROLLBACK TO SAVEPOINT here", Reason::Vetoed),
         ("UPDATE cells SET n = -1", Reason::Vetoed),
         ("ignoring SELECT 1 / 0", Reason::Vetoed),
         ("dropping SELECT pg_sleep(1000)", Reason::Vetoed),
@@ -100,7 +102,10 @@ async fn no_handler_commits_half_a_call() {
 
 #[tokio::test]
 async fn a_serialization_failure_is_a_conflict_also_at_the_vote() {
-    let fleet = Fleet::start(2).await;
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    let _service = fleet.serve(1, fleet.database(1).with_unlocked_reads());
+    fleet.settle().await;
     let look = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE\nSELECT sum(n)::text FROM cells";
     for at_the_vote in [false, true] {
         let (winner, loser) = (fleet.begin().await, fleet.begin().await);
@@ -130,6 +135,7 @@ async fn an_unfit_or_strange_database_is_refused_with_advice() {
 
     let error = fleet.serve(1, fleet.database(2)).await.unwrap();
     assert!(error.to_string().contains("Database::moved"), "{error}");
+    fleet.stop_service(2).await;
     let _service = fleet.serve(1, fleet.database(2).moved());
     fleet.bypass(2).await.batch_execute(&bump(0)).await.unwrap();
     eventually(async || fleet.read(1, 0).await == 1).await;
@@ -137,7 +143,8 @@ async fn an_unfit_or_strange_database_is_refused_with_advice() {
 
 #[tokio::test]
 async fn work_that_comes_by_a_token_keeps_the_same_rules() {
-    let (fleet, door) = (Fleet::start(2).await, Door::new());
+    let (mut fleet, door) = (Fleet::start(2).await, Door::new());
+    fleet.stop_service(1).await;
     let (socket, database, behind) = (fleet.cluster.socket(0), fleet.database(1), door.clone());
     tokio::spawn(async move { serve_with(&behind, socket, "web", database, obey).await });
     eventually(async || door.is_open()).await;
@@ -147,7 +154,7 @@ async fn work_that_comes_by_a_token_keeps_the_same_rules() {
         assert_eq!(txn.commit().await.is_ok(), commits);
     }
     eventually(async || fleet.prepared(1).await.is_empty()).await;
-    assert_eq!(fleet.read(1, 0).await, 1);
+    assert_eq!(fleet.begin().await.call(0, "web", get(0)).await.unwrap(), "1");
 }
 
 #[tokio::test]
@@ -158,4 +165,52 @@ async fn a_transaction_checkpoint_is_refused() {
     let error = txn.checkpoint().await.err().unwrap();
     assert!(error.to_string().contains("checkpoint"), "{error}");
     assert_eq!(fleet.read(1, 0).await, 0);
+}
+
+#[tokio::test]
+async fn an_idle_timeout_is_a_timeout() {
+    let fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    let limit = "SET LOCAL idle_in_transaction_session_timeout = 100";
+    _ = sql(&txn, 1, &format!("{}\n{limit}", bump(0))).await;
+    eventually(async || txn.confirm().await.is_err()).await;
+    let error = txn.commit().await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Timeout), "{error}");
+}
+
+/// The statement is sound. Only the adapter's own copy of it is old.
+#[tokio::test]
+async fn a_new_column_vetoes_nobody() {
+    let fleet = Fleet::start(1).await;
+    let read = |txn| async move { sql(&txn, 1, "SELECT * FROM cells").await };
+    fleet.hosts[0].transact(read).await.unwrap();
+    fleet.bypass(1).await.batch_execute("ALTER TABLE cells ADD note text").await.unwrap();
+    assert_eq!(fleet.hosts[0].transact(read).await.map(drop), Ok(()));
+}
+
+#[tokio::test]
+async fn a_write_to_a_foreign_table_is_vetoed_and_leaves_no_trace() {
+    let fleet = Fleet::start(2).await;
+    let address = fleet.databases.address(index(2));
+    let foreign = format!(
+        "CREATE EXTENSION postgres_fdw;
+         CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '{}', port '2');
+         CREATE USER MAPPING FOR clerk SERVER far
+             OPTIONS (user 'postgres', password_required 'false');
+         CREATE FOREIGN TABLE far_cells (id int, n bigint) SERVER far OPTIONS (table_name 'cells');
+         GRANT ALL ON far_cells TO clerk",
+        address.split('\'').nth(1).unwrap()
+    );
+    fleet.session(1, "postgres").await.batch_execute(&foreign).await.unwrap();
+    let write = "UPDATE far_cells SET n = 7 WHERE id = 3";
+    for lines in [write.to_owned(), format!("unlocked {write}")] {
+        let txn = fleet.begin().await;
+        _ = sql(&txn, 1, &lines).await;
+        let error = txn.commit().await.unwrap_err();
+        assert!(error.to_string().contains("foreign table"), "{error}");
+        assert_eq!(fleet.read(2, 3).await, 0);
+    }
+    let txn = fleet.begin().await;
+    assert_eq!(sql(&txn, 1, "unlocked SELECT sum(n)::text FROM far_cells").await.unwrap(), "0");
+    txn.commit().await.unwrap();
 }

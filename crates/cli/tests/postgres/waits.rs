@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordere
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::{BANKS, Fleet, bump, sql};
+use crate::fleet::{BANKS, Fleet, assert_broken, bump, first_abort, get, sql, tea};
 
 /// A host and a request. Host 3 is the inventory.
 type Step<'a> = (HostId, &'a str);
@@ -147,13 +147,25 @@ async fn a_cycle_that_postgres_breaks_is_a_deadlock_too() {
     assert_eq!(error.reason(), Some(Reason::Conflict), "{error}");
 }
 
+/// PostgreSQL looks after a millisecond here, which is before the adapter does.
+#[tokio::test]
+async fn a_victim_of_postgres_is_told_of_all_the_members() {
+    let fleet = Fleet::start(2).await;
+    let (first, second) = ((1, &*bump(0)), (1, &*bump(1)));
+    let hasty = |(host, line)| (host, format!("SET LOCAL deadlock_timeout = 1\n{line}"));
+    let [(_, one), (_, other)] = [first, second].map(hasty);
+    let (abort, _) = break_cycle(&fleet, &[[first, (1, &other)], [second, (1, &one)]]).await;
+    let [victim, spared] = &abort.cycle[..] else { panic!("{abort:?}") };
+    assert_ne!(victim.waiter, spared.waiter);
+}
+
 /// The detector still has the report of a wait that has just ended, in a statement that goes on.
 #[tokio::test]
 async fn a_wait_that_ended_since_the_last_look_makes_no_victim() {
     let fleet = Fleet::start(2).await;
     let session = fleet.bypass(1).await;
     let give_up = "EXCEPTION WHEN query_canceled THEN PERFORM pg_sleep(0.3)";
-    let impatient = format!("DO $$ BEGIN {}; {give_up}; END $$", bump(0));
+    let impatient = format!("unlocked DO $$ BEGIN {}; {give_up}; END $$", bump(0));
     for _ in 0..4 {
         let (first, second) = (fleet.begin().await, fleet.begin().await);
         take(&first, TEA).await.unwrap();
@@ -240,4 +252,113 @@ async fn every_knot_of_rows_tables_pools_and_a_store_comes_undone() {
     println!("{victims} victims of 240, in {:?}", started.elapsed());
     assert!(victims > 0);
     fleet.settle().await;
+}
+
+/// The first has inserted a row whose parent the second has locked, and that is checked at its vote.
+// Known issue: journal/bug-cycle-through-a-deferred-constraint.md
+#[tokio::test]
+#[should_panic(expected = "left: Some(Conflict)")]
+async fn a_cycle_through_a_deferred_constraint_is_a_deadlock() {
+    let fleet = Fleet::start(4).await;
+    let table = "CREATE TABLE notes (cell int REFERENCES cells DEFERRABLE INITIALLY DEFERRED)";
+    fleet.bypass(1).await.batch_execute(table).await.unwrap();
+    let (first, second) = (fleet.begin().await, fleet.begin().await);
+    take(&first, TEA).await.unwrap();
+    sql(&first, 1, "INSERT INTO notes VALUES (0)").await.unwrap();
+    sql(&second, 1, "SELECT 1 FROM cells WHERE id = 0 FOR UPDATE").await.unwrap();
+    let commit = async {
+        sleep(Duration::from_millis(200)).await;
+        first.commit().await
+    };
+    let (committed, took) = tokio::join!(commit, take(&second, TEA));
+    let error = committed.and(took).unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Deadlock), "{error}");
+}
+
+/// One has the tea and wants a connection. The others each want a connection and then the tea, and
+/// stand ahead of it in the pool's queue. So the seat of each victim goes to another who is stuck at once.
+#[tokio::test]
+async fn a_cycle_through_a_pool_with_a_long_queue_is_broken_in_time() {
+    let (fleet, seat) = (Fleet::start(16).await, (1, "SELECT 1"));
+    let begin =
+        async || fleet.hosts[0].with_timeout(Duration::from_secs(10)).begin().await.unwrap();
+    let oldest = begin().await;
+    take(&oldest, TEA).await.unwrap();
+    let others = join_all((0..100).map(async |_| {
+        let txn = begin().await;
+        take(&txn, seat).await?;
+        take(&txn, TEA).await?;
+        txn.commit().await
+    }));
+    let closing = async {
+        sleep(Duration::from_millis(500)).await;
+        let closed = Instant::now();
+        let end = take(&oldest, seat).await.map_err(|error| error.reason());
+        drop(oldest);
+        (end, closed.elapsed())
+    };
+    let (others, (end, took)) = tokio::join!(others, closing);
+    let mut ends = std::collections::BTreeMap::<_, u32>::new();
+    for end in others {
+        *ends.entry(format!("{:?}", end.map_err(|error| error.reason()))).or_default() += 1;
+    }
+    assert!(
+        took < Duration::from_secs(3),
+        "the oldest: {end:?} after {took:?}; the others: {ends:?}"
+    );
+}
+
+/// PostgreSQL waits for the sharers of a row one after the other, and names only the first.
+#[tokio::test]
+async fn a_cycle_through_the_second_sharer_of_a_row_is_broken() {
+    let (fleet, share) = (Fleet::start(4).await, format!("{} FOR SHARE", get(0)));
+    for case in ["control", "a bystander shares the row"] {
+        let (bystander, sharer, writer) =
+            (fleet.begin().await, fleet.begin_briefly().await, fleet.begin_briefly().await);
+        if case != "control" {
+            sql(&bystander, 1, &share).await.unwrap();
+        }
+        sql(&sharer, 1, &share).await.unwrap();
+        tea(&writer).await.unwrap();
+        let row = async { sql(&writer, 1, &bump(0)).await.map(drop) };
+        assert_broken(case, first_abort(tea(&sharer), row).await);
+    }
+}
+
+/// One member has two calls out. One of them waits, and the other keeps running statements.
+#[tokio::test]
+async fn a_cycle_through_a_holder_that_is_at_work_is_broken() {
+    let (fleet, row) = (Fleet::start(4).await, &*bump(0));
+    let many = &*"SELECT pg_sleep(0.0001)\n".repeat(20_000);
+    let mut ends = Vec::new();
+    for (case, lock, work) in [
+        ("control", row, "SELECT pg_sleep(6)"),
+        ("a row, and many statements", row, many),
+        ("a table, and one long statement", "LOCK cells", "SELECT pg_sleep(6)"),
+    ] {
+        let (holder, waiter) = (fleet.begin_briefly().await, fleet.begin_briefly().await);
+        sql(&holder, 1, lock).await.unwrap();
+        tea(&waiter).await.unwrap();
+        let both = async { tokio::try_join!(sql(&holder, 1, work), tea(&holder)).map(drop) };
+        let wait = async {
+            sleep(Duration::from_millis(50)).await;
+            sql(&waiter, 1, lock).await.map(drop)
+        };
+        ends.push((case, first_abort(both, wait).await));
+    }
+    ends.into_iter().for_each(|(case, end)| assert_broken(case, end));
+}
+
+// Known issue: journal/bug-postgres-sharer-without-a-key.md
+#[tokio::test]
+#[should_panic(expected = "Some(Timeout) after")]
+async fn a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken() {
+    let (fleet, share) = (Fleet::start(4).await, format!("unlocked {} FOR SHARE", get(0)));
+    let (bystander, sharer, writer) =
+        (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
+    sql(&bystander, 1, &share).await.unwrap();
+    sql(&sharer, 1, &share).await.unwrap();
+    tea(&writer).await.unwrap();
+    let row = async { sql(&writer, 1, &bump(0)).await.map(drop) };
+    assert_broken("unlocked", first_abort(tea(&sharer), row).await);
 }

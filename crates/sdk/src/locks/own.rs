@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     TxnId,
-    deadlock::{Claim, Close, Edge, FromDetector, Standing, ToDetector, change::Kind::Remove},
+    deadlock::{
+        Claim, Close, Edge, FromDetector, Standing, ToDetector, change::Kind::Remove,
+        from_detector::Kind,
+    },
 };
 use bytes::Bytes;
 
@@ -50,6 +53,8 @@ struct OwnWait {
     claim: Claim,
     /// Each blocker, and the id of its claim.
     holders: BTreeMap<TxnId, u64>,
+    /// The detector has asked about it, as it does before it aborts a victim.
+    is_suspect: bool,
 }
 
 impl Default for OwnWaits {
@@ -86,7 +91,8 @@ impl OwnWaits {
             turn: None,
             is_busy: None,
         };
-        self.waits.insert(id, OwnWait { key, pool: false, claim, holders: BTreeMap::new() });
+        let holders = BTreeMap::new();
+        self.waits.insert(id, OwnWait { key, pool: false, claim, holders, is_suspect: false });
         self.claims.insert(claim.id, id);
         self.young.insert(id, now + REPORT_AFTER);
         self.update(id, blockers);
@@ -135,6 +141,13 @@ impl OwnWaits {
         }
     }
 
+    /// Those that wait for a pool, and that the detector has found in a cycle. Serve them first, or
+    /// what a victim gives up may go to somebody who is stuck in the same way.
+    pub fn suspects(&self) -> Vec<TxnId> {
+        let suspects = self.waits.values().filter(|wait| wait.pool && wait.is_suspect);
+        suspects.map(|wait| wait.claim.txn).collect()
+    }
+
     fn stands(&self, edge: &Edge) -> bool {
         self.claims.get(&edge.wait).and_then(|id| self.waits.get(id)).is_some_and(|wait| {
             wait.claim.txn == edge.waiter && wait.holders.get(&edge.blocker) == Some(&edge.obstacle)
@@ -159,6 +172,11 @@ impl OwnWait {
 impl Reporter for OwnWaits {
     fn handle_detector(&mut self, notice: &FromDetector) {
         let answer = self.reports.check(notice, |edge| self.stands(edge));
+        if let (Some(_), Some(Kind::Check(check))) = (&answer, &notice.kind) {
+            for id in check.edges.iter().filter_map(|edge| self.claims.get(&edge.wait)) {
+                self.waits.entry(*id).and_modify(|wait| wait.is_suspect = true);
+            }
+        }
         self.reports.answer(answer);
     }
 

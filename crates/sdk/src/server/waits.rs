@@ -143,6 +143,11 @@ impl Waits {
         }
     }
 
+    /// See [`OwnWaits::suspects`].
+    pub fn suspects(&self) -> Vec<TxnId> {
+        lock(&self.tables).own.suspects()
+    }
+
     pub(super) fn handle_detector(&self, notice: &FromDetector) {
         let Tables { own, locks, .. } = &mut *lock(&self.tables);
         own.handle_detector(notice);

@@ -18,11 +18,12 @@ async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
         if step["inserts"] == true {
             txn.execute("INSERT INTO cells VALUES ($1) ON CONFLICT DO NOTHING", &[&key]).await?;
         }
-        // One statement, because those of a transaction's parallel calls interleave.
+        // One statement, because those of a transaction's parallel calls interleave. It locks its
+        // row by itself, and a history could not show a wait for the whole table.
         let add = "UPDATE cells SET writer = $2, value = old.value + $3
                    FROM (SELECT * FROM cells WHERE key = $1 FOR UPDATE) AS old
                    WHERE cells.key = old.key RETURNING old.writer, old.value";
-        Some(txn.query_one(add, &[&key, &writer, &delta]).await?)
+        Some(txn.unlocked().query_one(add, &[&key, &writer, &delta]).await?)
     } else {
         let lock = if step["unlocked"] == true { "" } else { "FOR SHARE" };
         let search = if step["scans"] == true { "key || ''" } else { "key" };

@@ -1,0 +1,170 @@
+//! A database that comes back without a commit gets it again if it can, and is otherwise refused.
+
+use std::{process::Command, time::Duration};
+
+use amalgam::{Reason, Result, TxnId};
+use amalgam_lab::{
+    faults::Fault,
+    postgres::{Instances, Setup},
+};
+use amalgam_postgres::Database;
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::{BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql};
+
+/// The standby is synchronous. It is cut off after PREPARE, and promoted when the primary dies.
+async fn fail_over(case: &str) -> Result<String> {
+    let fleet = Fleet::with_settings(2, Default::default()).await;
+    let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
+    let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
+    for statement in [
+        "ALTER SYSTEM SET synchronous_standby_names = standby0",
+        "SELECT pg_reload_conf()",
+        "CREATE TABLE cells AS SELECT 0 AS id, 0 AS n",
+    ] {
+        primary.batch_execute(statement).await.unwrap();
+    }
+    let sender = "SELECT pid::text FROM pg_stat_replication WHERE sync_state = 'sync'";
+    eventually(async || !primary.query(sender, &[]).await.unwrap().is_empty()).await;
+    let sender: String = primary.query_one(sender, &[]).await.unwrap().get(0);
+    let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
+    let mut address = format!("host='{sockets},{sockets}' port=1,2 user=postgres");
+    if case == "a statement timeout" {
+        address += " options='-c statement_timeout=1s'";
+    }
+    let database = Database::new(&address).unwrap();
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database, obey));
+    eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
+
+    let txn = fleet.begin().await;
+    for host in [3, 2] {
+        sql(&txn, host, &bump(0)).await.unwrap();
+    }
+    let (late, commit) = (fleet.wire(2).hold("Ballot"), tokio::spawn(txn.commit()));
+    let late = late.await;
+    eventually(async || !fleet.hosts[3].status().await.unwrap().in_doubt.is_empty()).await;
+    signal("-STOP", &sender);
+    late.deliver();
+    commit.await.unwrap().unwrap();
+    sleep(Duration::from_millis(300)).await;
+    if case == "a restart of the daemon" {
+        fleet.cluster.heal(fleet.cluster.apply(Fault::KillManager, &[3]).unwrap()).unwrap();
+    }
+    sleep(Duration::from_secs(4)).await;
+    pair.kill(0);
+    standby.batch_execute("SELECT pg_promote()").await.unwrap();
+    let prepared = "SELECT FROM pg_prepared_xacts";
+    eventually(async || standby.query(prepared, &[]).await.unwrap().is_empty()).await;
+    assert_eq!(fleet.read(2, 0).await, 1);
+    fleet.try_read(3, 0).await
+}
+
+#[tokio::test]
+async fn a_commit_survives_a_failover_to_a_synchronous_standby() {
+    for case in ["a restart of the daemon", "a statement timeout"] {
+        assert_eq!(fail_over(case).await, Ok("1".into()), "{case}");
+    }
+}
+
+/// Runs a shell command on the first bank's data, which is in `$0`, while its server is down.
+async fn tamper(fleet: &Fleet, line: &str) {
+    let home = fleet.session(1, "postgres").await.query_one("SHOW data_directory", &[]).await;
+    let home: String = home.unwrap().get(0);
+    fleet.databases.kill(index(1));
+    assert!(Command::new("sh").args(["-c", line, &home]).status().unwrap().success());
+    fleet.databases.revive(index(1)).unwrap();
+}
+
+const COPY: &str = "cp -a $0 $0.other";
+const SWAP: &str = "mv $0 $0.swap && mv $0.other $0 && mv $0.swap $0.other";
+
+async fn bump_both(fleet: &Fleet) -> TxnId {
+    let write = |txn: amalgam::Caller| async move {
+        for bank in BANKS {
+            sql(&txn, bank, &bump(0)).await?;
+        }
+        Ok(txn.id())
+    };
+    fleet.hosts[0].transact(write).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_database_on_an_old_disk_gives_no_old_answer() {
+    let mut fleet = Fleet::start(2).await;
+    tamper(&fleet, COPY).await;
+    let (first, last) = (bump_both(&fleet).await, bump_both(&fleet).await);
+    assert_eq!(fleet.read(1, 0).await, 2);
+    tamper(&fleet, SWAP).await;
+    // Others write there too, so its transactions' ids and its log run past those of the lost commits.
+    for _ in 0..20 {
+        fleet.bypass(1).await.batch_execute(&bump(9)).await.unwrap();
+    }
+    for read in [get(0), format!("unlocked {}", get(0))] {
+        let error = sql(&*fleet.begin().await, 1, &read).await.unwrap_err();
+        assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
+    }
+    tamper(&fleet, SWAP).await;
+    assert_eq!(fleet.read(1, 0).await, 2, "the right disk is taken back");
+
+    // The janitor has let the first commit go, since the last stands for it.
+    let rows = "SELECT gid FROM amalgam_commits";
+    eventually(async || fleet.peek(1, rows).await.len() == 1).await;
+    fleet.stop_service(1).await;
+    tamper(&fleet, SWAP).await;
+    let stranger = TxnId { sequence: first.sequence + 1000, ..first };
+    for database in [fleet.database(1), fleet.database(1).moved().restored_without(stranger)] {
+        let error = timeout(LIMIT, fleet.serve(1, database)).await.unwrap().unwrap();
+        assert!(error.to_string().contains(&format!("lacks the commit of {last}")), "{error}");
+    }
+    let _service = fleet.serve(1, fleet.database(1).restored_without(last));
+    assert_eq!(fleet.read(1, 0).await, 0);
+}
+
+#[tokio::test]
+async fn a_commit_that_an_old_disk_has_prepared_is_committed_again() {
+    let mut fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &bump(0)).await.unwrap();
+    let end = fleet.wire(1).hold("End");
+    txn.commit().await.unwrap();
+    let end = end.await;
+    tamper(&fleet, COPY).await;
+    end.deliver();
+    assert_eq!(fleet.read(1, 0).await, 1);
+    // Aborted votes bring checkpoints, which must keep the commit although no other follows it.
+    for _ in 0..3 {
+        let (late, commit) = fleet.leave_in_doubt(&bump(1)).await;
+        drop(late);
+        commit.await.unwrap().unwrap_err();
+        fleet.settle().await;
+    }
+    fleet.stop_service(1).await;
+    tamper(&fleet, SWAP).await;
+    assert_eq!(fleet.prepared(1).await.len(), 1);
+    fleet.start_service(1);
+    assert_eq!(fleet.read(1, 0).await, 1);
+}
+
+/// PostgreSQL reports success for a PREPARE whose wait for the standby was cancelled.
+#[tokio::test]
+async fn a_vote_that_no_standby_has_is_not_cast() {
+    let fleet = Fleet::start(2).await;
+    let admin = fleet.session(1, "postgres").await;
+    for setting in ["ALTER SYSTEM SET synchronous_standby_names = away", "SELECT pg_reload_conf()"]
+    {
+        admin.batch_execute(setting).await.unwrap();
+    }
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+                  WHERE wait_event = 'SyncRep' AND query LIKE '%PREPARE TRANSACTION%'";
+    loop {
+        let txn = fleet.begin().await;
+        sql(&txn, 1, &bump(0)).await.unwrap();
+        let cancelled = eventually(async || !admin.query(cancel, &[]).await.unwrap().is_empty());
+        let mut commit = tokio::spawn(txn.commit());
+        tokio::select! {
+            // The setting takes a moment to be noticed.
+            _ = &mut commit => {}
+            () = cancelled => return assert!(commit.await.unwrap().is_err()),
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! What a statement reads stays as it is, and nothing else is held up.
+
+use std::time::Duration;
+
+use amalgam::Error;
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::{BANKS, Fleet, bump, get, signal, sql};
+
+const HIDDEN: &str = "
+    CREATE VIEW seen AS SELECT * FROM cells;
+    CREATE FUNCTION total() RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN sum(n) FROM cells; END';
+    CREATE TABLE notes (id int PRIMARY KEY, n numeric);
+    INSERT INTO notes VALUES (0, 0);
+    CREATE TABLE sums (n numeric);
+    CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = total(); RETURN NEW; END';
+    CREATE TRIGGER fill BEFORE INSERT ON sums FOR EACH ROW EXECUTE FUNCTION fill();
+    CREATE TABLE defaults (id int, n numeric DEFAULT total());
+    CREATE FUNCTION sly() RETURNS numeric LANGUAGE plpgsql AS
+        'DECLARE n numeric; BEGIN n = total(); RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN RETURN n; END';
+    CREATE TABLE pieces (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF pieces FOR VALUES FROM (0) TO (100)";
+
+/// Whether a session can run the statement without waiting for a lock. It leaves nothing changed.
+async fn is_free(fleet: &Fleet, statement: &str) -> bool {
+    let probe = format!("BEGIN; SET LOCAL lock_timeout = 1; {statement}; ROLLBACK");
+    match fleet.bypass(1).await.batch_execute(&probe).await {
+        Err(error) if error.code().is_some_and(|it| it.code() == "55P03") => false,
+        other => other.map(|()| true).unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn nobody_can_change_what_a_statement_has_read_however_it_read_it() {
+    let fleet = Fleet::start(2).await;
+    fleet.bypass(1).await.batch_execute(HIDDEN).await.unwrap();
+    let (update, insert) = (&*bump(0), "INSERT INTO cells VALUES (99, 1)");
+    for (read, write) in [
+        (&*get(0), update),
+        (&get(99), insert),
+        (&bump(99), insert),
+        ("DELETE FROM cells WHERE id = 99", insert),
+        ("UPDATE cells SET n = n - 5 WHERE id = 0 AND n >= 5", update),
+        ("UPDATE cells SET n = 0 WHERE n > 0", update),
+        ("SELECT sum(n) FROM cells", insert),
+        ("SELECT count(*) FROM cells WHERE id = 0", update),
+        ("SELECT n FROM cells WHERE n = 0 FOR SHARE", insert),
+        ("SELECT n FROM cells WHERE id = 1 OR id = 99", insert),
+        (
+            "INSERT INTO cells VALUES (0, 0) ON CONFLICT DO NOTHING",
+            "DELETE FROM cells WHERE id = 0",
+        ),
+        ("SELECT n FROM seen WHERE id = 99", insert),
+        ("SELECT total() FROM cells WHERE id = 1", update),
+        ("SELECT query_to_xml('TABLE cells', true, true, '') FROM notes WHERE id = 0", update),
+        ("UPDATE notes SET n = total() WHERE id = 0", update),
+        ("INSERT INTO sums VALUES (0)", update),
+        ("INSERT INTO defaults (id) VALUES (0)", update),
+        ("SELECT sly()", update),
+        (&format!("{}\nUPDATE cells SET n = 0 WHERE n > 5", bump(1)), update),
+        (&format!("unlocked {}\nSELECT sum(n) FROM cells", get(1)), update),
+        ("DECLARE later CURSOR FOR TABLE cells", update),
+        ("SELECT n FROM pieces WHERE id = 5", "INSERT INTO pieces VALUES (5, 0)"),
+    ] {
+        let txn = fleet.begin().await;
+        sql(&txn, 1, read).await.unwrap();
+        assert!(!is_free(&fleet, write).await, "{read}");
+        txn.abort();
+        fleet.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn a_statement_with_a_key_leaves_the_other_rows_free() {
+    let fleet = Fleet::start(2).await;
+    fleet.bypass(1).await.batch_execute(HIDDEN).await.unwrap();
+    let txn = fleet.begin().await;
+    for statement in [
+        &*get(0),
+        &bump(1),
+        "UPDATE cells SET n = greatest(abs(n), 3) WHERE id = 2 AND n >= 0 RETURNING now()::text",
+        "SELECT n FROM public.cells WHERE id = 3 FOR UPDATE",
+        "DELETE FROM cells WHERE id = 4",
+        "INSERT INTO cells VALUES (10, 0), (11, 0)",
+        "INSERT INTO cells VALUES (5, 0) ON CONFLICT (id) DO UPDATE SET n = cells.n + 1",
+        "SELECT count(*) FROM notes",
+        "unlocked SELECT sum(n) FROM cells",
+    ] {
+        sql(&txn, 1, statement).await.unwrap();
+        assert!(is_free(&fleet, &bump(9)).await, "{statement}");
+    }
+    txn.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_statement_that_is_run_again_takes_effect_once() {
+    let fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    let all = "UPDATE cells SET n = n + 1\nSELECT sum(n)::text FROM cells";
+    assert_eq!(sql(&txn, 1, all).await.unwrap(), "10");
+    txn.commit().await.unwrap();
+    assert_eq!(fleet.read(1, 9).await, 1);
+}
+
+#[tokio::test]
+async fn a_snapshot_that_locks_cannot_protect_must_be_asked_for_by_name() {
+    let mut fleet = Fleet::start(2).await;
+    let lines = format!("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ\n{}", get(0));
+    let error = sql(&*fleet.begin().await, 1, &lines).await.unwrap_err();
+    assert!(error.to_string().contains("Sql::unlocked"), "{error}");
+
+    fleet.stop_service(1).await;
+    let _service = fleet.serve(1, fleet.database(1).with_unlocked_reads());
+    fleet.read(1, 0).await;
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &lines).await.unwrap();
+    assert!(is_free(&fleet, &bump(0)).await);
+}
+
+#[tokio::test]
+async fn plain_selects_show_no_mix() {
+    let fleet = Fleet::start(2).await;
+    let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+    let before = sql(&reader, 1, &get(0)).await.unwrap();
+    let mut writer = tokio::spawn(async move {
+        for bank in BANKS {
+            sql(&writer, bank, &bump(0)).await?;
+        }
+        writer.commit().await
+    });
+    tokio::select! {
+        _ = &mut writer => panic!("the writer got past the reader"),
+        () = fleet.wait_until_blocked(1, 1) => {}
+    }
+    assert_eq!(sql(&reader, 2, &get(0)).await.unwrap(), before);
+    reader.commit().await.unwrap();
+    writer.await.unwrap().unwrap();
+}
+
+/// Row locks alone would show it the row that was changed, and not the one that was added.
+#[tokio::test]
+async fn for_share_shows_no_mix() {
+    let fleet = Fleet::start(2).await;
+    fleet.bypass(1).await.batch_execute("UPDATE cells SET n = 100 WHERE id = 0").await.unwrap();
+    let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+    let transfer = "UPDATE cells SET n = n - 5 WHERE id = 0\nINSERT INTO cells VALUES (10, 5)";
+    sql(&writer, 1, transfer).await.unwrap();
+    let read = async {
+        let sum = sql(&reader, 1, "SELECT sum(n)::text FROM (SELECT n FROM cells FOR SHARE) c");
+        let sum = sum.await?;
+        reader.commit().await.map(|()| sum)
+    };
+    let write = async {
+        fleet.wait_until_blocked(1, 1).await;
+        writer.commit().await.unwrap();
+    };
+    let (sum, ()) = tokio::join!(read, write);
+    assert_eq!(sum.unwrap(), "100");
+}
+
+#[tokio::test]
+async fn a_deferred_constraint_sees_an_acknowledged_commit() {
+    let fleet = Fleet::start(4).await;
+    let schema = "CREATE TABLE cargo (cell int REFERENCES cells DEFERRABLE INITIALLY DEFERRED)";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (child, parent) = (fleet.begin().await, fleet.begin().await);
+    sql(&child, 1, "INSERT INTO cargo VALUES (10)").await.unwrap();
+    sql(&parent, 1, "INSERT INTO cells VALUES (10, 0)").await.unwrap();
+    // The parent's connection is slow for a moment, so its COMMIT PREPARED is late.
+    let pid = sql(&parent, 1, "SELECT pg_backend_pid()::text").await.unwrap();
+    let (ballot, commit) = (fleet.wire(1).hold("Ballot"), tokio::spawn(parent.commit()));
+    let ballot = ballot.await;
+    signal("-STOP", &pid);
+    ballot.deliver();
+    commit.await.unwrap().unwrap();
+
+    let resume = async {
+        sleep(Duration::from_millis(300)).await;
+        signal("-CONT", &pid);
+    };
+    let (ended, ()) = tokio::join!(child.commit(), resume);
+    assert!(ended.as_ref().map_or_else(Error::is_transient, |()| true), "{ended:?}");
+}
+
+/// PostgreSQL checks these on the rows as they were, without waiting for a prepared transaction.
+#[tokio::test]
+async fn no_constraint_fails_for_want_of_what_may_have_been_acknowledged() {
+    let fleet = Fleet::start(2).await;
+    fleet
+        .bypass(1)
+        .await
+        .batch_execute("CREATE TABLE cargo (cell int REFERENCES cells)")
+        .await
+        .unwrap();
+    for (earlier, later) in [
+        (&*bump(1), "UPDATE cells SET n = n - 1 WHERE id = 1"),
+        ("INSERT INTO cells VALUES (10, 0)", "INSERT INTO cargo VALUES (10)"),
+    ] {
+        let ((late, commit), txn) = (fleet.leave_in_doubt(earlier).await, fleet.begin().await);
+        let mut later = Box::pin(sql(&txn, 1, later));
+        assert!(timeout(Duration::from_millis(200), &mut later).await.is_err());
+        late.deliver();
+        later.await.unwrap();
+        commit.await.unwrap().unwrap();
+        txn.commit().await.unwrap();
+        fleet.settle().await;
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_in_doubt_holds_up_only_those_who_want_its_rows() {
+    let fleet = Fleet::start(2).await;
+    let (late, commit) = fleet.leave_in_doubt(&bump(0)).await;
+    let other = fleet.begin().await;
+    sql(&other, 1, &format!("{}\n{}", bump(1), get(2))).await.unwrap();
+    other.commit().await.unwrap();
+    late.deliver();
+    commit.await.unwrap().expect("the other did not wait until this had run out of time");
+    assert_eq!([fleet.read(1, 0).await, fleet.read(1, 1).await], [1, 1]);
+}

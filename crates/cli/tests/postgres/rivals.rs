@@ -1,0 +1,86 @@
+//! A database has one service at a time.
+
+use std::process::Command;
+
+use amalgam_lab::faults::Fault;
+use tokio::time::timeout;
+
+use crate::fleet::{BANKS, BINARY, Fleet, LIMIT, bump, eventually, obey, sql};
+
+/// Starts a service of the first bank on another host, and returns why that ended.
+async fn refusal(fleet: &Fleet, host: u32) -> String {
+    let serve = amalgam_postgres::serve(fleet.cluster.socket(host), "db", fleet.database(1), obey);
+    timeout(LIMIT, serve).await.expect("it was let in").unwrap_err().to_string()
+}
+
+/// It would not wait for the first one's commits, nor see its waits.
+#[tokio::test]
+async fn a_second_service_is_refused_and_does_not_disturb_the_first() {
+    let fleet = Fleet::start(2).await;
+    let work = async {
+        loop {
+            let txn = fleet.begin().await;
+            sql(&txn, 1, &bump(0)).await.unwrap();
+            txn.commit().await.unwrap();
+        }
+    };
+    let why = tokio::select! { why = refusal(&fleet, 3) => why, never = work => never };
+    assert!(why.contains("another service is using this database"), "{why}");
+}
+
+#[tokio::test]
+async fn a_service_whose_database_was_taken_while_it_had_no_connection_waits() {
+    let fleet = Fleet::start(2).await;
+    let rival = fleet.bypass(1).await;
+    let name = format!("SET application_name = 'amalgam:{}:1'", "f".repeat(32));
+    rival.batch_execute(&name).await.unwrap();
+    let end = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+               WHERE usename = 'clerk' AND pid <> pg_backend_pid()";
+    rival.batch_execute(end).await.unwrap();
+    let error = sql(&*fleet.begin().await, 1, &bump(0)).await.unwrap_err();
+    assert!(error.to_string().contains("another service"), "{error}");
+    drop(rival);
+    assert_eq!(fleet.read(1, 0).await, 0);
+}
+
+/// The database outlives its host.
+#[tokio::test]
+async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits() {
+    let mut fleet = Fleet::with_hosts(5, 2, Default::default()).await;
+    let txn = fleet.begin().await;
+    for bank in BANKS {
+        sql(&txn, bank, &bump(0)).await.unwrap();
+    }
+    let (id, end) = (txn.id(), fleet.wire(1).hold("End"));
+    txn.commit().await.unwrap();
+    let end = end.await;
+    fleet.stop_service(1).await;
+    let _for_good = (fleet.cluster.apply(Fault::Kill, &[1]).unwrap(), drop(end));
+    let mut remove = Command::new(BINARY);
+    remove.args(["fleet", "remove", "1", "--dead", "--yes", "--timeout", "90", "--dir"]);
+    let removed = remove.arg(fleet.cluster.directory()).output().unwrap();
+    assert!(removed.status.success(), "{removed:?}");
+
+    let (why, gid) = (refusal(&fleet, 4).await, fleet.prepared(1).await.remove(0));
+    assert!(why.contains(&gid) && gid.ends_with(&format!(":{id}")), "{why}");
+
+    // The operator does as the refusal says.
+    eventually(async || fleet.hosts[0].outcome(id).await == Ok(amalgam::Outcome::Committed)).await;
+    fleet.bypass(1).await.batch_execute(&format!("COMMIT PREPARED '{gid}'")).await.unwrap();
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(4), "db", fleet.database(1), obey));
+    eventually(async || fleet.hosts[4].status().await.unwrap().servers.len() == 2).await;
+    assert_eq!(fleet.read(4, 0).await, 1);
+}
+
+#[tokio::test]
+async fn a_retired_name_can_be_used_again() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    eventually(async || fleet.hosts[1].status().await.unwrap().servers.len() == 1).await;
+    let mut retire = Command::new(BINARY);
+    retire.args(["retire", "db", "--delete-its-data", "--dir"]).arg(fleet.cluster.layout().host(1));
+    assert!(retire.status().unwrap().success());
+    fleet.start_service(1);
+    eventually(async || fleet.hosts[1].status().await.unwrap().servers.len() == 2).await;
+    assert_eq!(fleet.read(1, 0).await, 0);
+}

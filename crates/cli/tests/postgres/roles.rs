@@ -1,0 +1,72 @@
+//! Whatever role a handler takes, and whatever other roles do, the service finishes what it has prepared.
+
+use crate::fleet::{Fleet, bump, eventually, get, index, sql};
+use amalgam_postgres::Database;
+
+const TENANT: &str = "CREATE ROLE tenant; GRANT ALL ON cells TO tenant; GRANT tenant TO clerk";
+
+/// The usual way to use row-level security.
+#[tokio::test]
+async fn a_commit_under_a_local_role_is_applied() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.session(1, "postgres").await.batch_execute(TENANT).await.unwrap();
+    let as_tenant = format!("SET LOCAL ROLE tenant\n{}", bump(0));
+    for (commits, restarts) in [(1, false), (2, true)] {
+        let (late, commit) = fleet.leave_in_doubt(&as_tenant).await;
+        if restarts {
+            fleet.stop_service(1).await;
+            fleet.start_service(1);
+        }
+        late.deliver();
+        commit.await.unwrap().unwrap();
+        assert_eq!(fleet.try_read(1, 0).await, Ok(commits.to_string()));
+    }
+    fleet.settle().await;
+}
+
+/// Anybody who may connect can read the service's name, or make up another's.
+#[tokio::test]
+async fn a_stranger_who_prepares_under_our_name_stops_nothing() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.session(1, "postgres").await.batch_execute("CREATE ROLE guest LOGIN").await.unwrap();
+    let guest = fleet.session(1, "guest").await;
+    let look = "SELECT application_name FROM pg_stat_activity WHERE application_name LIKE 'amal%'";
+    let ours: String = guest.query(look, &[]).await.unwrap()[0].get(0);
+    for name in [ours, format!("amalgam:{}:1", "f".repeat(32))] {
+        let forge = format!("SET application_name = '{name}'; BEGIN; PREPARE TRANSACTION '{name}'");
+        guest.batch_execute(&forge).await.unwrap();
+    }
+    fleet.stop_service(1).await;
+    fleet.start_service(1);
+    assert_eq!(fleet.try_read(1, 0).await, Ok("0".into()));
+}
+
+/// Earlier versions prepared in the handler's role.
+#[tokio::test]
+async fn what_was_left_prepared_in_another_role_of_ours_is_finished() {
+    let fleet = Fleet::start(2).await;
+    fleet.session(1, "postgres").await.batch_execute(TENANT).await.unwrap();
+    let name = sql(&*fleet.begin().await, 1, "SHOW application_name").await.unwrap();
+    let left = format!("BEGIN; SET LOCAL ROLE tenant; {}; PREPARE TRANSACTION '{name}:x'", bump(0));
+    fleet.bypass(1).await.batch_execute(&left).await.unwrap();
+    eventually(async || fleet.prepared(1).await.is_empty()).await;
+    assert_eq!(fleet.read(1, 0).await, 0);
+}
+
+#[tokio::test]
+async fn handlers_have_the_default_role_of_the_login_role() {
+    let mut fleet = Fleet::start(2).await;
+    let role = "CREATE ROLE web LOGIN IN ROLE clerk; ALTER ROLE web SET role = clerk";
+    fleet.session(1, "postgres").await.batch_execute(role).await.unwrap();
+    fleet.stop_service(1).await;
+    let address = fleet.databases.address(index(1)) + " user=web dbname=postgres";
+    let _service = fleet.serve(1, Database::new(&address).unwrap());
+    assert_eq!(fleet.try_read(1, 0).await, Ok("0".into()));
+    for count in ["1", "2"] {
+        let txn = fleet.begin().await;
+        assert_eq!(sql(&txn, 1, "SELECT current_user::text").await.unwrap(), "clerk");
+        assert_eq!(sql(&txn, 1, &format!("{}\n{}", bump(0), get(0))).await.unwrap(), count);
+        txn.commit().await.unwrap();
+    }
+    fleet.settle().await;
+}

@@ -1,0 +1,186 @@
+//! Shows that a database has every commit that the service knows of.
+//!
+//! A transaction that is no longer prepared may have committed. But it may also be unknown to a
+//! database that has come back on an old disk. So each adds a row to a table of ours as it votes,
+//! and that row is there exactly if it has committed.
+//!
+//! The row has a *floor*: all promises below that number in the log had been kept when it was
+//! written. PostgreSQL's own log has one order, so a database with that row has those commits too,
+//! and they can be forgotten. Thus the last commits stand for all earlier ones.
+
+use std::collections::{HashMap, HashSet};
+
+use amalgam::{Lsn, TxnId};
+use tokio_postgres::Client;
+
+use crate::{
+    adapter::Adapter,
+    connection::{Connection, Trouble, promptly},
+    promises::Promise,
+    reasons::describe,
+};
+
+const TABLE: &str =
+    "CREATE TABLE public.amalgam_commits (gid text PRIMARY KEY, floor bigint NOT NULL)";
+const PREPARED: &str = "
+    SELECT gid, nullif(quote_ident(owner), quote_ident(session_user)),
+           coalesce(pg_has_role(owner, 'MEMBER'), false)
+    FROM pg_prepared_xacts WHERE database = current_database()";
+const COMMITTED: &str = "SELECT gid, floor FROM public.amalgam_commits";
+/// It does no harm if this is lost, so it waits for no standby.
+const DELETE: &str = "
+    DELETE FROM public.amalgam_commits
+    WHERE gid = ANY($1) AND floor < $2 AND set_config('synchronous_commit', 'off', true) = 'off'";
+
+/// What a database has under our names.
+pub struct History {
+    pub prepared: HashMap<String, Entry>,
+    committed: HashSet<String>,
+    floor: Lsn,
+}
+
+/// A prepared transaction.
+pub struct Entry {
+    /// The role that prepared it, unless that is the login role.
+    pub role: Option<String>,
+    /// Whether the service may take that role. If not, a stranger has used our name.
+    pub is_in_reach: bool,
+}
+
+/// Where a promise is in a [`History`].
+#[derive(PartialEq)]
+pub enum Found {
+    Prepared,
+    Committed,
+    /// It has been kept, and a later commit stands for it.
+    Superseded,
+    Missing,
+}
+
+pub async fn make_table(client: &Client) -> Result<(), Trouble> {
+    let look = "SELECT FROM pg_class WHERE oid = to_regclass('public.amalgam_commits')";
+    if !client.query_typed(look, &[]).await?.is_empty() {
+        return Ok(());
+    }
+    client.batch_execute(TABLE).await.map_err(|error| match error.code().map(|it| it.code()) {
+        Some("42501" | "3F000") => Trouble::Unfit(format!(
+            "the adapter cannot make its table: {}. Run `{TABLE}`, and grant the service's login \
+             role SELECT, INSERT and DELETE on it",
+            describe(&error)
+        )),
+        _ => error.into(),
+    })
+}
+
+/// The statement that gives a transaction its row.
+pub fn row(gid: &str, floor: Lsn) -> String {
+    format!("INSERT INTO public.amalgam_commits VALUES ('{gid}', {floor})")
+}
+
+impl History {
+    /// It is true of the promises that were made before this was called.
+    pub async fn read(adapter: &Adapter, connection: &Connection) -> Result<Self, Trouble> {
+        let read = async |text| {
+            let mut rows = promptly(connection.query(text, &[])).await?;
+            rows.retain(|row| adapter.names.is_ours(row.get(0)));
+            Ok::<_, Trouble>(rows)
+        };
+        // In this order, so that one which commits meanwhile is not missed.
+        let (prepared, committed) = (read(PREPARED).await?, read(COMMITTED).await?);
+        let prepared = prepared
+            .iter()
+            .map(|row| (row.get(0), Entry { role: row.get(1), is_in_reach: row.get(2) }));
+        Ok(Self {
+            prepared: prepared.collect(),
+            floor: committed.iter().map(|row| row.get::<_, i64>(1) as Lsn).max().unwrap_or(0),
+            committed: committed.iter().map(|row| row.get(0)).collect(),
+        })
+    }
+
+    pub fn find(&self, gid: &str, promise: &Promise) -> Found {
+        let is_prepared = self.prepared.contains_key(gid);
+        if !is_prepared && promise.lsn < self.floor {
+            Found::Superseded
+        } else if self.committed.contains(gid) || !is_prepared && !promise.has_row {
+            Found::Committed
+        } else if is_prepared {
+            Found::Prepared
+        } else {
+            Found::Missing
+        }
+    }
+
+    /// Fails if the database lacks a commit. No read is served while that is so.
+    pub fn check(&self, adapter: &Adapter, voted: &[(String, Promise)]) -> Result<(), Trouble> {
+        let lost = self.lost(voted);
+        lost.iter().for_each(|(gid, _)| adapter.promises.reopen(gid));
+        let Some((gid, _)) = lost.iter().max_by_key(|(_, promise)| promise.lsn) else {
+            return Ok(());
+        };
+        Err(Trouble::Unfit(format!(
+            "the database lacks the commit of {}, and perhaps earlier ones. It may be on an old \
+             disk, or be a standby that lagged. Bring back the right one, or give those commits up \
+             with Database::restored_without",
+            txn_of(gid)
+        )))
+    }
+
+    /// Deletes the rows of the commits that have been forgotten.
+    pub async fn tidy(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
+        let old = self.committed.iter().filter(|gid| !adapter.promises.contains(gid));
+        let old = Vec::from_iter(old);
+        if !old.is_empty() {
+            promptly(connection.query(DELETE, &[&old, &(self.floor as i64)])).await?;
+        }
+        Ok(())
+    }
+
+    fn lost<'a>(&self, voted: &'a [(String, Promise)]) -> Vec<&'a (String, Promise)> {
+        let is_lost = |(gid, promise): &&(String, Promise)| {
+            promise.is_committed() && self.find(gid, promise) == Found::Missing
+        };
+        voted.iter().filter(is_lost).collect()
+    }
+}
+
+/// For a new connection, which may lead to an old disk or a promoted standby. Returns once every
+/// promise is either committed there, or undecided and holding its locks.
+pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
+    loop {
+        let voted = adapter.promises.voted();
+        let history = History::read(adapter, connection).await?;
+        history.check(adapter, &voted)?;
+        let mut is_sure = true;
+        for (gid, promise) in &voted {
+            match history.find(gid, promise) {
+                Found::Prepared if promise.is_committed() => adapter.promises.reopen(gid),
+                // It may just have been rolled back. Its outcome will tell.
+                Found::Missing => {}
+                _ => continue,
+            }
+            is_sure = false;
+        }
+        if is_sure {
+            return Ok(());
+        }
+        adapter.promises.catch_up().await?;
+    }
+}
+
+/// Forgets the commits that the database lacks, if `named` is one of them.
+pub async fn write_off(adapter: &Adapter, named: TxnId) -> Result<(), Trouble> {
+    let voted = adapter.promises.voted();
+    let history = History::read(adapter, &*adapter.control.connection().await?).await?;
+    let lost = history.lost(&voted);
+    if lost.iter().any(|(gid, _)| txn_of(gid) == named.to_string()) {
+        for (gid, _) in lost {
+            tracing::error!(txn = txn_of(gid), "giving up a commit that the database has lost");
+            adapter.promises.forget(gid);
+        }
+    }
+    Ok(())
+}
+
+fn txn_of(gid: &str) -> &str {
+    gid.rsplit(':').next().unwrap_or(gid)
+}

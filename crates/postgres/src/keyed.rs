@@ -1,0 +1,279 @@
+//! Recognises the statements that read no row but those that they lock.
+//!
+//! They are an `INSERT` of `VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose `WHERE`
+//! gives a value to each column of a unique key. The text has to be that plain, and the catalog has
+//! to show that no trigger, policy or function reads anything behind it. To miss one costs only time.
+
+use bytes::BytesMut;
+use tokio_postgres::types::{IsNull, Type};
+
+use crate::{
+    connection::{Connection, Parameters, Trouble},
+    tokens::Token::{self, Literal, Parameter, Quoted, Sign},
+};
+
+/// Outside of brackets, these bring in other rows or tables.
+const CLAUSES: [&str; 17] = [
+    "distinct",
+    "except",
+    "fetch",
+    "for",
+    "from",
+    "group",
+    "having",
+    "intersect",
+    "into",
+    "limit",
+    "nothing",
+    "offset",
+    "order",
+    "over",
+    "union",
+    "using",
+    "window",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verb {
+    /// `is_exclusive` is nothing if the statement asks for no lock.
+    Select {
+        is_exclusive: Option<bool>,
+    },
+    Insert,
+    Update,
+    Delete,
+}
+
+/// What the text of such a statement says.
+#[derive(Debug)]
+pub struct Shape {
+    pub verb: Verb,
+    /// In quotes, and perhaps with its schema.
+    table: String,
+    /// The columns that the condition fixes, and their values.
+    values: Vec<(String, Token)>,
+    /// The names that may be those of functions.
+    calls: Vec<String>,
+}
+
+/// What the catalog adds.
+pub struct Key {
+    /// With its schema.
+    pub table: String,
+    columns: Vec<String>,
+}
+
+impl Shape {
+    pub fn of(tokens: &[Token]) -> Option<Self> {
+        let (first, rest) = tokens.split_first()?;
+        if rest.iter().any(|it| it.is("select") || it.is("table") || *it == Sign('&')) {
+            return None;
+        }
+        let (verb, table, own, condition) = match first.name()? {
+            "select" => {
+                let (rest, is_exclusive) = without_lock(rest);
+                let rest = rest.strip_suffix(&[word("limit"), Literal("1".into())]).unwrap_or(rest);
+                let (list, rest) = cut(rest, "from")?;
+                let (table, rest) = table(rest)?;
+                (Verb::Select { is_exclusive }, table, list, rest.strip_prefix(&[word("where")])?)
+            }
+            "update" => {
+                let (table, rest) = table(rest)?;
+                let (list, condition) = cut(rest.strip_prefix(&[word("set")])?, "where")?;
+                (Verb::Update, table, list, condition)
+            }
+            "delete" => {
+                let (table, rest) = table(rest.strip_prefix(&[word("from")])?)?;
+                (Verb::Delete, table, &[][..], rest.strip_prefix(&[word("where")])?)
+            }
+            "insert" => {
+                let (table, rest) = table(rest.strip_prefix(&[word("into")])?)?;
+                cut(rest, "values")?;
+                (Verb::Insert, table, rest, &[][..])
+            }
+            _ => return None,
+        };
+        let has_any = |tokens, words: &[&str]| words.iter().any(|it| cut(tokens, it).is_some());
+        if has_any(own, &CLAUSES) || has_any(condition, &CLAUSES) {
+            return None;
+        }
+        let mut rest = cut(condition, "returning").map_or(condition, |(condition, _)| condition);
+        // With any of these, an AND need not join two things that must both hold.
+        if has_any(rest, &["or", "between", "case"]) {
+            return None;
+        }
+        let mut values = Vec::new();
+        while !rest.is_empty() {
+            let term;
+            (term, rest) = cut(rest, "and").unwrap_or((rest, &[]));
+            if let [column, Sign('='), value @ (Literal(_) | Parameter(_))] = term {
+                values.extend(column.name().map(|name| (name.to_owned(), value.clone())));
+            }
+        }
+        let pairs = own.windows(2).chain(condition.windows(2));
+        let calls = pairs.filter_map(|pair| match pair {
+            [name, Sign('(')] | [Sign('.'), name] => name.name().map(str::to_owned),
+            _ => None,
+        });
+        Some(Self { verb, table, values, calls: calls.collect() })
+    }
+
+    /// Asks the catalog afresh each time, since a table may get a trigger or lose its key. The names
+    /// are part of the text, so that PostgreSQL plans this only once.
+    pub async fn find_key(&self, connection: &Connection) -> Result<Option<Key>, Trouble> {
+        let quote = |name: &String| format!("'{}'", name.replace('\'', "''"));
+        let list = |names: Vec<String>| format!("ARRAY[{}]::name[]", names.join(", "));
+        let columns = list(self.values.iter().map(|(column, _)| quote(column)).collect());
+        let key = match self.verb {
+            Verb::Insert => "ARRAY[]::text[]".into(),
+            _ => format!(
+                "(SELECT array_agg(attname::text ORDER BY attnum) FROM pg_index, pg_attribute
+                  WHERE indrelid = t.oid AND indisunique AND indimmediate AND indisvalid
+                    AND indpred IS NULL AND indexprs IS NULL
+                    AND attrelid = t.oid AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])
+                  GROUP BY indexrelid HAVING every(attname = ANY({columns}))
+                  ORDER BY indexrelid LIMIT 1)"
+            ),
+        };
+        let mut text = format!(
+            "SELECT format('%s.%I', relnamespace::regnamespace, relname), {key}
+             FROM pg_class t WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
+               AND NOT (relhassubclass OR relhasrules OR relrowsecurity)
+               AND current_setting('transaction_isolation') = 'read committed'
+               AND current_setting('transaction_read_only') = 'off'",
+            quote(&self.table)
+        );
+        if !self.calls.is_empty() {
+            // Of PostgreSQL's own functions, those that run a query are not safe in parallel.
+            text += &format!(
+                " AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = ANY({})
+                    AND (prokind <> 'f' OR proretset OR provolatile <> 'i'
+                         AND (oid >= 16384 OR proparallel <> 's' AND proname NOT IN ('nextval', 'random'))))",
+                list(self.calls.iter().map(quote).collect())
+            );
+        }
+        if !matches!(self.verb, Verb::Select { .. }) {
+            let action = if self.verb == Verb::Delete { "confdeltype" } else { "confupdtype" };
+            text += &format!(
+                " AND NOT EXISTS (SELECT FROM pg_trigger g LEFT JOIN pg_constraint c ON c.oid = tgconstraint
+                    WHERE tgrelid = t.oid
+                      AND (NOT tgisinternal OR confrelid = t.oid AND {action} NOT IN ('a', 'r')))
+                  AND NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
+                    WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
+                      AND (classid, objid) IN (
+                        SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
+                        SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid))"
+            );
+        }
+        let rows = connection.query(&text, &[]).await?;
+        Ok(rows
+            .first()
+            .and_then(|row| Some(Key { table: row.get(0), columns: row.get::<_, Option<_>>(1)? })))
+    }
+
+    /// Statements for which this is the same are about the same row.
+    pub fn row(&self, key: &Key, types: &[Type], parameters: Parameters<'_>) -> Option<String> {
+        let value = |column: &String| match &self.values.iter().find(|it| it.0 == *column)?.1 {
+            Literal(text) => Some(text.clone()),
+            Parameter(number) => {
+                let (index, mut bytes) = (number.checked_sub(1)?, BytesMut::new());
+                let kind = types.get(index)?;
+                let IsNull::No = parameters.get(index)?.to_sql_checked(kind, &mut bytes).ok()?
+                else {
+                    return None;
+                };
+                Some(match *kind {
+                    Type::INT2 => i16::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
+                    Type::INT4 => i32::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
+                    Type::INT8 => i64::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
+                    Type::TEXT | Type::VARCHAR => String::from_utf8(bytes.into()).ok()?,
+                    _ => format!("\\{kind} {bytes:x}"),
+                })
+            }
+            _ => None,
+        };
+        let values: Vec<_> = key.columns.iter().map(value).collect::<Option<_>>()?;
+        (!values.is_empty()).then(|| format!("{} {:?} {values:?}", key.table, key.columns))
+    }
+}
+
+fn word(word: &str) -> Token {
+    Token::Word(word.into())
+}
+
+/// What comes before and after the first `word` that is outside of all brackets.
+fn cut<'a>(tokens: &'a [Token], word: &str) -> Option<(&'a [Token], &'a [Token])> {
+    let mut depth = 0;
+    let at = tokens.iter().position(|token| {
+        depth += i32::from(matches!(token, Sign('(' | '[')))
+            - i32::from(matches!(token, Sign(')' | ']')));
+        depth == 0 && token.is(word)
+    })?;
+    Some((&tokens[..at], &tokens[at + 1..]))
+}
+
+fn table(tokens: &[Token]) -> Option<(String, &[Token])> {
+    let quote = |token: &Token| Some(format!("\"{}\"", token.name()?.replace('"', "\"\"")));
+    match tokens {
+        [schema, Sign('.'), name, rest @ ..] => {
+            Some((format!("{}.{}", quote(schema)?, quote(name)?), rest))
+        }
+        [name @ (Token::Word(_) | Quoted(_)), rest @ ..] => Some((quote(name)?, rest)),
+        _ => None,
+    }
+}
+
+/// A `SELECT` without its locking clause, and whether that is for an exclusive lock.
+fn without_lock(tokens: &[Token]) -> (&[Token], Option<bool>) {
+    let Some((rest, clause)) = cut(tokens, "for") else { return (tokens, None) };
+    let clause = clause.strip_suffix(&[word("nowait")]).unwrap_or(clause);
+    match Vec::from_iter(clause.iter().map(|it| it.name().unwrap_or_default()))[..] {
+        ["share"] => (rest, Some(false)),
+        ["update"] | ["no", "key", "update"] => (rest, Some(true)),
+        _ => (tokens, None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fixed_columns(text: &str) -> Option<String> {
+        let shape = Shape::of(&crate::tokens::split(text)?.0)?;
+        Some(Vec::from_iter(shape.values.into_iter().map(|(column, _)| column)).join(" "))
+    }
+
+    #[test]
+    fn a_column_is_fixed_only_if_every_row_that_is_read_has_that_value() {
+        for (text, columns) in [
+            ("SELECT n FROM t WHERE id = $1; -- one", "id"),
+            ("select f(a or b) from s.\"T\" where A = 'it''s' and b=2 limit 1 for update", "a b"),
+            ("UPDATE t SET n = n - $2 WHERE id = $1 AND n >= $2 RETURNING n", "id"),
+            ("DELETE FROM t WHERE (a = 1 OR b = 2) /* and c = 3 */ AND d = 4", "d"),
+            ("DELETE FROM t WHERE NOT id = 1 AND id = 1 + n AND id <= 1", ""),
+            ("INSERT INTO t (a) VALUES (1) ON CONFLICT (a) DO UPDATE SET n = t.n + 1", ""),
+        ] {
+            assert_eq!(fixed_columns(text).as_deref(), Some(columns), "{text}");
+        }
+        for text in [
+            "SELECT n FROM t WHERE id = 1 AND true OR true",
+            "SELECT n FROM t WHERE a BETWEEN false AND id = 1",
+            "SELECT n FROM t WHERE CASE WHEN a AND id = 1 AND b THEN true ELSE true END",
+            "SELECT n FROM t, u WHERE id = 1",
+            "SELECT (SELECT n FROM u) FROM t WHERE id = 1",
+            "SELECT n FROM t WHERE id = 1 AND n IN (TABLE u)",
+            "SELECT n FROM t WHERE id = 1 FOR KEY SHARE",
+            "SELECT n FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED",
+            "SELECT n FROM t WHERE a = $$ AND id = 1 AND $$",
+            "SELECT n FROM t WHERE a = E'\\' AND id = 1 AND \\''",
+            "SELECT n FROM t WHERE true /* /* */ AND id = 1 AND true -- */",
+            "SELECT n FROM t WHERE id = 1or true",
+            "UPDATE t SET n = u.n FROM u WHERE id = 1",
+            "DELETE FROM t USING u WHERE id = 1",
+            "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
+            "INSERT INTO t SELECT * FROM u",
+        ] {
+            assert_eq!(fixed_columns(text), None, "{text}");
+        }
+    }
+}

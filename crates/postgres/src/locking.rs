@@ -1,0 +1,211 @@
+//! Runs a statement so that all that it has read stays locked, which makes two-phase locking.
+//!
+//! PostgreSQL locks only what is written, and cannot lock a row that is not there. So a statement
+//! that finds one row by a unique key locks that row, and any other locks the tables that it reads.
+//! Which those are shows only once it has run. So it runs in a savepoint, and if it read anything that
+//! was not locked beforehand it is undone, the locks are taken, and it runs again.
+//!
+//! A prepared transaction keeps its locks, so what is read in this way misses no acknowledged commit.
+//! Only an error can, since PostgreSQL checks a constraint without waiting. So after an error the
+//! statement waits for all that has been voted for, and runs once more.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    pin::pin,
+    sync::Mutex,
+    time::Duration,
+};
+
+use amalgam::Reason;
+use futures::TryStreamExt;
+use tokio_postgres::Row;
+
+use crate::{
+    connection::{Connection, Parameters, Trouble},
+    keyed::{Key, Shape, Verb},
+    lock,
+    promises::Promises,
+    reasons::reason,
+    scans::Scans,
+    tokens,
+};
+
+/// These read no table, and some would not work in a savepoint.
+const SETTINGS: [&str; 6] = ["lock", "release", "reset", "savepoint", "set", "show"];
+/// How long a vote waits for earlier ones, which may in turn be waiting for it on another host.
+const VOTE_PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy)]
+pub struct Query<'a> {
+    pub text: &'a str,
+    pub parameters: Parameters<'a>,
+}
+
+pub struct Done {
+    pub rows: Vec<Row>,
+    pub count: u64,
+    /// If not, it has at most locked rows.
+    pub may_have_written: bool,
+}
+
+/// A part's rows, as far as keys name them. PostgreSQL does not say who shares a row.
+#[derive(Default)]
+pub struct Rows {
+    shared: Mutex<HashSet<String>>,
+    wanted: Mutex<Option<String>>,
+}
+
+impl Rows {
+    pub fn shares(&self, row: &str) -> bool {
+        lock(&self.shared).contains(row)
+    }
+
+    /// The row that the running statement must have to itself.
+    pub fn wanted(&self) -> Option<String> {
+        lock(&self.wanted).clone()
+    }
+}
+
+impl Query<'_> {
+    /// Runs it as it is.
+    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
+        let statement = connection.statement(self.text).await?;
+        let done = async {
+            let parameters = self.parameters.iter().copied();
+            let mut stream = pin!(connection.client.query_raw(&statement, parameters).await?);
+            let rows = stream.as_mut().try_collect().await?;
+            Ok(Done { rows, count: stream.rows_affected().unwrap_or(0), may_have_written: true })
+        };
+        // A change to a table can spoil a statement that was parsed before it.
+        done.await.inspect_err(|_| connection.forget_statements())
+    }
+}
+
+/// Runs statements for one part.
+pub struct Locking<'a> {
+    pub connection: &'a Connection,
+    pub promises: &'a Promises,
+    pub rows: &'a Rows,
+}
+
+/// How a statement comes by its locks.
+enum Way<'a> {
+    /// With this text it locks its row, if it finds one.
+    Keyed(&'a Shape, &'a Key, &'a str),
+    /// Its tables must be locked.
+    Scanning,
+    /// It takes them by itself.
+    Own,
+}
+
+/// A statement's result, and the tables that it should have locked first. True for those that it writes.
+type Trial = (Result<Done, Trouble>, BTreeMap<String, bool>);
+
+impl Locking<'_> {
+    pub async fn run(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        let (tokens, text) = tokens::split(query.text).unwrap_or_default();
+        if let [first, rest @ ..] = &tokens[..]
+            && SETTINGS.iter().any(|it| first.is(it))
+            && !rest.first().is_some_and(|it| it.is("constraints"))
+        {
+            return Ok(Done { may_have_written: false, ..query.run(self.connection).await? });
+        }
+        let Some(shape) = Shape::of(&tokens) else {
+            return self.persist(query, Way::Scanning, Duration::MAX).await;
+        };
+        let key = shape.find_key(self.connection).await?;
+        let text = match shape.verb {
+            Verb::Select { is_exclusive: None } => &format!("{text} FOR SHARE"),
+            _ => query.text,
+        };
+        let way = key.as_ref().map_or(Way::Scanning, |key| Way::Keyed(&shape, key, text));
+        self.persist(query, way, Duration::MAX).await
+    }
+
+    /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
+    pub async fn check_deferred(&self, locks_tables: bool) -> Result<(), Trouble> {
+        let query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
+        let way = if locks_tables { Way::Scanning } else { Way::Own };
+        self.persist(query, way, VOTE_PATIENCE).await.map(drop)
+    }
+
+    /// Each round but one locks another table, so they come to an end.
+    async fn persist(
+        &self,
+        query: Query<'_>,
+        mut way: Way<'_>,
+        patience: Duration,
+    ) -> Result<Done, Trouble> {
+        let mut is_caught_up = self.promises.is_caught_up();
+        loop {
+            self.command("SAVEPOINT amalgam").await?;
+            let (done, unlocked) = match way {
+                Way::Keyed(shape, key, text) => {
+                    self.try_keyed(Query { text, ..query }, shape, key).await
+                }
+                Way::Scanning => self.try_scanning(query).await?,
+                Way::Own => (query.run(self.connection).await, BTreeMap::new()),
+            };
+            let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
+            if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
+                let done = done?;
+                return self.command("RELEASE amalgam").await.map(|()| done);
+            }
+            let mut again = "ROLLBACK TO amalgam; RELEASE amalgam".to_owned();
+            for (table, &is_written) in &unlocked {
+                // Two writers that each took SHARE would then wait for each other.
+                let mode = if is_written { "SHARE ROW EXCLUSIVE" } else { "SHARE" };
+                again += &format!("; LOCK {table} IN {mode} MODE");
+                way = Way::Scanning;
+            }
+            self.command(&again).await?;
+            if let (Err(trouble), true) = (done, unlocked.is_empty()) {
+                let unsure = |_| Trouble::Refused(Reason::Conflict, trouble.to_string());
+                tokio::time::timeout(patience, self.promises.catch_up())
+                    .await
+                    .map_err(unsure)??;
+                is_caught_up = true;
+            }
+        }
+    }
+
+    async fn try_keyed(&self, query: Query<'_>, shape: &Shape, key: &Key) -> Trial {
+        let is_select = matches!(shape.verb, Verb::Select { .. });
+        let shares = matches!(shape.verb, Verb::Select { is_exclusive: None | Some(false) });
+        let row = match self.connection.statement(query.text).await {
+            Ok(statement) => shape.row(key, statement.params(), query.parameters),
+            Err(trouble) => return (Err(trouble), BTreeMap::new()),
+        };
+        *lock(&self.rows.wanted) = row.clone().filter(|_| !shares);
+        let done = query.run(self.connection).await;
+        *lock(&self.rows.wanted) = None;
+        let mut unlocked = BTreeMap::new();
+        match &done {
+            Ok(Done { count: 0, .. }) if shape.verb != Verb::Insert => {
+                unlocked.insert(key.table.clone(), !shares);
+            }
+            Ok(_) if shares => lock(&self.rows.shared).extend(row),
+            _ => {}
+        }
+        (done.map(|done| Done { may_have_written: !is_select, ..done }), unlocked)
+    }
+
+    async fn try_scanning(&self, query: Query<'_>) -> Result<Trial, Trouble> {
+        let before = Scans::look(self.connection).await?;
+        let done = match query.run(self.connection).await {
+            Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
+            // This error too may be owed to what was read without a lock.
+            Err(trouble) => self.command("ROLLBACK TO amalgam").await.and(Err(trouble)),
+            done => done,
+        };
+        let after = Scans::look(self.connection).await?;
+        let done =
+            done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
+        Ok((done, after.unlocked_since(&before)?))
+    }
+
+    /// It may wait for a lock, so only the transaction's end cuts it short.
+    async fn command(&self, text: &str) -> Result<(), Trouble> {
+        Ok(self.connection.client.batch_execute(text).await?)
+    }
+}

@@ -1,0 +1,15 @@
+# The adapter panicked if its login role had a default role
+
+H20. Fixed.
+
+## How it showed
+With `ALTER ROLE .. SET role`, it panicked at its start.
+
+## The cause
+The default role may not see when the login role's backends began.
+
+## The fix
+Connections stay in the login role, and each transaction takes the default role with `SET LOCAL`.
+
+## Tests
+`handlers_have_the_default_role_of_the_login_role` replaces the first reproducer, which asked only for no panic.

@@ -1,0 +1,15 @@
+# One transaction in doubt stopped its whole PostgreSQL service
+
+H21. Fixed.
+
+## How it showed
+Every statement waited until all that the service had voted for was finished, whichever rows it wanted.
+
+## The cause
+A read that takes no lock would otherwise pass a prepared transaction whose commit had been acknowledged.
+
+## The fix
+[Reads now lock](bug-postgres-reads-show-a-mix.md), and a prepared transaction keeps its locks, so a statement waits only for its own rows and tables. An unlocked statement still waits for all, and so does one that has failed, before it is tried again.
+
+## Tests
+`a_transaction_in_doubt_holds_up_only_those_who_want_its_rows`. `a_read_waits_for_what_may_have_been_acknowledged` is unchanged.

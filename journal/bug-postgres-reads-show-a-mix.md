@@ -1,0 +1,24 @@
+# Through PostgreSQL a reader was shown a mix, and committed
+
+W3. Fixed.
+
+## How it showed
+With plain `SELECT`s a reader saw one database before a commit, and another after it. With `FOR SHARE`, as the guide advised, a sum missed a row that the same commit had inserted.
+
+## The cause
+PostgreSQL's reads take no locks, and a row lock cannot cover a row that is not there.
+
+## The fix
+Reads lock by default. A plain statement that finds one row by a unique key locks that row. Any other runs in a savepoint, and the transaction's locks and counts of scans then show
+which tables it read, also through views, functions and triggers. If one was not locked, the statement is undone, the table is locked, and it runs again.
+A transaction that only read still votes read-only. `Sql::unlocked` and `Database::with_unlocked_reads` give the former reads.
+
+`FOR SHARE` everywhere, `SERIALIZABLE`, and reading again at the vote were each tried, and each committed wrong answers.
+
+## What it costs
+A keyed statement takes four round trips instead of one. A scan runs twice, and stops its table's writers until it votes. To read takes the right to `UPDATE`.
+
+## Tests
+`plain_selects_show_no_mix` and `for_share_shows_no_mix` are the first reproducers, and now also demand that the reader commits. `nobody_can_change_what_a_statement_has_read_however_it_read_it` tries 22 ways to read.
+Also `a_statement_with_a_key_leaves_the_other_rows_free`, `a_statement_that_is_run_again_takes_effect_once` and `a_snapshot_that_locks_cannot_protect_must_be_asked_for_by_name`.
+`a_serialization_failure_is_a_conflict_also_at_the_vote` and `a_wait_that_ended_since_the_last_look_makes_no_victim` now ask for unlocked reads, so that they run the statements that they always ran.

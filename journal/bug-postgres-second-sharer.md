@@ -1,0 +1,15 @@
+# A cycle through a row's second sharer was not seen
+
+H10. Fixed.
+
+## How it showed
+Two transactions shared a row, and a third wanted it. The cycle went through the second, and stood for as long as the first stayed.
+
+## The cause
+PostgreSQL waits for the sharers one after the other, and `pg_blocking_pids` names only the one in hand.
+
+## The fix
+The adapter notes the rows that keyed statements share and want, and adds the other sharers to such a wait. [Rows that no key names](bug-postgres-sharer-without-a-key.md) are still open.
+
+## Tests
+`a_cycle_through_the_second_sharer_of_a_row_is_broken`, the first reproducer.

@@ -1,0 +1,17 @@
+# A cycle through a row's second sharer is not seen if no key names the row
+
+H10. Open.
+
+## How it showed
+Several transactions share a row of PostgreSQL by way of a foreign key or an unlocked `FOR SHARE`, or its writer does not name it by the same key. A cycle through any but the
+first sharer then stands until the earlier ones have ended, or until a deadline.
+
+## The cause
+PostgreSQL waits for the sharers one after the other, and names only the one in hand. The adapter [knows the others](bug-postgres-second-sharer.md) only from keyed statements.
+
+## The fix
+Not tried. The row's `xmax` and `pg_get_multixact_members` would give the sharers' ids. But a waiter that shares the row itself takes no lock that names it, and the ids of savepoints
+would have to be mapped to their parts.
+
+## Tests
+`a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken` is expected to fail.
