@@ -18,7 +18,7 @@ MENDS = "runs_to_its_end honest_work_commits written_cells_have_finals"
 AS_TOLD = "expectations_are_met runs_to_its_end"
 ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
 
-BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_*"
+BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_* harms_*"
 FLEET = "fleet_grows_and_shrinks machines_are_replaced guardians_move_in_a_storm"
 
 # The promises that are missing here are not tried by any scenario.
@@ -35,16 +35,19 @@ TRIED = {
     12: ("*", f"{NO_MIX} {FRESH}"),
     13: ("*_hears_late old_copies_wake python_browsers tower_under_kills", "rejections_are_true"),
     14: ("*", "outcomes_are_remembered"),
+    15: ("transact_under_kills", AS_TOLD),
     16: ("healthy_contention python_under_kills an_owner_forks_and_dies", f"{WHOLE} {MENDS} {AS_TOLD}"),
     17: ("*", "deadlines_are_kept"),
     18: ("*_under_kills storm_*", MENDS),
     19: ("*", "no_false_alarm"),
     20: ("convoys_* healthy* cycles buried_cycles", "honest_work_commits no_false_overload only_blockers_yield"),
+    21: ("retries_at_a_busy_key", AS_TOLD),
     23: ("python_under_kills python_hears_late", f"heirs_keep_locks {WHOLE}"),
     24: ("python_under_kills", f"{WHOLE} {MENDS}"),
-    25: ("oddities wide_transactions storm_* participants_forget", f"{RIGHT} {MENDS}"),
+    25: ("oddities storm_* participants_forget", f"{RIGHT} {MENDS}"),
     26: ("volatile_only one_client_floods", f"{RIGHT} {AS_TOLD}"),
     27: ("handlers_reject_after_nested_writes", WHOLE),
+    28: ("sizes_at_their_limits", AS_TOLD),
     32: ("one_client_floods", f"{RIGHT} {AS_TOLD} no_false_alarm"),
     33: ("python_* mixed_cycles an_owner_forks_and_dies requests_outlive_their_calls handlers_reject_*", ALL_WELL),
     34: ("python_under_kills tower_* mixed_cycles responses_are_cached_or_cut", ALL_WELL),
@@ -54,12 +57,15 @@ TRIED = {
     38: (f"{BAD_DISKS} learners_outlive_replicas old_copies_wake", RIGHT),
     39: ("dead_for_good guardian_lacks_much long_logs_restart one_disk_hangs", DECIDED),
     40: ("no_majority restarts_in_doubt operators_look_on", f"{RIGHT} {AS_TOLD}"),
+    41: ("a_restart_waits_and_says_why", f"{RIGHT} {AS_TOLD}"),
+    42: ("stopped_hosts_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
     43: ("forgotten_locks readers_outlive_their_locks", f"{RIGHT} {MENDS}"),
     44: ("*", MENDS),
     45: ("old_copies_wake machines_are_replaced old_copy_*", f"{RIGHT} {AS_TOLD}"),
     46: ("bits_rot_on_every_disk another_clusters_files last_pages_are_lost", f"{RIGHT} runs_to_its_end"),
     47: ("the_log_fills_its_disks", f"{RIGHT} {MENDS}"),
     49: ("storm_1 storm_2 storm_3 old_disk_outvotes", ALL_WELL),
+    50: ("logs_and_memory_stop_growing", AS_TOLD),
     52: (FLEET, ALL_WELL),
     53: ("fleet_grows_and_shrinks", f"closed_hosts_stay_closed {AS_TOLD}"),
     54: ("machines_are_replaced", f"{WHOLE} {AS_TOLD}"),
@@ -68,10 +74,15 @@ TRIED = {
     57: ("restored_* former_members_* another_clusters_files", f"{WHOLE} runs_to_its_end"),
     58: ("restored_to_before_a_reopening a_host_returns_*", f"{RIGHT} {AS_TOLD}"),
     59: ("last_resort*", f"{WHOLE} {AS_TOLD}"),
+    60: ("mistakes_are_refused", AS_TOLD),
+    61: ("mistakes_are_refused", AS_TOLD),
     62: ("local_users_knock", AS_TOLD),
+    65: ("mistakes_are_refused", AS_TOLD),
     66: ("one_client_floods strangers_pester_a_daemon", f"{WHOLE} {AS_TOLD}"),
     67: ("operators_look_on", AS_TOLD),
     68: ("operators_look_on values_look_like_the_log", "expectations_are_met"),
+    69: ("health_is_served", AS_TOLD),
+    70: ("first_commands_work", AS_TOLD),
     71: ("*", "bad_traces_are_refused header_is_repeated every_try_is_listed fields_agree faults_land_on_time faults_are_real"),
     72: ("debian_package", ALL_WELL),
     74: ("last_resort* bits_rot_on_every_disk another_clusters_files", f"{WHOLE} runs_to_its_end"),

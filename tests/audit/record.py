@@ -174,7 +174,8 @@ class Record:
             return False
         orders = (line for line in self.commands if line.get("since_us", 0) <= end and start <= line["at_us"])
         groups = self.groups_between(host, start, end)
-        return groups is None or len(groups) > 1 or any(host in line["command"][1:2] for line in orders)
+        is_steady = groups is not None and len(groups) == 1 and all(groups)  # One that is yet to be added has no group.
+        return not is_steady or any(host in line["command"][1:2] for line in orders)
 
     def without_majority(self, host, since=0, until=inf):
         """The spans in which the fault model lets the host's group stall, as it was between these times."""

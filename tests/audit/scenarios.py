@@ -199,19 +199,6 @@ def larger_gridlock(seed, groups):
 
 
 @scenario
-def wide_transactions(seed, groups):
-    """One transaction holds 20,000 cells, and another wants them all at once. Others share their stores."""
-    trace = Trace(seed, 4, 12)
-    cells = [trace.fresh_cell([1, 2], [0]) for _ in range(20_000)]
-    for part in range(4):
-        trace.begin(part * 200 * MS, [at_once(add(each, 1) for each in cells[part::4]), sleep(4 * SECOND)], part, timeout_ms=30_000)
-    trace.begin(3 * SECOND, [read((1, 0, "wide"), at_once(add(each, 1) for each in cells[:5000]))], 0, timeout_ms=30_000)
-    rings(trace, 10)
-    strangers(trace, 200, must_commit=True, retries=3)
-    return trace
-
-
-@scenario
 def convoys_and_chains(seed, groups):
     trace = Trace(seed, 8, 6, light_load=True)
     for index in range(10):

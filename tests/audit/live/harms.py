@@ -46,13 +46,13 @@ class Outage:
     def __init__(self, cluster):
         self.cluster, self.faults = cluster, []
 
-    async def begin(self, hosts):
+    async def begin(self, hosts, reboots=True):
         machines = [self.cluster.machines[host] for host in hosts]
-        self.faults += [self.cluster.note("power_loss", host) for host in hosts]
+        self.faults += [self.cluster.note("power_loss" if reboots else "kill", host) for host in hosts]
         for machine in machines:
             machine.signal(signal.SIGSTOP)
         await asyncio.gather(*(machine.kill() for machine in machines))
-        for machine in machines:
+        for machine in machines if reboots else ():
             machine.memory.lose()
         return self
 
@@ -67,8 +67,8 @@ class Outage:
             self.cluster.end(fault)
 
 
-async def lose_power(cluster, hosts):
-    return await Outage(cluster).begin(hosts)
+async def lose_power(cluster, hosts, reboots=True):
+    return await Outage(cluster).begin(hosts, reboots)
 
 
 @contextlib.asynccontextmanager
@@ -132,5 +132,5 @@ def rot(machine, key):
 
 def lose_last_page(machine):
     """Of the file that was written last, as far as its times tell."""
-    path = max((each for each in segments(machine) if b"writer" in each.read_bytes()), key=lambda each: each.stat().st_mtime_ns)
+    path = max(segments(machine), key=lambda each: (b"writer" in each.read_bytes(), each.stat().st_mtime_ns))
     overwrite(path, (len(path.read_bytes().rstrip(b"\0")) - 1) // 4096 * 4096, bytes(4096))

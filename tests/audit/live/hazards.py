@@ -28,11 +28,16 @@ def hazard(make):
     return scenario(make) if isolation.IS_ROOT else make
 
 
-def loaded(seed, hosts, **header):
-    """Besides transfers, each host has a cell that its own owners keep reading and changing, which needs no other group."""
+def loaded(seed, hosts, aloof=(), **header):
+    """Besides transfers, each host has a cell that its own owners keep reading and changing, which needs no other group.
+
+    The `aloof` hosts have only that, so their restarts wait for nobody else.
+    """
     trace = Trace(seed, hosts, LONG_ENOUGH, services=IN_RUST, **{"needs": {"commits": 500}} | header)
+    everybody, trace.hosts = trace.hosts, [host for host in trace.hosts if host not in aloof]
     bank(trace, 40, banks=12)
     strangers(trace, 30)
+    trace.hosts = everybody
     for at in trace.arrivals(6 * hosts):
         cell = trace.random.choice(trace.hosts), 0, "own"
         trace.begin(at, [trace.random.choice([read(cell), add(cell, 1)])], cell[0], timeout_ms=2000)
@@ -73,7 +78,7 @@ def two_restored_beside_a_silent_third(seed):
 @hazard
 def restored_to_before_a_reopening(seed):
     """A survivor's whole directory is put back, and it meets the two hosts that were left out before any other."""
-    trace = loaded(seed, 8, fleet_changes=True)
+    trace = loaded(seed, 8, aloof=[0], fleet_changes=True)
 
     async def script(cluster):
         async with supervised(cluster):
@@ -96,7 +101,7 @@ def restored_to_before_a_reopening(seed):
 @hazard
 def former_members_start_empty(seed):
     """After ordinary moves one host is restored, and meets only its former guardians, of which two have lost their disks."""
-    trace = loaded(seed, 12, fleet_changes=True)
+    trace = loaded(seed, 12, aloof=[0], fleet_changes=True)
 
     async def script(cluster):
         async with supervised(cluster):
@@ -242,6 +247,61 @@ def last_pages_are_lost(seed):
             await asyncio.sleep(3)
 
     return trace, script
+
+
+def harms_at_random(seed, hosts):
+    """In each round one host falls behind, some stop, two of those get bad disks, and all come back in any order."""
+    trace = loaded(seed, hosts, aloof=[0], fleet_changes=True)
+    draw = trace.random
+
+    async def one_round(cluster, copies):
+        if hosts > 4 and draw.random() < 0.6:
+            await changes.move(cluster)
+        behind, *group = draw.sample(await members(cluster, draw.choice([0, *trace.hosts])), 4)
+        outage = await lose_power(cluster, [behind], reboots=draw.random() < 0.5)
+        for host in group[:2]:
+            if host not in copies or draw.random() < 0.6:
+                copies[host] = await harms.back_up_all(cluster, host)
+        await asyncio.sleep(draw.uniform(0.3, 2))
+        stopped = [*group[:2], *(host for host in trace.hosts if host not in (behind, *group[:2]) and draw.random() < 0.8)]
+        await asyncio.gather(*(outage.begin([host], reboots=draw.random() < 0.7) for host in stopped))
+        for host in group[:2]:
+            machine, copy = cluster.machines[host], copies[host]
+            harm = draw.choice(["restore", "restore", "restore its log", "wipe", "last page", "lose a file"])
+            cluster.history.append({"harm": harm, "host": host, "at_us": cluster.now()})
+            if harm == "restore":
+                harms.restore(machine, copy)
+            elif harm == "last page":
+                harms.lose_last_page(machine)
+            elif harm == "lose a file":
+                draw.choice(harms.segments(machine)).unlink()
+            else:
+                harms.wipe(machine)
+                if harm != "wipe":
+                    shutil.copytree(copy / "log", machine.directory / "log", dirs_exist_ok=True)
+        for host in draw.sample([behind, *stopped], len(stopped) + 1):
+            outage.start([host])
+            await asyncio.sleep(draw.choice([0, 0, 0, 0.1, 0.1, 2.5]))
+        await outage.end()
+
+    async def script(cluster):
+        copies = {}
+        async with supervised(cluster):
+            while cluster.now() < 60 * SECOND:
+                await asyncio.sleep(1)
+                await one_round(cluster, copies)
+
+    return trace, script
+
+
+@hazard
+def harms_at_random_4(seed):
+    return harms_at_random(seed, 4)
+
+
+@hazard
+def harms_at_random_9(seed):
+    return harms_at_random(seed, 9)
 
 
 def crc32c(data, table=[]):

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 
-from . import hazards, isolation, odd_requests, packaging  # noqa: F401 (they add their scenarios)
+from . import by_the_book, hazards, isolation, odd_requests, packaging  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS
