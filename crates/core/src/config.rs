@@ -98,6 +98,10 @@ pub struct Config {
     pub host: HostId,
     /// The cluster.
     pub placement: Placement,
+    /// The cluster's name. Every file of the log bears it, and a file with another is refused.
+    pub cluster: u64,
+    /// A secret for a log that has none yet. No client may be able to guess it.
+    pub salt: u64,
     /// The size of one file of the shared log.
     pub segment_bytes: u32,
     /// A restart point is set after so many segments, or more if the ledgers are large. A start reads
@@ -133,6 +137,8 @@ impl Config {
         Self {
             host,
             placement,
+            cluster: 0,
+            salt: 0,
             segment_bytes: 4 << 20,
             restart_segments: 8,
             force_pace: Duration::from_micros(250),

@@ -63,7 +63,7 @@ pub enum Wait {
     Pending,
 }
 
-/// Differs from call to call and from run to run.
+/// Differs from call to call and from run to run, and cannot be guessed: the kernel draws its key.
 pub fn unique_seed() -> u64 {
     RandomState::new().hash_one(SystemTime::now())
 }

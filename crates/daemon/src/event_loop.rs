@@ -2,7 +2,11 @@
 //! once to each socket that the core had something for. So the busier a host is, the more each
 //! system call carries, and nothing ever waits for a batch to fill.
 
-use std::{fs::File, io, thread, time::Duration};
+use std::{
+    fs::File,
+    io, thread,
+    time::{Duration, Instant},
+};
 
 use amalgam_core::{Fatal, Host, Intake, Output, SessionId, log::Storage};
 use amalgam_wire::fleet::State;
@@ -17,7 +21,7 @@ use nix::{
 use crate::{
     Files, HostConfig, Tap, certificate,
     clock::{self, Clock, Wait},
-    disk::{self, Disk},
+    disk::{self, Disk, wreck::Wreck},
     links::Links,
     poller::{Source, Turn},
     privacy,
@@ -29,6 +33,8 @@ use crate::{
 
 /// A dial is soon given up and made again, so that a link is back soon after a cut has healed.
 const DIAL_TIME_MIN: Duration = Duration::from_millis(250);
+/// A disk that hangs delays a stop by no more than this.
+const REST_TIME_MAX: Duration = Duration::from_secs(2);
 const FILES_EXPECTED: u64 = 4096;
 const REMOVED: &str = "this host has been removed from the cluster, and stops";
 
@@ -64,7 +70,6 @@ fn serve<S: Storage + Clone + Send + 'static>(
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
 
-    let mut may_hold_wreck = Some(config.log.clone());
     let (storage, bare) = open(files);
     let mut daemon = Daemon::start(config, storage, bare, tap, files_max, turn, stop)?;
     let mut events = Events::with_capacity(1024);
@@ -72,12 +77,10 @@ fn serve<S: Storage + Clone + Send + 'static>(
     loop {
         daemon.turn(&events)?;
         if daemon.is_done()? {
-            return Ok(());
+            return Ok(daemon.come_to_rest()?);
         }
         supervisor.tell(daemon.host.replicas().standing());
-        if let Some(log) = may_hold_wreck.take_if(|_| daemon.host.replicas().is_caught_up()) {
-            thread::spawn(move || disk::wreck::clear(&log));
-        }
+        daemon.wreck.watch(daemon.turn.now, &mut daemon.host);
         daemon.wait(&mut events)?;
     }
 }
@@ -98,6 +101,7 @@ struct Daemon {
     sessions: Sessions,
     links: Links,
     disk: Disk,
+    wreck: Wreck,
     steward: Steward,
     stop: Stop,
 }
@@ -114,13 +118,15 @@ impl Daemon {
         stop: Stop,
     ) -> Result<Self> {
         let first_authority = certificate::read(&config.tls.authority)?;
-        disk::name::check(&config.log, &first_authority)?;
+        let name = certificate::fingerprint(&first_authority);
+        disk::name::check(&config.log, &mut storage, name)?;
         let clock = Clock::new(&turn.poller)?;
-        let core = config.settings.core_config(config.host, config.cluster.placement());
+        let core = config.settings.core_config(name, config.host, config.cluster.placement());
         let (dial_time, transactions_max) =
             (DIAL_TIME_MIN.max(core.patience / 4), core.transactions_max);
         let host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
+        disk::name::note_start(&config.log, &mut storage, name)?;
         let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
         let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
@@ -129,8 +135,9 @@ impl Daemon {
             crate::telemetry::http::serve(address, &config)?;
         }
         tracing::info!(host = config.host, address = %config.listen, "started");
+        let wreck = Wreck::new(&config.log);
         let steward = Steward::new(config, first_authority);
-        Ok(Self { host, turn, clock, sessions, links, disk, steward, stop })
+        Ok(Self { host, turn, clock, sessions, links, disk, wreck, steward, stop })
     }
 
     fn turn(&mut self, events: &Events) -> Result<()> {
@@ -174,6 +181,24 @@ impl Daemon {
         Ok(is_done)
     }
 
+    /// Lets the log say where it ends. Nothing is sent meanwhile, so nothing more is acknowledged.
+    fn come_to_rest(&mut self) -> Result<(), Fatal> {
+        let (began, mut replies) = (Instant::now(), Vec::new());
+        while !self.host.come_to_rest(self.clock.now()) && began.elapsed() < REST_TIME_MAX {
+            while let Some(output) = self.host.outbox().poll() {
+                match output {
+                    Output::Disk(request) => self.disk.submit(request)?,
+                    Output::Stop(fatal @ Fatal::Disk(_)) => return Err(fatal),
+                    _ => {}
+                }
+            }
+            thread::sleep(Duration::from_millis(1));
+            self.disk.collect(&mut replies);
+            replies.drain(..).for_each(|reply| self.host.handle(self.clock.now(), reply));
+        }
+        Ok(())
+    }
+
     fn read(&mut self, event: &Event) -> io::Result<()> {
         let turn = &mut self.turn;
         match event.token().into() {
@@ -208,6 +233,7 @@ impl Daemon {
             self.links.wake_at(),
             self.sessions.wake_at(),
             self.stop.deadline,
+            self.wreck.look_at,
         ];
         let due = times.into_iter().flatten().fold(self.steward.wake_at, Ord::min);
         hurry |= self.clock.wake_by(due)? == Wait::Over;

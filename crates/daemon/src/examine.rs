@@ -15,14 +15,14 @@ use amalgam_core::{
 use anyhow::Result;
 use bytes::Bytes;
 
-use crate::{HostConfig, disk};
+use crate::{HostConfig, certificate, disk};
 
 /// What a log is like.
 #[derive(Debug)]
 pub enum Finding {
     /// There is none.
     Empty,
-    /// Every checksum is right, and every record that a ledger needs is there.
+    /// Every checksum is right. A replica may still lack records that it has yet to fetch.
     Sound(Vec<Examined>),
     /// It changed while it was read, so its end could not be judged.
     Moving,
@@ -34,7 +34,14 @@ impl HostConfig {
     /// Checks the whole log. A running daemon can make its end look damaged, but never twice at the
     /// same place.
     pub fn verify_log(&self) -> Result<Finding> {
-        let examine = || match Replicas::examine(&self.core(), &mut ReadOnly::new(&self.log)) {
+        let core = self.core()?;
+        if let Err(error) =
+            disk::name::check(&self.log, &mut ReadOnly::new(&self.log), core.cluster)
+            && !matches!(error.downcast_ref(), Some(Fatal::Disk(_)))
+        {
+            return Ok(Finding::Bad(error.to_string()));
+        }
+        let examine = || match Replicas::examine(&core, &mut ReadOnly::new(&self.log)) {
             Ok(groups) => Ok(groups.map_or(Finding::Empty, Finding::Sound)),
             Err(Fatal::Disk(error)) => Err(anyhow::Error::new(error)),
             Err(fatal) => Ok(Finding::Bad(fatal.to_string())),
@@ -53,14 +60,15 @@ impl HostConfig {
     /// Shows each frame in order, up to the end or to damage, which it returns.
     pub fn read_log(&self, visit: impl FnMut(Location, Bytes)) -> Result<Option<String>> {
         let storage = &mut ReadOnly::new(&self.log);
-        Ok(match SharedLog::recover(&self.core(), storage, Start::Floor, visit)?.1 {
+        Ok(match SharedLog::recover(&self.core()?, storage, Start::Floor, visit)?.1 {
             Condition::Damaged(why) => Some(why),
             Condition::Empty | Condition::Sound => None,
         })
     }
 
-    fn core(&self) -> Config {
-        self.settings.core_config(self.host, self.cluster.placement())
+    fn core(&self) -> Result<Config> {
+        let name = certificate::fingerprint(&certificate::read(&self.tls.authority)?);
+        Ok(self.settings.core_config(name, self.host, self.cluster.placement()))
     }
 }
 
@@ -86,7 +94,8 @@ impl Storage for ReadOnly<'_> {
         let (place, bytes) = &mut self.latest;
         if place.replace((file, offset)) != Some((file, offset)) || bytes.len() != buffer.len() {
             bytes.resize(buffer.len(), 0);
-            File::open(disk::path(self.directory, file))?.read_exact_at(bytes, offset)?;
+            let read = File::open(disk::path(self.directory, file))?.read_exact_at(bytes, offset);
+            read.inspect_err(|_| *place = None).map_err(disk::as_loss)?;
         }
         buffer.copy_from_slice(bytes);
         Ok(())

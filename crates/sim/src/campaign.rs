@@ -57,6 +57,7 @@ pub const RARE_PATHS: &[&str] = &[
     "holds_expired",
     "fsyncs_overlapped",
     "log_disk_full",
+    "log_holes",
     "log_segments_removed",
     "log_segments_reused",
     "moves",

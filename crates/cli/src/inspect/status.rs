@@ -266,6 +266,10 @@ impl<'a> Host<'a> {
             (summary.longest_doubt_ms >= DOUBT_SHOWN_MS, format!("in doubt for {doubt}")),
             (!silent.is_empty(), format!("no answer from {}", text::hosts(silent))),
             (summary.disk_full, "its disk is full".into()),
+            (
+                summary.kept_bytes.is_some(),
+                format!("keeps {} of a damaged log", text::size(summary.kept_bytes())),
+            ),
             (summary.strained && summary.transactions > 0, "short of processor time".into()),
             (summary.draining, "draining".into()),
         ];

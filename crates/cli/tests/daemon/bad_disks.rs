@@ -99,7 +99,7 @@ fn a_damaged_block_is_repaired_from_the_guardians() {
 }
 
 #[test]
-fn damage_before_the_restart_point_stops_the_daemon_and_the_next_start_repairs_it() {
+fn damage_before_the_restart_point_is_repaired_without_a_stop() {
     let cluster = Fixture::start(4, |mut spec| {
         // Without checkpoints there is no garbage, and the cleaner leaves the landmark where it is.
         spec.settings.checkpoint_bytes = Some(1 << 30);
@@ -115,11 +115,37 @@ fn damage_before_the_restart_point_stops_the_daemon_and_the_next_start_repairs_i
         });
     }
     damage_the_landmark(&cluster, 2);
-    assert_says(cluster.wait_for_exit(), "bad frame in segment");
-
-    cluster.heal(cluster.apply(Fault::Kill, &[2]).unwrap()).unwrap();
     assert_eq!(cluster.balance(2), 20);
     assert_eq!(eventually(|| cluster.begin(2)?.call(2, "billing", "balance landmark")), "7");
+    let counters = cluster.status(2).unwrap().counters;
+    assert!(counters.contains_key("log_holes") && cluster.exits().is_empty());
+}
+
+#[test]
+fn a_last_page_that_is_lost_after_a_clean_stop_is_refused_loudly() {
+    let cluster = Fixture::plain(1);
+    (0..50).for_each(|_| _ = cluster.deposit(0, &[0]));
+    let stopped = cluster.terminate(0).unwrap();
+    let segment = cluster.layout().log(0).join("00000001.segment");
+    let mut bytes = fs::read(&segment).unwrap();
+    let end = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    bytes[end / 4096 * 4096..].fill(0);
+    fs::write(segment, bytes).unwrap();
+    cluster.heal(stopped).unwrap();
+    assert_says(cluster.wait_for_exit(), "damaged");
+}
+
+#[test]
+fn another_clusters_segments_are_refused() {
+    let (ours, theirs) = (Fixture::plain(1), Fixture::plain(1));
+    let [off, _] = [&ours, &theirs].map(|it| it.terminate(0).unwrap());
+    for entry in fs::read_dir(theirs.layout().log(0)).unwrap().map(Result::unwrap) {
+        if entry.file_name() != "cluster" {
+            fs::copy(entry.path(), ours.layout().log(0).join(entry.file_name())).unwrap();
+        }
+    }
+    ours.heal(off).unwrap();
+    assert_says(ours.wait_for_exit(), "belongs to the cluster");
 }
 
 fn kept_files(cluster: &Fixture, host: HostId) -> Vec<PathBuf> {
@@ -140,6 +166,10 @@ fn logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back() {
     cluster.heal(off).unwrap();
     eventually(|| hosts.iter().try_for_each(|&host| cluster.status(host).map(drop)));
     assert_says(cluster.status(0).unwrap().standing, "rebuilding");
+    assert_says(
+        amalgam(&cluster.layout().host(0), &["status", "--dir", "."]).1,
+        "of a damaged log",
+    );
 
     cluster.during(Fault::Kill, &hosts, || {
         for host in hosts {

@@ -195,6 +195,16 @@ impl Host {
         self.txns.len() == 0 && self.cx.replicas.backlog_bytes() == 0
     }
 
+    /// Says how much the driver keeps of a damaged log, for an operator to see.
+    pub fn note_kept_bytes(&mut self, bytes: u64) {
+        self.cx.replicas.kept_bytes = bytes;
+    }
+
+    /// The last turns before a stop, in which only the disk has work. True once there is none.
+    pub fn come_to_rest(&mut self, now: Time) -> bool {
+        self.cx.replicas.come_to_rest(now, &mut self.cx.out)
+    }
+
     /// The host that first called this one for the transaction, while it has a branch here.
     pub fn superior(&self, txn: TxnId) -> Option<HostId> {
         self.txns.table().superior(txn)

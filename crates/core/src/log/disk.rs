@@ -6,8 +6,8 @@ use std::io;
 use bytes::Bytes;
 
 use super::{
-    Location,
-    format::{Header, Label, Position},
+    Location, PAGE_BYTES,
+    format::{Header, Identity, Label, Position},
     readback::{Frames, SegmentRead},
 };
 use crate::Fatal;
@@ -24,7 +24,7 @@ pub trait Storage {
     fn create(&mut self, file: u64, len: u64) -> io::Result<()>;
     /// Deletes a file. Its number may be used again.
     fn remove(&mut self, file: u64) -> io::Result<()>;
-    /// Fills `buffer` from within a file.
+    /// Fills `buffer` from within a file. Bytes that the disk has lost are `InvalidData`.
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Overwrites bytes within a file.
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -61,7 +61,7 @@ impl Force {
 #[derive(Debug)]
 pub(super) enum Work {
     Force(Force),
-    Read { token: u64, oldest_segment: u64, frames: Vec<Source> },
+    Read { token: u64, oldest_segment: u64, identity: Identity, frames: Vec<Source> },
     Readback(SegmentRead),
     Create { file: u64, label: Label },
     Relabel { file: u64, label: Label },
@@ -118,8 +118,8 @@ impl Work {
                 write_durably(storage, file, offset, &bytes)?;
                 Done::Forced { offset }
             }
-            Self::Read { token, oldest_segment, frames } => {
-                Done::Read { token, oldest_segment, frames: read(storage, &frames)? }
+            Self::Read { token, oldest_segment, identity, frames } => {
+                Done::Read { token, oldest_segment, frames: read(storage, identity, &frames)? }
             }
             Self::Readback(read) => Done::ReadBack(read.execute(storage)?),
             Self::Create { file, label } => match create(storage, file, label) {
@@ -168,7 +168,36 @@ pub(super) fn write_durably(
     storage.sync(file)
 }
 
-fn read(storage: &mut impl Storage, sources: &[Source]) -> Result<Vec<Bytes>, Fatal> {
+/// Like [`Storage::read`], but zeros stand in for the pages that the disk has lost, so that their
+/// frames fail their checks like any that are damaged. Returns the offsets of those pages.
+pub(super) fn read_what_is_left(
+    storage: &mut impl Storage,
+    file: u64,
+    buffer: &mut [u8],
+) -> io::Result<Vec<u32>> {
+    let mut is_lost =
+        |offset: u32, buffer: &mut [u8]| match storage.read(file, offset.into(), buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(true),
+            result => result.map(|()| false),
+        };
+    let mut lost = Vec::new();
+    if is_lost(0, buffer)? {
+        let offsets = (0..).step_by(PAGE_BYTES as usize);
+        for (page, offset) in buffer.chunks_mut(PAGE_BYTES as usize).zip(offsets) {
+            if is_lost(offset, page)? {
+                page.fill(0);
+                lost.push(offset);
+            }
+        }
+    }
+    Ok(lost)
+}
+
+fn read(
+    storage: &mut impl Storage,
+    identity: Identity,
+    sources: &[Source],
+) -> Result<Vec<Bytes>, Fatal> {
     let mut frames = Vec::with_capacity(sources.len());
     for run in sources.chunk_by(are_close) {
         let (file, start, end) = match (&run[0], &run[run.len() - 1]) {
@@ -185,7 +214,9 @@ fn read(storage: &mut impl Storage, sources: &[Source]) -> Result<Vec<Bytes>, Fa
         for source in run {
             frames.push(match source {
                 Source::Memory(frame) => frame.clone(),
-                Source::File(_, at) => verify(*at, buffer.slice((at.offset - start) as usize..))?,
+                Source::File(_, at) => {
+                    verify(identity, *at, buffer.slice((at.offset - start) as usize..))?
+                }
             });
         }
     }
@@ -194,13 +225,13 @@ fn read(storage: &mut impl Storage, sources: &[Source]) -> Result<Vec<Bytes>, Fa
 
 fn are_close(first: &Source, second: &Source) -> bool {
     let (Source::File(_, first), Source::File(_, second)) = (first, second) else { return false };
-    let gap = second.offset.checked_sub(first.end_offset());
-    first.segment == second.segment && gap.is_some_and(|gap| gap <= READ_GAP_BYTES_MAX)
+    first.segment == second.segment
+        && (first.offset + 1..=first.end_offset() + READ_GAP_BYTES_MAX).contains(&second.offset)
 }
 
-fn verify(location: Location, bytes: Bytes) -> Result<Bytes, Fatal> {
+fn verify(identity: Identity, location: Location, bytes: Bytes) -> Result<Bytes, Fatal> {
     let place @ Position { segment, offset } = location.start();
-    Header::decode(place, &bytes)
+    Header::decode(identity, place, &bytes)
         .and_then(|header| header.contents(&bytes))
         .map(|contents| bytes.slice_ref(contents))
         .ok_or_else(|| Fatal::Damaged(format!("bad checksum in segment {segment} at {offset}")))

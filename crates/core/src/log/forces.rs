@@ -5,7 +5,7 @@ use std::mem;
 use bytes::Bytes;
 
 use super::{
-    Location, LogEvent, PAGE_BYTES, SharedLog,
+    Location, LogEvent, MARK_DELAY, PAGE_BYTES, SharedLog,
     disk::{DiskRequest, Force, Work},
     format::{Batch, Position},
 };
@@ -57,19 +57,19 @@ impl SharedLog {
         let (mut batch, next) = if self.can_seal() {
             let mut batch = self.closed.pop_front().expect("there is one to seal");
             batch.seal();
-            let next = Position::start_of(batch.start.segment + 1);
+            let next = batch.successor().start;
             (batch, next)
         } else {
             // With no next segment yet, a closed batch goes without its seal, which follows later.
             let oldest = self.closed.front_mut().unwrap_or(&mut self.open);
             let next = oldest.end();
-            (mem::replace(oldest, Batch::new(next)), next)
+            (mem::replace(oldest, Batch::new(oldest.identity, next)), next)
         };
         if !self.forcing.is_empty() {
             batch.vouch_only_for(self.durable.offset);
             out.count("fsyncs_overlapped");
         }
-        let Batch { start, bytes, last_frame } = batch;
+        let Batch { start, bytes, last_frame, .. } = batch;
         let bytes = Bytes::from(bytes);
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
         out.count("fsyncs");
@@ -96,5 +96,6 @@ impl SharedLog {
             }
         }
         self.advance_durable_marks();
+        self.mark_at.get_or_insert(now + MARK_DELAY);
     }
 }

@@ -1,58 +1,146 @@
 //! The bytes of a segment: a label, then frames, then a seal. `docs/log-format.md` draws them.
 
 use bytes::{Buf, BufMut};
-use crc32c::{crc32c, crc32c_append};
+use crc32c::crc32c;
+use siphasher::sip::SipHasher13;
 
 use super::Location;
-use crate::Fatal;
+use crate::{Config, Fatal};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
-/// Version 3 had no plain bitmaps in its ledgers, version 2 no restart points, and version 1 no padding.
-const VERSION: u32 = 4;
+/// Version 4 had plain headers and short labels, version 3 no plain bitmaps in its ledgers, version 2
+/// no restart points, and version 1 no padding.
+const VERSION: u32 = 5;
+const LAST_PLAIN_VERSION: u32 = 4;
 /// A label's size, which is also where a segment's first frame starts.
-pub const LABEL_BYTES: u32 = 36;
+pub const LABEL_BYTES: u32 = 88;
+/// The part of a label that all versions share, and the whole label of a plain segment.
+const SHORT_LABEL_BYTES: u32 = 36;
 /// The size of what precedes a frame's contents. A seal is a header alone.
-pub const HEADER_BYTES: u32 = 16;
+pub const HEADER_BYTES: u32 = 20;
+const PLAIN_HEADER_BYTES: u32 = 16;
+/// The part of a header before its check.
+const FIELDS_BYTES: usize = 12;
 /// The length that marks a header as a seal.
 const SEAL: u32 = u32::MAX;
 /// The bit of a length that marks a frame as padding.
 const PADDING: u32 = 1 << 31;
 
+/// Which log a file belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Identity {
+    pub cluster: u64,
+    pub salt: u64,
+    /// The segments below this one were written by an earlier version, and are plain.
+    pub keyed_from: u64,
+}
+
+impl Identity {
+    /// Of a log that only earlier versions have written to.
+    pub const PLAIN: Self = Self { cluster: 0, salt: 0, keyed_from: u64::MAX };
+
+    pub fn new(config: &Config, keyed_from: u64) -> Self {
+        Self { cluster: config.cluster, salt: config.salt, keyed_from }
+    }
+
+    pub fn is_keyed(self, segment: u64) -> bool {
+        segment >= self.keyed_from
+    }
+
+    /// Where a segment's first frame starts.
+    pub fn start_of(self, segment: u64) -> Position {
+        let offset = if self.is_keyed(segment) { LABEL_BYTES } else { SHORT_LABEL_BYTES };
+        Position { segment, offset }
+    }
+
+    pub fn header_bytes(self, segment: u64) -> u32 {
+        if self.is_keyed(segment) { HEADER_BYTES } else { PLAIN_HEADER_BYTES }
+    }
+
+    /// A header's check covers its place, so the frames that a reused file held before never pass.
+    /// It is keyed by the salt, so that no value which was stored in those frames passes either.
+    fn check(self, place: Position, fields: &[u8]) -> u64 {
+        let mut bytes = [0; 12 + FIELDS_BYTES];
+        bytes[..8].copy_from_slice(&place.segment.to_le_bytes());
+        bytes[8..12].copy_from_slice(&place.offset.to_le_bytes());
+        bytes[12..].copy_from_slice(&fields[..FIELDS_BYTES]);
+        match self.is_keyed(place.segment) {
+            true => SipHasher13::new_with_keys(self.salt, self.cluster).hash(&bytes),
+            false => crc32c(&bytes).into(),
+        }
+    }
+
+    /// Completes the header that these bytes start with.
+    fn sign(self, place: Position, bytes: &mut [u8]) {
+        let check = self.check(place, bytes).to_le_bytes();
+        let field = &mut bytes[FIELDS_BYTES..self.header_bytes(place.segment) as usize];
+        field.copy_from_slice(&check[..field.len()]);
+    }
+}
+
 /// Says which segment a file holds. It is durable before anything else of that segment is written.
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
+    pub identity: Identity,
     pub segment: u64,
     pub segment_bytes: u32,
     pub marks: Marks,
 }
 
-/// Two segments that a label names. Neither ever moves back.
+/// Places in the log that a label names. None ever moves back.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Marks {
     /// The segments below this one are no longer part of the log.
     pub floor: u64,
     /// A start may leave the segments below this one for later. It is never below the floor.
     pub restart_point: u64,
+    /// A start that meets damage may leave all before this place for later.
+    pub last_save: Position,
+    /// The log was durable up to here, so it is damaged if it ends sooner.
+    pub durable: Position,
+}
+
+impl Marks {
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            floor: self.floor.max(other.floor),
+            restart_point: self.restart_point.max(other.restart_point),
+            last_save: self.last_save.max(other.last_save),
+            durable: self.durable.max(other.durable),
+        }
+    }
 }
 
 impl Label {
     pub fn encode(self) -> Vec<u8> {
+        let Self { identity, segment, segment_bytes, marks } = self;
         let mut bytes = Vec::new();
         bytes.put_u64_le(MAGIC);
-        bytes.put_u32_le(VERSION);
-        bytes.put_u32_le(self.segment_bytes);
-        bytes.put_u64_le(self.segment);
-        for mark in [self.marks.floor, self.marks.restart_point] {
-            bytes.put_u32_le((self.segment - mark).try_into().expect("no disk has so many files"));
+        bytes.put_u32_le(if identity.is_keyed(segment) { VERSION } else { LAST_PLAIN_VERSION });
+        bytes.put_u32_le(segment_bytes);
+        bytes.put_u64_le(segment);
+        for mark in [marks.floor, marks.restart_point] {
+            bytes.put_u32_le((segment - mark).try_into().expect("no disk has so many files"));
         }
         bytes.put_u32_le(crc32c(&bytes));
+        if identity.is_keyed(segment) {
+            for number in [identity.cluster, identity.salt, identity.keyed_from] {
+                bytes.put_u64_le(number);
+            }
+            for place in [marks.last_save, marks.durable] {
+                bytes.put_u64_le(place.segment);
+                bytes.put_u32_le(place.offset);
+            }
+            bytes.put_u32_le(crc32c(&bytes[SHORT_LABEL_BYTES as usize..]));
+        }
         bytes
     }
 
     /// `None` if this is no label at all.
     pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Fatal> {
-        let (mut fields, mut checksum) = bytes.split_at(bytes.len() - 4);
-        if crc32c(fields) != checksum.get_u32_le() || fields.get_u64_le() != MAGIC {
+        let (short, rest) = bytes.split_at(SHORT_LABEL_BYTES as usize);
+        let Some(mut fields) = if_intact(short) else { return Ok(None) };
+        if fields.get_u64_le() != MAGIC {
             return Ok(None);
         }
         let version = fields.get_u32_le();
@@ -66,11 +154,29 @@ impl Label {
             ..=2 => [fields.get_u64_le(); 2],
             _ => [(); 2].map(|()| segment.wrapping_sub(fields.get_u32_le().into())),
         };
+        let mut marks = Marks { floor, restart_point, ..Marks::default() };
+        let mut identity = Identity::PLAIN;
+        if version > LAST_PLAIN_VERSION {
+            let Some(mut fields) = if_intact(rest) else { return Ok(None) };
+            let [cluster, salt, keyed_from] = [(); 3].map(|()| fields.get_u64_le());
+            identity = Identity { cluster, salt, keyed_from };
+            [marks.last_save, marks.durable] = [(); 2]
+                .map(|()| Position { segment: fields.get_u64_le(), offset: fields.get_u32_le() });
+        }
+        let is_inside = |place: Position| place.segment <= segment && place.offset <= segment_bytes;
         let sensible = segment_bytes >= LABEL_BYTES + 2 * HEADER_BYTES
-            && [floor, restart_point, segment, u64::MAX / 2].is_sorted();
-        let marks = Marks { floor, restart_point };
-        Ok(sensible.then_some(Self { segment, segment_bytes, marks }))
+            && [floor, restart_point, segment, u64::MAX / 2].is_sorted()
+            && identity.is_keyed(segment) == (version > LAST_PLAIN_VERSION)
+            && is_inside(marks.last_save)
+            && is_inside(marks.durable);
+        Ok(sensible.then_some(Self { identity, segment, segment_bytes, marks }))
     }
+}
+
+/// The bytes before a closing checksum, if that is right.
+fn if_intact(bytes: &[u8]) -> Option<&[u8]> {
+    let (fields, mut checksum) = bytes.split_at(bytes.len() - 4);
+    (crc32c(fields) == checksum.get_u32_le()).then_some(fields)
 }
 
 /// A place between frames.
@@ -80,31 +186,27 @@ pub struct Position {
     pub offset: u32,
 }
 
-impl Position {
-    pub fn start_of(segment: u64) -> Self {
-        Self { segment, offset: LABEL_BYTES }
-    }
-
-    /// A header's checksum covers its place, so what a reused file held before never passes.
-    fn checksum(self, fields: &[u8]) -> u32 {
-        let mut place = [0; 12];
-        place[..8].copy_from_slice(&self.segment.to_le_bytes());
-        place[8..].copy_from_slice(&self.offset.to_le_bytes());
-        crc32c_append(crc32c(&place), fields)
-    }
-}
-
 /// Frames that reach the disk in one write.
 #[derive(Debug)]
 pub struct Batch {
+    pub identity: Identity,
     pub start: Position,
     pub bytes: Vec<u8>,
     pub last_frame: Option<Location>,
 }
 
 impl Batch {
-    pub fn new(start: Position) -> Self {
-        Self { start, bytes: Vec::new(), last_frame: None }
+    pub fn new(identity: Identity, start: Position) -> Self {
+        Self { identity, start, bytes: Vec::new(), last_frame: None }
+    }
+
+    /// An empty one at the start of the next segment.
+    pub fn successor(&self) -> Self {
+        Self::new(self.identity, self.identity.start_of(self.start.segment + 1))
+    }
+
+    pub fn header_bytes(&self) -> u32 {
+        self.identity.header_bytes(self.start.segment)
     }
 
     pub fn end(&self) -> Position {
@@ -113,7 +215,8 @@ impl Batch {
 
     /// Whether this frame and a seal would still fit into the segment.
     pub fn has_room(&self, frame: &[u8], segment_bytes: u32) -> bool {
-        (self.end().offset + 2 * HEADER_BYTES) as usize + frame.len() <= segment_bytes as usize
+        (self.end().offset + 2 * self.header_bytes()) as usize + frame.len()
+            <= segment_bytes as usize
     }
 
     pub fn push(&mut self, frame: &[u8]) -> Location {
@@ -130,34 +233,33 @@ impl Batch {
 
     /// Fills up its last page, if the segment has room, and returns how many bytes that took.
     pub fn pad(&mut self, page_bytes: u32, segment_bytes: u32) -> usize {
-        let start = self.end().offset + HEADER_BYTES;
+        let start = self.end().offset + self.header_bytes();
         let zeros = vec![0; (start.next_multiple_of(page_bytes) - start) as usize];
         if self.end().offset.is_multiple_of(page_bytes) || !self.has_room(&zeros, segment_bytes) {
             return 0;
         }
         self.put(PADDING | zeros.len() as u32, &zeros);
-        HEADER_BYTES as usize + zeros.len()
+        self.header_bytes() as usize + zeros.len()
     }
 
     /// Corrects its headers, which say that all before the batch is durable.
     pub fn vouch_only_for(&mut self, durable_offset: u32) {
         let (mut place, mut rest) = (self.start, &mut self.bytes[..]);
-        while let Some(header) = Header::decode(place, rest) {
+        while let Some(header) = Header::decode(self.identity, place, rest) {
             rest[..4].copy_from_slice(&durable_offset.to_le_bytes());
-            let checksum = place.checksum(&rest[..12]);
-            rest[12..16].copy_from_slice(&checksum.to_le_bytes());
-            let frame_bytes = HEADER_BYTES + header.contents_bytes();
-            place.offset += frame_bytes;
-            rest = &mut rest[frame_bytes as usize..];
+            self.identity.sign(place, rest);
+            place.offset += header.frame_bytes();
+            rest = &mut rest[header.frame_bytes() as usize..];
         }
     }
 
     fn put(&mut self, len: u32, contents: &[u8]) {
-        let (place, fields) = (self.end(), self.bytes.len());
+        let (place, header) = (self.end(), self.bytes.len());
         self.bytes.put_u32_le(self.start.offset);
         self.bytes.put_u32_le(len);
         self.bytes.put_u32_le(crc32c(contents));
-        self.bytes.put_u32_le(place.checksum(&self.bytes[fields..]));
+        self.bytes.resize(header + self.header_bytes() as usize, 0);
+        self.identity.sign(place, &mut self.bytes[header..]);
         self.bytes.put_slice(contents);
     }
 }
@@ -166,22 +268,29 @@ impl Batch {
 pub struct Header {
     /// All before this offset was durable when it was written.
     pub durable_offset: u32,
+    header_bytes: u32,
     len: u32,
     contents_checksum: u32,
 }
 
 impl Header {
     /// From the bytes that start at `place`.
-    pub fn decode(place: Position, bytes: &[u8]) -> Option<Self> {
-        let header = bytes.get(..HEADER_BYTES as usize)?;
+    pub fn decode(identity: Identity, place: Position, bytes: &[u8]) -> Option<Self> {
+        let header_bytes = identity.header_bytes(place.segment);
+        let header = bytes.get(..header_bytes as usize)?;
         let mut fields = header;
         let durable_offset = fields.get_u32_le();
-        if !(LABEL_BYTES..=place.offset).contains(&durable_offset) {
+        if !(SHORT_LABEL_BYTES..=place.offset).contains(&durable_offset) {
             return None;
         }
         let (len, contents_checksum) = (fields.get_u32_le(), fields.get_u32_le());
-        let intact = fields.get_u32_le() == place.checksum(&header[..header.len() - 4]);
-        intact.then_some(Self { durable_offset, len, contents_checksum })
+        let intact = fields.get_uint_le(fields.len()) == identity.check(place, header);
+        intact.then_some(Self { durable_offset, header_bytes, len, contents_checksum })
+    }
+
+    /// With the header.
+    pub fn frame_bytes(&self) -> u32 {
+        self.header_bytes + self.contents_bytes()
     }
 
     pub fn is_seal(&self) -> bool {
@@ -198,7 +307,7 @@ impl Header {
 
     /// The frame's contents if they are intact, from the bytes that start with this header.
     pub fn contents<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
-        let contents = bytes[HEADER_BYTES as usize..].get(..self.contents_bytes() as usize)?;
+        let contents = bytes[self.header_bytes as usize..].get(..self.contents_bytes() as usize)?;
         (crc32c(contents) == self.contents_checksum).then_some(contents)
     }
 }
@@ -208,6 +317,7 @@ impl Location {
         Position { segment: self.segment, offset: self.offset }
     }
 
+    /// A frame in a plain segment ends a little sooner, but its seal has room beyond that.
     pub(super) fn end_offset(self) -> u32 {
         self.offset + HEADER_BYTES + self.len
     }

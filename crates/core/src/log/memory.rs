@@ -1,6 +1,11 @@
 //! A disk in memory that misbehaves on request, for tests and the simulator.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
@@ -28,6 +33,8 @@ struct File {
     /// What a read sees. Sectors that were never anything but zeros are left out.
     sectors: BTreeMap<usize, Sector>,
     unsynced: BTreeMap<usize, Unsynced>,
+    /// These fail every read, until they are written in full.
+    unreadable: BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -104,6 +111,13 @@ impl MemoryStorage {
         }
     }
 
+    /// Makes the sector at this offset unreadable.
+    pub fn lose_sector(&mut self, file: u64, offset: u64) {
+        if let Some(file) = self.files.get_mut(&file) {
+            file.unreadable.insert(offset as usize / SECTOR_BYTES);
+        }
+    }
+
     /// Cuts a file short.
     pub fn truncate(&mut self, file: u64, len: u64) {
         if let Some(file) = self.files.get_mut(&file) {
@@ -161,6 +175,9 @@ impl Storage for MemoryStorage {
         self.bytes_read += buffer.len() as u64;
         let file = self.file(file, offset + buffer.len() as u64)?;
         for (index, in_sector, in_buffer) in pieces(offset, buffer.len()) {
+            if file.unreadable.contains(&index) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
             let sector = file.sectors.get(&index).map_or(&ZEROS, |sector| sector);
             buffer[in_buffer].copy_from_slice(&sector[in_sector]);
         }
@@ -174,6 +191,9 @@ impl Storage for MemoryStorage {
         let written = if result.is_ok() { sectors } else { sectors / 2 };
         for (index, in_sector, in_buffer) in pieces(offset, bytes.len()).take(written) {
             let piece = &bytes[in_buffer];
+            if piece.len() == SECTOR_BYTES {
+                file.unreadable.remove(&index);
+            }
             if !file.sectors.contains_key(&index) && piece == &ZEROS[..piece.len()] {
                 continue;
             }

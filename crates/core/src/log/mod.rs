@@ -3,7 +3,8 @@
 //!
 //! Appended frames gather in a *batch*, which is written and synced when the `pace` allows. Whatever
 //! is appended meanwhile shares the next. Each batch says how far the log was durable when it was
-//! written, which is how recovery tells a torn tail from damage.
+//! written, which is how recovery tells a torn tail from damage. For the last batches, the label of a
+//! spare says it a little later.
 
 mod disk;
 mod forces;
@@ -16,19 +17,19 @@ mod segments;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, mem, ops::RangeInclusive};
+use std::{collections::VecDeque, mem, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 
 pub use self::{
     disk::{DiskReply, DiskRequest, Force, Storage},
     memory::MemoryStorage,
-    recovery::{ERASE_MARKER, Start},
+    recovery::{ERASE_MARKER, Naming, Start, naming},
 };
 use self::{
     disk::{Done, Source, Work},
     forces::Forcing,
-    format::{Batch, HEADER_BYTES, LABEL_BYTES, Marks, Position},
+    format::{Batch, HEADER_BYTES, Identity, LABEL_BYTES, Marks, Position},
     pace::Pace,
     readback::Readback,
     recovery::Found,
@@ -38,6 +39,10 @@ use crate::{Config, Fatal, Outbox, Output, Time};
 
 /// The unit in which a file system writes. Forces that are under way together never share one.
 pub const PAGE_BYTES: u32 = 4096;
+
+/// So long after a force, a label says how far the log is durable. That takes an fsync of its own,
+/// which no commit waits for.
+const MARK_DELAY: Duration = Duration::from_millis(250);
 
 /// Where a frame is. Later frames compare greater, and the default is before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +54,9 @@ pub struct Location {
     /// Of the frame's contents.
     pub len: u32,
 }
+
+/// Where a save begins.
+pub struct Save(Position);
 
 /// What recovery found. Unless the log is sound, it does nothing until [`SharedLog::erase`].
 #[derive(Debug, PartialEq)]
@@ -91,6 +99,8 @@ pub struct SharedLog {
     durable_marks: Marks,
     /// The marks in between, each with how far the log must be durable for them.
     pending_marks: VecDeque<(Position, Marks)>,
+    /// When a label is to name the durable end, if none does.
+    mark_at: Option<Time>,
     readback: Option<Readback>,
     unsent_reads: Vec<Work>,
     /// The oldest segment of each unfinished read.
@@ -109,18 +119,22 @@ impl SharedLog {
         start: Start,
         visit: impl FnMut(Location, Bytes),
     ) -> Result<(Self, Condition), Fatal> {
-        let condition = match recovery::recover(storage, start, visit) {
+        let condition = match recovery::recover(config, storage, start, visit) {
             Ok(Some(found)) => {
-                let Marks { floor, restart_point } = found.marks;
-                let has_skipped = start == Start::RestartPoint && floor < restart_point;
-                let readback = has_skipped.then(|| Readback::new(floor, found.end));
+                let readback =
+                    found.has_skipped.then(|| Readback::new(found.marks.floor, found.end));
                 return Ok((Self { readback, ..Self::new(config, found) }, Condition::Sound));
             }
             Ok(None) => Condition::Empty,
             Err(Fatal::Damaged(why)) => Condition::Damaged(why),
             Err(fatal) => return Err(fatal),
         };
-        let segments = Segments::new(config.segment_bytes, 0, VecDeque::new());
+        let segments = Segments::new(
+            Identity::default(),
+            config.segment_bytes,
+            Marks::default(),
+            VecDeque::new(),
+        );
         let nothing = Self::new(config, Found { segments, ..Found::default() });
         Ok((Self { stopped: true, ..nothing }, condition))
     }
@@ -132,14 +146,16 @@ impl SharedLog {
         storage: &mut impl Storage,
         frames: &[Bytes],
     ) -> Result<(Self, Vec<Location>), Fatal> {
-        let (found, locations) = recovery::erase(storage, config.segment_bytes, frames)?;
+        let identity = Identity::new(config, 0);
+        let (found, locations) = recovery::erase(storage, identity, config.segment_bytes, frames)?;
         Ok((Self::new(config, found), locations))
     }
 
     fn new(config: &Config, found: Found) -> Self {
-        Self {
+        let identity = found.segments.identity();
+        let mut log = Self {
             segments: found.segments,
-            open: Batch::new(found.end),
+            open: Batch::new(identity, found.end),
             closed: VecDeque::new(),
             forcing: VecDeque::new(),
             durable: found.end,
@@ -150,12 +166,17 @@ impl SharedLog {
             marks: found.marks,
             durable_marks: found.marks,
             pending_marks: VecDeque::new(),
+            mark_at: None,
             readback: None,
             unsent_reads: Vec::new(),
             reading: Vec::new(),
             events: VecDeque::new(),
             stopped: false,
+        };
+        if log.head() + 1 == identity.keyed_from {
+            log.close_segment();
         }
+        log
     }
 
     /// The longest frame that [`Self::append`] takes: nearly a segment.
@@ -167,12 +188,16 @@ impl SharedLog {
     pub fn append(&mut self, frame: &[u8]) -> Location {
         assert!(frame.len() <= self.frame_bytes_max(), "a frame is longer than a segment");
         if !self.open.has_room(frame, self.segments.segment_bytes()) {
-            let next = Batch::new(Position::start_of(self.head() + 1));
-            self.closed.push_back(mem::replace(&mut self.open, next));
-            self.backlog_bytes += HEADER_BYTES as usize;
+            self.close_segment();
         }
-        self.backlog_bytes += HEADER_BYTES as usize + frame.len();
+        self.backlog_bytes += self.open.header_bytes() as usize + frame.len();
         self.open.push(frame)
+    }
+
+    fn close_segment(&mut self) {
+        let next = self.open.successor();
+        self.backlog_bytes += self.open.header_bytes() as usize;
+        self.closed.push_back(mem::replace(&mut self.open, next));
     }
 
     /// Asks for all frames so far to become durable. [`LogEvent::Synced`] follows.
@@ -189,7 +214,8 @@ impl SharedLog {
         assert!(oldest_segment >= self.marks.floor, "a read of a released segment");
         let frames = frames.into_iter().map(|frame| self.source(frame)).collect();
         self.reading.push(oldest_segment);
-        self.unsent_reads.push(Work::Read { token, oldest_segment, frames });
+        let identity = self.segments.identity();
+        self.unsent_reads.push(Work::Read { token, oldest_segment, identity, frames });
     }
 
     fn source(&self, frame: Location) -> Source {
@@ -201,7 +227,7 @@ impl SharedLog {
         let mut batches = self.forcing.iter().map(|it| (it.start, &it.bytes[..])).chain(waiting);
         let (start, bytes) =
             batches.rfind(|(start, _)| *start <= frame.start()).expect("it is not yet durable");
-        let contents = &bytes[(frame.offset + HEADER_BYTES - start.offset) as usize..];
+        let contents = &bytes[(frame.offset + self.open.header_bytes() - start.offset) as usize..];
         Source::Memory(Bytes::copy_from_slice(&contents[..frame.len as usize]))
     }
 
@@ -216,7 +242,8 @@ impl SharedLog {
         assert!(!self.is_reading_back(), "a release of segments that may not have been read");
         let floor = segment.min(self.head());
         if floor > self.marks.floor {
-            self.move_marks(Marks { floor, restart_point: floor.max(self.marks.restart_point) });
+            let restart_point = floor.max(self.marks.restart_point);
+            self.move_marks(Marks { floor, restart_point, ..self.marks });
         }
     }
 
@@ -232,6 +259,29 @@ impl SharedLog {
         self.move_marks(Marks { restart_point: segment, ..self.marks });
     }
 
+    /// The frames from here to [`Self::end_save`] are to hold all that a start needs.
+    pub fn begin_save(&self) -> Save {
+        Save(self.open.end())
+    }
+
+    /// Says that a start can do without the frames before this save, if it must.
+    pub fn end_save(&mut self, save: Save) {
+        self.move_marks(Marks { last_save: save.0, ..self.marks });
+    }
+
+    /// When [`Self::flush`] should be called even if all is idle, to name the durable end in a label.
+    pub fn mark_at(&self) -> Option<Time> {
+        let is_free = !self.stopped && !self.segments.is_busy();
+        self.mark_at.filter(|_| is_free && self.segments.has_spare(self.head()))
+    }
+
+    /// Has a label name the durable end at once, and says whether all that can be done is done.
+    pub fn hurry_to_rest(&mut self) -> bool {
+        self.mark_at = self.mark_at.map(|_| Time::default());
+        let is_writing = !self.forcing.is_empty() || self.force_at().is_some();
+        self.stopped || !is_writing && !self.segments.is_busy() && self.mark_at().is_none()
+    }
+
     fn move_marks(&mut self, marks: Marks) {
         (self.marks, self.wanted) = (marks, self.open.end());
         self.pending_marks.push_back((self.wanted, marks));
@@ -244,7 +294,8 @@ impl SharedLog {
     }
 
     /// The next of all frames from the floor to where the log ended at the start, if it has been read.
-    pub fn poll_read_back(&mut self) -> Option<(Location, Bytes)> {
+    /// One without contents is a hole, where damage has taken some frames.
+    pub fn poll_read_back(&mut self) -> Option<(Location, Option<Bytes>)> {
         self.readback.as_mut()?.take_frame()
     }
 
@@ -312,8 +363,10 @@ impl SharedLog {
         for read in self.unsent_reads.drain(..) {
             out.push(Output::Disk(DiskRequest(read)));
         }
+        let marks =
+            || Marks { floor: self.reusable_below(), durable: self.durable, ..self.durable_marks };
         if self.chore_at().is_some_and(|at| at <= now) {
-            let marks = Marks { floor: self.reusable_below(), ..self.durable_marks };
+            let marks = marks();
             let chore = self.segments.start_chore(marks, self.head());
             out.count(match chore {
                 Work::Create { .. } => "log_segments_created",
@@ -321,6 +374,11 @@ impl SharedLog {
                 _ => "log_segments_reused",
             });
             out.push(Output::Disk(DiskRequest(chore)));
+        } else if self.mark_at().is_some_and(|at| at <= now) {
+            let marks = marks();
+            self.mark_at = None;
+            out.count("log_ends_marked");
+            out.push(Output::Disk(DiskRequest(self.segments.start_marking(marks))));
         }
     }
 

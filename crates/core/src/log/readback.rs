@@ -1,19 +1,24 @@
 //! Reading the whole log in the background, after a start from a restart point.
 //!
 //! It shows the frames that a recovery from the floor would have shown. All of them were durable, so
-//! any flaw is damage. The log is then marked as given up before the daemon stops, since the next
-//! start would not come across the flaw by itself.
+//! any flaw is damage. But the start has found all that it needs besides records, and other replicas
+//! have those. So the readback shows a *hole* there, and goes on with the next frame that is intact.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 
 use super::{
-    ERASE_MARKER, Location, Storage, disk::Work, format::Position, recovery, segments::Segments,
+    Location, Storage,
+    disk::{self, Work},
+    format::{Header, Identity, Position},
+    recovery,
+    segments::Segments,
 };
 use crate::Fatal;
 
-pub type Frames = Vec<(Location, Bytes)>;
+/// A hole has no contents. It stands for any number of frames.
+pub type Frames = Vec<(Location, Option<Bytes>)>;
 
 pub struct Readback {
     /// The first segment that has not been read.
@@ -22,7 +27,7 @@ pub struct Readback {
     end: Position,
     is_reading: bool,
     /// Read and not yet taken, of two segments at most.
-    frames: VecDeque<(Location, Bytes)>,
+    frames: VecDeque<(Location, Option<Bytes>)>,
 }
 
 impl Readback {
@@ -48,8 +53,9 @@ impl Readback {
         self.can_read().then(|| {
             self.is_reading = true;
             let file = segments.file(self.next).expect("nothing is released during a readback");
-            let segment_bytes = segments.segment_bytes();
-            Work::Readback(SegmentRead { file, segment: self.next, segment_bytes, end: self.end })
+            let (identity, segment_bytes) = (segments.identity(), segments.segment_bytes());
+            let (segment, end) = (self.next, self.end);
+            Work::Readback(SegmentRead { identity, file, segment, segment_bytes, end })
         })
     }
 
@@ -58,7 +64,7 @@ impl Readback {
         self.frames.extend(frames);
     }
 
-    pub fn take_frame(&mut self) -> Option<(Location, Bytes)> {
+    pub fn take_frame(&mut self) -> Option<(Location, Option<Bytes>)> {
         self.frames.pop_front()
     }
 }
@@ -66,6 +72,7 @@ impl Readback {
 /// One step of a readback, for the disk's thread.
 #[derive(Debug)]
 pub struct SegmentRead {
+    identity: Identity,
     file: u64,
     segment: u64,
     segment_bytes: u32,
@@ -75,17 +82,34 @@ pub struct SegmentRead {
 impl SegmentRead {
     pub fn execute(self, storage: &mut impl Storage) -> Result<Frames, Fatal> {
         let mut buffer = vec![0; self.segment_bytes as usize];
-        storage.read(self.file, 0, &mut buffer)?;
+        disk::read_what_is_left(storage, self.file, &mut buffer)?;
         let (buffer, mut frames) = (Bytes::from(buffer), Frames::new());
-        let stop = recovery::replay(self.segment, &buffer, &mut |location, contents| {
-            if location.start() < self.end {
-                frames.push((location, buffer.slice_ref(contents)));
+        let mut next = Some(self.identity.start_of(self.segment));
+        while let Some(start) = next {
+            let stop =
+                recovery::replay(self.identity, start, &buffer, &mut |location, contents| {
+                    if location.start() < self.end {
+                        frames.push((location, Some(buffer.slice_ref(contents))));
+                    }
+                });
+            let Some(hole) = stop.filter(|&stop| stop < self.end) else { break };
+            frames.push((Location { segment: hole.segment, offset: hole.offset, len: 0 }, None));
+            next = self.frame_after(hole, &buffer);
+        }
+        Ok(frames)
+    }
+
+    /// A plain header could be part of a stored value, so those are followed but not searched for.
+    fn frame_after(&self, hole: Position, bytes: &[u8]) -> Option<Position> {
+        let at = |offset| Position { offset, ..hole };
+        let header = |offset| Header::decode(self.identity, at(offset), &bytes[offset as usize..]);
+        let offset = match header(hole.offset) {
+            Some(header) => hole.offset.checked_add(header.frame_bytes()),
+            None if self.identity.is_keyed(self.segment) => {
+                (hole.offset..self.segment_bytes).find(|&offset| header(offset).is_some())
             }
-        });
-        let Some(Position { segment, offset }) = stop.filter(|&stop| stop < self.end) else {
-            return Ok(frames);
+            None => None,
         };
-        storage.create(ERASE_MARKER, 0)?;
-        Err(Fatal::Damaged(format!("bad frame in segment {segment} at {offset}")))
+        offset.filter(|&offset| offset < self.segment_bytes).map(at)
     }
 }

@@ -9,22 +9,26 @@
 //! | the marker of an unfinished erase, or no label at all | damaged |
 //! | no file, or a short one, for the floor or for the segment after a seal | damaged |
 //! | beyond the end, a header that vouches for the end | damaged: the end had been durable |
+//! | a label that names a later place as durable, or an end that cannot be read | damaged |
 //! | beyond the end, only pieces of batches that were under way | sound, with a torn tail |
 //!
 //! A start reads only the labels of the segments below the restart point, and leaves their frames
 //! to the [`readback`](super::readback).
+//!
+//! A log of an earlier version is read as it is. Its spares get keyed labels, and its last plain
+//! segment gets nothing more but a seal.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
 use super::{
-    Location,
-    disk::{self, Storage, write_durably},
-    format::{Batch, HEADER_BYTES, Header, LABEL_BYTES, Label, Marks, Position},
+    Location, PAGE_BYTES,
+    disk::{self, Storage, read_what_is_left, write_durably},
+    format::{Batch, Header, Identity, LABEL_BYTES, Label, Marks, Position},
     segments::{SPARES_MAX, Segments},
 };
-use crate::Fatal;
+use crate::{Config, Fatal};
 
 /// This empty file exists from when a log is given up until it is replaced. What is removed meanwhile
 /// was a damaged log.
@@ -36,8 +40,10 @@ const FIRST_SEGMENT: u64 = 1;
 pub enum Start {
     /// At the first.
     Floor,
-    /// At the latest restart point. If that leaves any out, the whole log is read_back afterwards.
+    /// At the latest restart point. If that leaves any out, the whole log is read back afterwards.
     RestartPoint,
+    /// The same from the last save, which is as late as can be. It is for a log with damage before that.
+    LastSave,
 }
 
 /// A log on disk, all of it durable.
@@ -47,10 +53,35 @@ pub struct Found {
     pub marks: Marks,
     pub end: Position,
     pub last_frame: Location,
+    /// Recovery has not shown all frames.
+    pub has_skipped: bool,
+}
+
+/// What the labels say of a log's cluster.
+#[derive(Debug, PartialEq)]
+pub enum Naming {
+    /// There is no label.
+    Unlabelled,
+    /// All are of earlier versions, which named none.
+    Unnamed,
+    /// Some name one. Recovery refuses the log unless that is its own.
+    Named,
+}
+
+/// Reads the labels, and changes nothing.
+pub fn naming(storage: &mut impl Storage) -> Result<Naming, Fatal> {
+    let files = storage.list()?;
+    let labels = read_labels(storage, &files)?;
+    Ok(match labels.iter().any(|(label, _)| label.identity != Identity::PLAIN) {
+        true => Naming::Named,
+        false if labels.is_empty() => Naming::Unlabelled,
+        false => Naming::Unnamed,
+    })
 }
 
 /// `None` for an empty disk. Writes nothing to a disk that it reports as damaged.
 pub fn recover(
+    config: &Config,
     storage: &mut impl Storage,
     start: Start,
     mut visit: impl FnMut(Location, Bytes),
@@ -59,7 +90,10 @@ pub fn recover(
     if files.is_empty() {
         return Ok(None);
     }
-    let survey = Survey::take(storage, &files)?;
+    let mut survey = Survey::take(config, storage, &files)?;
+    if start == Start::LastSave {
+        survey.place_unlabelled(storage, &files)?;
+    }
     let mut last_frame = Location::default();
     let mut visit = |location, contents: &[u8]| {
         last_frame = location;
@@ -67,49 +101,66 @@ pub fn recover(
         visit(location, Bytes::copy_from_slice(contents));
     };
     let mut buffer = Vec::new();
-    let Marks { floor, restart_point } = survey.marks;
-    let mut segment = if start == Start::Floor { floor } else { restart_point };
-    (floor..segment).try_for_each(|skipped| survey.file(skipped).map(drop))?;
-    let end = loop {
-        survey.read(storage, segment, &mut buffer)?;
-        match replay(segment, &buffer, &mut visit) {
-            Some(end) => break end,
-            None => segment += 1,
+    let (identity, Marks { floor, restart_point, last_save, durable }) =
+        (survey.identity, survey.marks);
+    let mut place = match start {
+        Start::Floor => identity.start_of(floor),
+        Start::RestartPoint => identity.start_of(restart_point),
+        Start::LastSave => identity.start_of(restart_point).max(last_save),
+    };
+    let has_skipped = place > identity.start_of(floor);
+    (floor..place.segment).try_for_each(|skipped| survey.file(skipped).map(drop))?;
+    let (end, lost_pages) = loop {
+        let lost_pages = survey.read(storage, place.segment, &mut buffer)?;
+        match replay(identity, place, &buffer, &mut visit) {
+            Some(end) => break (end, lost_pages),
+            None => place = identity.start_of(place.segment + 1),
         }
     };
-    survey.check_nothing_follows(storage, end)?;
+    let header = Header::decode(identity, end, &buffer[end.offset as usize..]);
+    let frame_bytes = header.map_or(identity.header_bytes(end.segment), |it| it.frame_bytes());
+    let hides_end = |&page: &u32| {
+        page + PAGE_BYTES > end.offset && page.saturating_sub(end.offset) < frame_bytes
+    };
+    if end < durable || lost_pages.iter().any(hides_end) || survey.is_vouched_for(storage, end)? {
+        return damaged(format!("bad frame in segment {} at {}", end.segment, end.offset));
+    }
     if end.segment < restart_point {
         return damaged("it ends before its restart point");
     }
+    if identity == Identity::PLAIN {
+        survey.identity = Identity::new(config, end.segment + 1);
+    }
+    survey.marks.durable = end;
     let kept = survey.settle(storage, end)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         storage.remove(file)?;
     }
-    let segments = Segments::new(survey.segment_bytes, floor, kept);
-    Ok(Some(Found { segments, marks: survey.marks, end, last_frame }))
+    let segments = Segments::new(survey.identity, survey.segment_bytes, survey.marks, kept);
+    Ok(Some(Found { segments, marks: survey.marks, end, last_frame, has_skipped }))
 }
 
-/// Visits a segment's frames, and returns where they end unless that is at a seal.
+/// Visits a segment's frames from `place` on, and returns where they end unless that is at a seal.
 pub fn replay(
-    segment: u64,
+    identity: Identity,
+    mut place: Position,
     bytes: &[u8],
     visit: &mut impl FnMut(Location, &[u8]),
 ) -> Option<Position> {
-    let mut place = Position::start_of(segment);
+    let (segment, header_bytes) = (place.segment, identity.header_bytes(place.segment) as usize);
     loop {
         let rest = &bytes[place.offset as usize..];
-        let Some(header) = Header::decode(place, rest) else { return Some(place) };
+        let Some(header) = Header::decode(identity, place, rest) else { return Some(place) };
         if header.is_seal() {
             return None;
         }
-        let leaves_room_for_seal = |it: &&[u8]| it.len() + 2 * HEADER_BYTES as usize <= rest.len();
+        let leaves_room_for_seal = |it: &&[u8]| it.len() + 2 * header_bytes <= rest.len();
         let contents = header.contents(rest).filter(leaves_room_for_seal);
         let Some(contents) = contents else { return Some(place) };
-        let location = Location { segment, offset: place.offset, len: contents.len() as u32 };
         if !header.is_padding() {
-            visit(location, contents);
+            visit(Location { segment, offset: place.offset, len: contents.len() as u32 }, contents);
         }
-        place.offset = location.end_offset();
+        place.offset += header.frame_bytes();
     }
 }
 
@@ -117,8 +168,24 @@ fn damaged<T>(why: impl Into<String>) -> Result<T, Fatal> {
     Err(Fatal::Damaged(why.into()))
 }
 
+/// The labels of the files that are whole, each with its file.
+fn read_labels(
+    storage: &mut impl Storage,
+    files: &[(u64, u64)],
+) -> Result<Vec<(Label, u64)>, Fatal> {
+    let mut labels = Vec::new();
+    for &(file, len) in files.iter().filter(|(_, len)| *len >= LABEL_BYTES.into()) {
+        let mut bytes = [0; LABEL_BYTES as usize];
+        read_what_is_left(storage, file, &mut bytes)?;
+        let whole = Label::decode(&bytes)?.filter(|label| len == label.segment_bytes.into());
+        labels.extend(whole.map(|label| (label, file)));
+    }
+    Ok(labels)
+}
+
 /// What the labels say.
 struct Survey {
+    identity: Identity,
     /// By segment.
     files: BTreeMap<u64, u64>,
     marks: Marks,
@@ -126,30 +193,78 @@ struct Survey {
 }
 
 impl Survey {
-    fn take(storage: &mut impl Storage, files: &[(u64, u64)]) -> Result<Self, Fatal> {
-        let mut labels = Vec::new();
-        for &(file, len) in files.iter().filter(|(_, len)| *len >= LABEL_BYTES.into()) {
-            let mut bytes = [0; LABEL_BYTES as usize];
-            storage.read(file, 0, &mut bytes)?;
-            let whole = Label::decode(&bytes)?.filter(|label| len == label.segment_bytes.into());
-            labels.extend(whole.map(|label| (label, file)));
+    fn take(
+        config: &Config,
+        storage: &mut impl Storage,
+        files: &[(u64, u64)],
+    ) -> Result<Self, Fatal> {
+        let mut labels = read_labels(storage, files)?;
+        let mut named = labels.iter().map(|it| it.0.identity).filter(|&it| it != Identity::PLAIN);
+        if let Some(Identity { cluster, .. }) =
+            named.clone().find(|it| it.cluster != config.cluster)
+        {
+            let ours = config.cluster;
+            let why = format!("it belongs to the cluster {cluster:016x}, and this is {ours:016x}");
+            return Err(Fatal::Unusable(why));
         }
         if files.iter().any(|&(file, _)| file == ERASE_MARKER) {
             return damaged("it was found damaged before, or was being erased");
         }
-        let Some(&(newest, _)) = labels.iter().max_by_key(|(label, _)| label.marks.floor) else {
+        let identity = named.next().unwrap_or(Identity::PLAIN);
+        // A crash may have come before all the spares of an earlier version had keyed labels.
+        labels.retain(|(it, _)| it.identity != Identity::PLAIN || !identity.is_keyed(it.segment));
+        let Some(&(Label { segment_bytes, .. }, _)) = labels.first() else {
             return damaged("no file is a whole segment");
         };
-        let Label { mut marks, segment_bytes, .. } = newest;
-        let mut files = BTreeMap::new();
+        let (mut files, mut marks) = (BTreeMap::new(), Marks::default());
         for (label, file) in labels {
-            let fits = label.segment_bytes == segment_bytes && file <= label.segment;
+            let fits = [identity, Identity::PLAIN].contains(&label.identity)
+                && label.segment_bytes == segment_bytes
+                && file <= label.segment;
             if !fits || files.insert(label.segment, file).is_some() {
                 return damaged(format!("file {file} belongs to another log"));
             }
-            marks.restart_point = marks.restart_point.max(label.marks.restart_point);
+            marks = marks.max(label.marks);
         }
-        Ok(Self { files, marks, segment_bytes })
+        Ok(Self { identity, files, marks, segment_bytes })
+    }
+
+    /// Finds the segments whose labels are damaged. Any of their keyed headers gives them away.
+    fn place_unlabelled(
+        &mut self,
+        storage: &mut impl Storage,
+        files: &[(u64, u64)],
+    ) -> Result<(), Fatal> {
+        let mut buffer = vec![0; self.segment_bytes as usize];
+        let mut unlabelled = files.to_vec();
+        unlabelled.retain(|&(file, len)| {
+            len == self.segment_bytes.into() && !self.files.values().any(|&it| it == file)
+        });
+        let last = self.files.keys().next_back().copied().unwrap_or_default();
+        for (file, _) in unlabelled {
+            read_what_is_left(storage, file, &mut buffer)?;
+            let segments = (self.marks.floor..last).take(files.len());
+            let found = segments.filter(|it| !self.files.contains_key(it)).find(|&segment| {
+                self.headers(self.identity.start_of(segment), &buffer).next().is_some()
+            });
+            self.files.extend(found.map(|segment| (segment, file)));
+        }
+        Ok(())
+    }
+
+    /// The headers from `start` on, at whatever offsets.
+    ///
+    /// A stored value may look like a plain one, by design or by chance. So such a header needs its
+    /// contents too, and in a segment that may hold no frame at all, only the first place counts.
+    fn headers(&self, start: Position, bytes: &[u8]) -> impl Iterator<Item = Header> {
+        let is_keyed = self.identity.is_keyed(start.segment);
+        let is_searched = is_keyed || start > self.identity.start_of(start.segment);
+        let end = if is_searched { self.segment_bytes } else { start.offset + 1 };
+        (start.offset..end).filter_map(move |offset| {
+            let rest = &bytes[offset as usize..];
+            let header = Header::decode(self.identity, Position { offset, ..start }, rest)?;
+            (is_keyed || !is_searched || header.contents(rest).is_some()).then_some(header)
+        })
     }
 
     fn file(&self, segment: u64) -> Result<u64, Fatal> {
@@ -159,36 +274,30 @@ impl Survey {
         }
     }
 
+    /// Returns the offsets of the pages that could not be read.
     fn read(
         &self,
         storage: &mut impl Storage,
         segment: u64,
         buffer: &mut Vec<u8>,
-    ) -> Result<u64, Fatal> {
-        let file = self.file(segment)?;
+    ) -> Result<Vec<u32>, Fatal> {
         buffer.resize(self.segment_bytes as usize, 0);
-        storage.read(file, 0, buffer)?;
-        Ok(file)
+        Ok(read_what_is_left(storage, self.file(segment)?, buffer)?)
     }
 
-    fn check_nothing_follows(
-        &self,
-        storage: &mut impl Storage,
-        end: Position,
-    ) -> Result<(), Fatal> {
+    fn is_vouched_for(&self, storage: &mut impl Storage, end: Position) -> Result<bool, Fatal> {
         let mut buffer = Vec::new();
         for &segment in self.files.keys().filter(|&&segment| segment >= end.segment) {
             self.read(storage, segment, &mut buffer)?;
-            let start = end.max(Position::start_of(segment));
-            let vouches_for_end = |offset: u32| {
-                Header::decode(Position { segment, offset }, &buffer[offset as usize..])
-                    .is_some_and(|header| Position { segment, offset: header.durable_offset } > end)
-            };
-            if (start.offset..self.segment_bytes).any(vouches_for_end) {
-                return damaged(format!("bad frame in segment {} at {}", end.segment, end.offset));
+            // The header at the end itself vouches for nothing beyond it.
+            let beyond_end = Position { offset: end.offset + 1, ..end };
+            let mut headers =
+                self.headers(beyond_end.max(self.identity.start_of(segment)), &buffer);
+            if headers.any(|header| Position { segment, offset: header.durable_offset } > end) {
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Makes the log durable as it was found, and returns its files, spares included. Whatever was
@@ -200,16 +309,17 @@ impl Survey {
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
         let mut buffer = Vec::new();
-        if end == Position::start_of(end.segment) && end.segment > self.marks.floor {
-            let just_sealed = self.read(storage, end.segment - 1, &mut buffer)?;
-            write_durably(storage, just_sealed, 0, &buffer)?;
+        if end == self.identity.start_of(end.segment) && end.segment > self.marks.floor {
+            self.read(storage, end.segment - 1, &mut buffer)?;
+            write_durably(storage, self.file(end.segment - 1)?, 0, &buffer)?;
         }
         // Zeros replace the torn tail, whose pieces might otherwise line up with future frames.
-        let tail = self.read(storage, end.segment, &mut buffer)?;
+        self.read(storage, end.segment, &mut buffer)?;
         buffer[end.offset as usize..].fill(0);
-        write_durably(storage, tail, 0, &buffer)?;
+        write_durably(storage, self.file(end.segment)?, 0, &buffer)?;
         for &(segment, file) in kept.iter().filter(|(segment, _)| *segment >= end.segment) {
-            let label = Label { segment, segment_bytes: self.segment_bytes, marks: self.marks };
+            let Self { identity, segment_bytes, marks, .. } = *self;
+            let label = Label { identity, segment, segment_bytes, marks };
             write_durably(storage, file, 0, &label.encode())?;
         }
         Ok(kept.into_iter().map(|(_, file)| file).collect())
@@ -219,15 +329,16 @@ impl Survey {
 /// Replaces whatever the disk holds with a log of these frames.
 pub fn erase(
     storage: &mut impl Storage,
+    identity: Identity,
     segment_bytes: u32,
     frames: &[Bytes],
 ) -> Result<(Found, Vec<Location>), Fatal> {
     let mut batches = Vec::new();
-    let mut open = Batch::new(Position::start_of(FIRST_SEGMENT));
+    let mut open = Batch::new(identity, identity.start_of(FIRST_SEGMENT));
     let mut locations = Vec::new();
     for frame in frames {
         if !open.has_room(frame, segment_bytes) {
-            let next = Batch::new(Position::start_of(open.start.segment + 1));
+            let next = open.successor();
             assert!(next.has_room(frame, segment_bytes), "a frame is longer than a segment");
             open.seal();
             batches.push(std::mem::replace(&mut open, next));
@@ -244,15 +355,15 @@ pub fn erase(
     for (file, _) in files.into_iter().filter(|&(file, _)| file != ERASE_MARKER) {
         storage.remove(file)?;
     }
-    let marks = Marks { floor: FIRST_SEGMENT, restart_point: FIRST_SEGMENT };
+    let marks = Marks { floor: FIRST_SEGMENT, restart_point: FIRST_SEGMENT, ..Marks::default() };
     for Batch { start: Position { segment, offset }, bytes, .. } in batches {
-        disk::create(storage, segment, Label { segment, segment_bytes, marks })?;
+        disk::create(storage, segment, Label { identity, segment, segment_bytes, marks })?;
         write_durably(storage, segment, offset, &bytes)?;
     }
     storage.remove(ERASE_MARKER)?;
 
     let files = (FIRST_SEGMENT..=end.segment).collect();
-    let segments = Segments::new(segment_bytes, FIRST_SEGMENT, files);
+    let segments = Segments::new(identity, segment_bytes, marks, files);
     let last_frame = locations.last().copied().unwrap_or_default();
-    Ok((Found { segments, marks, end, last_frame }, locations))
+    Ok((Found { segments, marks, end, last_frame, has_skipped: false }, locations))
 }

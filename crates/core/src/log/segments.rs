@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     disk::Work,
-    format::{Label, Marks},
+    format::{Identity, Label, Marks},
 };
 use crate::Time;
 
@@ -18,12 +18,13 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 /// The labelled files: released ones, those in use, and spares.
 #[derive(Debug, Default)]
 pub struct Segments {
+    identity: Identity,
     segment_bytes: u32,
     /// The segment in `files[0]`; the others follow without gaps.
     first: u64,
     files: VecDeque<u64>,
-    /// The highest floor in a durable label. A file above it that vanished would look like damage.
-    recorded_floor: u64,
+    /// The highest in a durable label. A file above their floor that vanished would look like damage.
+    recorded: Marks,
     /// One chore at a time keeps the labels on disk free of gaps.
     busy: bool,
     short_of_space: bool,
@@ -31,8 +32,22 @@ pub struct Segments {
 }
 
 impl Segments {
-    pub fn new(segment_bytes: u32, floor: u64, files: VecDeque<u64>) -> Self {
-        Self { segment_bytes, first: floor, files, recorded_floor: floor, ..Self::default() }
+    pub fn new(
+        identity: Identity,
+        segment_bytes: u32,
+        recorded: Marks,
+        files: VecDeque<u64>,
+    ) -> Self {
+        Self { identity, segment_bytes, first: recorded.floor, files, recorded, ..Self::default() }
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// Whether a file is labelled for a segment after `head`. No frame is written to that yet.
+    pub fn has_spare(&self, head: u64) -> bool {
+        self.end() > head + 1
     }
 
     pub fn segment_bytes(&self) -> u32 {
@@ -66,25 +81,36 @@ impl Segments {
     /// Starts the chore that [`Self::chore_at`] announced.
     pub fn start_chore(&mut self, marks: Marks, head: u64) -> Work {
         self.busy = true;
-        let label = Label { segment: self.end(), segment_bytes: self.segment_bytes, marks };
+        let label = self.next_label(marks);
         if self.first >= marks.floor {
             // Files are numbered after their first segment, so no other has this number.
             Work::Create { file: label.segment, label }
         } else if label.segment <= head + SPARES_MAX {
             Work::Relabel { file: self.take_oldest(), label }
-        } else if self.first < self.recorded_floor {
+        } else if self.first < self.recorded.floor {
             Work::Remove { file: self.take_oldest() }
         } else {
             // The last spare records the new floor, and then the surplus can go.
-            let file = self.files.pop_back().expect("there are spares");
-            Work::Relabel { file, label: Label { segment: self.end(), ..label } }
+            self.start_marking(marks)
         }
+    }
+
+    /// Writes the label of the last spare again, with these marks.
+    pub fn start_marking(&mut self, marks: Marks) -> Work {
+        self.busy = true;
+        let file = self.files.pop_back().expect("there are spares");
+        Work::Relabel { file, label: self.next_label(marks) }
+    }
+
+    fn next_label(&self, marks: Marks) -> Label {
+        let Self { identity, segment_bytes, .. } = *self;
+        Label { identity, segment: self.end(), segment_bytes, marks }
     }
 
     pub fn handle_labelled(&mut self, file: u64, label: Label, head: u64) {
         self.busy = false;
         self.files.push_back(file);
-        self.recorded_floor = label.marks.floor;
+        self.recorded = label.marks;
         self.short_of_space &= self.end() <= head + SPARES_MIN;
     }
 

@@ -5,6 +5,11 @@
 //!
 //! A log that is mostly live grows long all the same. So every few segments the cleaner also saves all
 //! but the records, and sets a *restart point*, from which a start replays.
+//!
+//! It makes the same *save* a second after anything was written. Damage before the last save then costs
+//! only the records that it hits, which other replicas have, and not the whole log.
+
+use std::time::Duration;
 
 use amalgam_wire::{HostId, Lsn, record::Data};
 
@@ -25,11 +30,30 @@ const SEARCH_RECORDS_MAX: usize = 8192;
 /// However large the ledgers are, the log grows by this many times their size between restart points.
 const GROWTH_PER_SAVE: u64 = 4;
 
+/// The least time from a write to the save that covers it.
+const SAVE_DELAY: Duration = Duration::from_secs(1);
+
+/// Large ledgers are saved less often, so that saves write at most 250 kB a second.
+const SAVE_MICROS_PER_BYTE: u64 = 4;
+
 pub struct Cleaner {
+    /// None while the last save covers all that has been written.
+    next_save: Option<NextSave>,
+    /// What was live at the last save, if nothing was left to clean. A save makes garbage and a pass
+    /// calls for a save. So none begins until more is written or less is live, and an idle log rests.
+    rests_with: Option<u64>,
     pass: Option<Pass>,
     /// None on a host without guardians. It is in no other's majority, and could not mend damage, so
     /// it had better find any before it starts.
     restart_segments: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct NextSave {
+    /// From then on it shares the fsync of whatever is written next.
+    rides_at: Time,
+    /// By then the log has been idle for long enough.
+    alone_at: Time,
 }
 
 struct Pass {
@@ -49,10 +73,71 @@ struct Cursor {
 impl Cleaner {
     pub fn new(config: &Config) -> Self {
         let has_guardians = !config.placement.guardians(config.host).is_empty();
-        Self { pass: None, restart_segments: has_guardians.then_some(config.restart_segments) }
+        let restart_segments = has_guardians.then_some(config.restart_segments);
+        Self { next_save: None, rests_with: None, pass: None, restart_segments }
     }
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
+        let has_written = self.plan_save(groups, turn);
+        if self
+            .next_save
+            .is_some_and(|it| turn.now >= if has_written { it.rides_at } else { it.alone_at })
+        {
+            self.save(groups, turn);
+        }
+        self.rests_with.take_if(|live| live_bytes(groups, turn) < *live);
+        if self.rests_with.is_none() || turn.disk.log.is_short_of_space() {
+            self.clean(groups, turn);
+            self.plan_save(groups, turn);
+        }
+    }
+
+    /// Saves at once, if there is anything to save.
+    pub fn save_now(&mut self, groups: &mut [Group], turn: &mut Turn) {
+        self.plan_save(groups, turn);
+        if self.next_save.is_some() {
+            self.save(groups, turn);
+        }
+    }
+
+    /// When an idle log is to be saved.
+    pub fn look_at(&self) -> Option<Time> {
+        self.next_save.map(|it| it.alone_at)
+    }
+
+    /// True if anything has been written since the last call.
+    fn plan_save(&mut self, groups: &[Group], turn: &mut Turn) -> bool {
+        let has_written = turn.disk.take_news() && self.restart_segments.is_some();
+        if has_written {
+            let first = || {
+                let micros = saved_bytes(groups, turn).saturating_mul(SAVE_MICROS_PER_BYTE);
+                turn.now + Duration::from_micros(micros).max(SAVE_DELAY)
+            };
+            let rides_at = self.next_save.map_or_else(first, |it| it.rides_at);
+            let alone_at = rides_at.max(turn.now + SAVE_DELAY);
+            (self.next_save, self.rests_with) = (Some(NextSave { rides_at, alone_at }), None);
+        }
+        has_written
+    }
+
+    fn save(&mut self, groups: &mut [Group], turn: &mut Turn) {
+        if turn.disk.log.is_short_of_space() || turn.disk.is_overloaded() {
+            let later = turn.now + SAVE_DELAY;
+            self.next_save = Some(NextSave { rides_at: later, alone_at: later });
+            return;
+        }
+        let is_busy = self.pass.is_some() || turn.disk.log.is_reading_back();
+        let is_clean = !is_busy && horizon(groups, turn).is_none();
+        let save = turn.disk.log.begin_save();
+        groups.iter_mut().for_each(|group| group.store.save_beyond(u64::MAX, turn.disk));
+        finish_saving(u64::MAX, groups, turn);
+        turn.disk.log.end_save(save);
+        turn.disk.take_news();
+        (self.next_save, self.rests_with) = (None, is_clean.then(|| live_bytes(groups, turn)));
+        turn.out.count("saves");
+    }
+
+    fn clean(&mut self, groups: &mut [Group], turn: &mut Turn) {
         if self.restart_segments.is_some_and(|it| is_restart_point_due(it, groups, turn)) {
             set_restart_point(groups, turn);
         }
@@ -99,15 +184,20 @@ impl Cleaner {
     }
 }
 
+fn live_bytes(groups: &[Group], turn: &Turn) -> u64 {
+    groups.iter().map(|group| group.store.live_bytes()).sum::<u64>() + turn.directory.live_bytes()
+}
+
+fn saved_bytes(groups: &[Group], turn: &Turn) -> u64 {
+    groups.iter().map(|group| group.store.saved_bytes()).sum::<u64>() + turn.directory.live_bytes()
+}
+
 fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) -> bool {
     let log = &turn.disk.log;
     let grown = log.segments().end() - log.restart_point();
-    let saved_bytes = || {
-        groups.iter().map(|group| group.store.saved_bytes()).sum::<u64>()
-            + turn.directory.live_bytes()
-    };
     grown >= restart_segments
-        && grown * turn.disk.limits.frame_bytes as u64 >= GROWTH_PER_SAVE * saved_bytes()
+        && grown * turn.disk.limits.frame_bytes as u64
+            >= GROWTH_PER_SAVE * saved_bytes(groups, turn)
         && !log.is_short_of_space()
 }
 
@@ -132,8 +222,7 @@ fn horizon(groups: &[Group], turn: &Turn) -> Option<u64> {
     let disk = &turn.disk;
     let (oldest, newest) = disk.log.segments().into_inner();
     let segment_bytes = disk.limits.frame_bytes as u64;
-    let live = groups.iter().map(|group| group.store.live_bytes()).sum::<u64>()
-        + turn.directory.live_bytes();
+    let live = live_bytes(groups, turn);
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
     if disk.log.is_short_of_space() {
         // Large records leave up to a quarter of each segment unused, which no cleaning wins back.
@@ -142,8 +231,10 @@ fn horizon(groups: &[Group], turn: &Turn) -> Option<u64> {
         (is_worth_it && !disk.log.is_making_room(turn.now)).then_some(oldest + 1)
     } else {
         // Every pass searches every index, so a long log is cleaned in long strides.
-        (garbage >= live + SLACK_SEGMENTS * segment_bytes)
-            .then(|| oldest + (newest - oldest).div_ceil(4))
+        // It may also save all again, and must win back more than that takes.
+        let stride =
+            || (newest - oldest).div_ceil(4).max(saved_bytes(groups, turn) / segment_bytes + 1);
+        (garbage >= live + SLACK_SEGMENTS * segment_bytes).then(|| oldest + stride())
     }
 }
 

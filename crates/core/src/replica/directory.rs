@@ -97,7 +97,7 @@ impl Directory {
         let is_news = roster.epoch > self.epoch(roster.group) && is_sensible(roster);
         if is_news {
             self.changed.insert(roster.group, roster.clone());
-            self.bytes = self.changed().map(|it| frame(it).encoded_len() as u64 + 16).sum();
+            self.bytes = self.changed().map(|it| frame(it).encoded_len() as u64 + 20).sum();
         }
         is_news
     }

@@ -86,6 +86,7 @@ pub struct Disk {
     /// The last frame of each step of bulk copying that is not durable yet.
     bulk_steps: VecDeque<Location>,
     bulk_at: Time,
+    has_news: bool,
 }
 
 impl Disk {
@@ -99,6 +100,7 @@ impl Disk {
             last_token: 0,
             bulk_steps: VecDeque::new(),
             bulk_at: Time::default(),
+            has_news: false,
         }
     }
 
@@ -106,7 +108,13 @@ impl Disk {
     pub fn write(&mut self, frame: &Frame) -> Location {
         let location = self.log.append(&frame.encode_to_vec());
         self.log.sync();
+        self.has_news = true;
         location
+    }
+
+    /// Whether a frame has been written since the last call.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
     }
 
     pub fn is_durable(&self, frame: Option<Location>) -> bool {

@@ -25,6 +25,8 @@ pub struct Examined {
     pub applied: u64,
     /// The disk was found empty or damaged, and the replica had not caught up since.
     pub rebuilding: bool,
+    /// The servers of which the ledger names records that are not on this disk.
+    pub incomplete_servers: Vec<String>,
     /// The transactions with records and no fate.
     pub open: usize,
     /// The records that its servers still need.
@@ -44,6 +46,7 @@ impl Replicas {
             term: store.promises.term,
             applied: store.applied.index,
             rebuilding: store.promises.rebuilding,
+            incomplete_servers: store.incomplete_servers().into_keys().collect(),
             open: store.ledger.open().len(),
             streams: streams(&store.ledger),
         };
@@ -56,6 +59,7 @@ impl Replicas {
         summary.caught_up = self.is_caught_up();
         summary.copies_aside = self.copies_aside();
         summary.disk_full = self.is_short_of_space();
+        summary.kept_bytes = Some(self.kept_bytes).filter(|&bytes| bytes > 0);
         summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;
         summary.live_bytes = self.groups.iter().map(|group| group.store.live_bytes()).sum();
         let seated = self.groups.iter().filter(|group| !group.is_apprentice());

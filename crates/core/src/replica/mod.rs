@@ -88,6 +88,8 @@ pub struct Replicas {
     /// The last force and the last confirmation that the host has been told of.
     forced: Ticket,
     confirmed: Ticket,
+    /// What the driver keeps of a damaged log.
+    pub(crate) kept_bytes: u64,
 }
 
 fn find(groups: &mut [Group], ward: HostId) -> Option<&mut Group> {
@@ -124,6 +126,7 @@ impl Replicas {
             refounded: Vec::new(),
             forced: Ticket::default(),
             confirmed: Ticket::default(),
+            kept_bytes: 0,
             unchecked: directory
                 .changed()
                 .map(|it| it.group)
@@ -169,6 +172,12 @@ impl Replicas {
     /// disk may be the one bad disk that each of its groups survives.
     pub fn is_caught_up(&self) -> bool {
         self.is_every_member(Group::is_caught_up)
+    }
+
+    /// Whether any group is known to have been reopened or founded anew. What its replicas now hold
+    /// may then be less than some held before.
+    pub fn knows_refounding(&self) -> bool {
+        self.shared.directory.changed().any(|roster| roster.founded > 0)
     }
 
     fn is_every_member(&self, is_good: fn(&Group, &Disk) -> bool) -> bool {
@@ -244,9 +253,20 @@ impl Replicas {
         Some(event)
     }
 
-    /// When [`Self::flush`] should be called even if all is idle, to look for dead guardians.
+    /// When [`Self::flush`] should be called even if all is idle, to look for dead guardians, or
+    /// to put the log to rest.
     pub fn look_at(&self) -> Option<Time> {
-        self.groups.iter().filter_map(Group::look_at).min()
+        let log = [self.cleaner.look_at(), self.shared.disk.log.mark_at()];
+        self.groups.iter().map(Group::look_at).chain(log).flatten().min()
+    }
+
+    /// Before a stop, in place of [`Self::flush`]: saves, and has a label name the log's end. True once
+    /// that is done.
+    pub fn come_to_rest(&mut self, now: Time, out: &mut Outbox) -> bool {
+        self.cleaner.save_now(&mut self.groups, &mut self.shared.turn(now, out));
+        let is_at_rest = self.shared.disk.log.hurry_to_rest();
+        self.shared.disk.log.flush(now, out);
+        is_at_rest
     }
 
     /// When [`Self::flush`] must be called at the latest, for work that is under way.
@@ -261,7 +281,7 @@ impl Replicas {
 
     fn index_read_back(&mut self, out: &mut Outbox) {
         let (Some(indexer), disk) = (&mut self.indexer, &mut self.shared.disk) else { return };
-        if let Err(fatal) = indexer.step(disk) {
+        if let Err(fatal) = indexer.step(disk, out) {
             return out.push(Output::Stop(fatal));
         }
         if let Some(indexer) = self.indexer.take_if(|_| !disk.log.is_reading_back()) {

@@ -28,6 +28,7 @@ const RARE_PATHS: [&str; 14] = [
     "cleanings",
     "fetches_in_vain",
     "gate_copies",
+    "log_holes",
     "pulls",
     "pulls_abandoned",
     "rebuilds",
@@ -35,7 +36,6 @@ const RARE_PATHS: [&str; 14] = [
     "readbacks",
     "snapshots_installed",
     "stale_incarnations_refused",
-    "stops_for_damage",
     "takeovers",
 ];
 

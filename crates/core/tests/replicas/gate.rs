@@ -423,7 +423,12 @@ fn a_successor_outlives_the_late_bid_of_an_old_copy() {
         world.weather.cuts.clear();
         world.turn(old, |process, _| process.replicas.confirm());
         let has_bid = |it: &World| it.processes[&old].replicas.standing() == Standing::AtGate;
-        world.pass_until(ms(1400), has_bid).unwrap();
+        if world.pass_until(ms(700), has_bid).is_none() {
+            // Each answer goes to either copy, and chance has given too many to the paused one.
+            world.weather.passes_by = Some(successor);
+            world.pass_until(ms(700), has_bid).unwrap();
+            world.weather.passes_by = None;
+        }
         let wakes_at = world.now + ms(20_000);
         world.pause(old, ms(20_000));
 

@@ -104,21 +104,20 @@ fn the_last_resort_waits_for_the_readback_and_so_gives_up_no_record() {
 }
 
 #[test]
-fn damage_in_an_old_segment_stops_the_host_once_and_is_then_rebuilt() {
+fn damage_in_an_old_segment_costs_only_the_records_that_it_hits() {
     let mut world = with_archive(20);
     world.kill(world.runs[3]);
     let disk = world.shelf.get_mut(&3).unwrap();
     let (old, _) = disk.list().unwrap()[5];
     disk.flip_bit(old, 1000, 0);
     assert!(Replicas::examine(&world.config(3), &mut world.shelf[&3].clone()).is_err());
-    world.has_flipped_bits = true;
 
     world.start_with_slow_readback(3);
     world.pass(ms(1000));
     assert!(world.process(3).replicas.has_passed_gates());
     assert!(world.process(3).replicas.reports().iter().all(|report| !report.caught_up));
     world.pass(ms(70_000));
-    assert_eq!((world.count("stops_for_damage"), world.count("rebuilds")), (1, 4));
+    assert_eq!(["log_holes", "records_fetched", "rebuilds"].map(|it| world.count(it)), [1, 1, 0]);
     assert!(world.holds_archive(3) && world.process(3).replicas.is_caught_up());
 }
 

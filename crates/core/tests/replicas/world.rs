@@ -53,6 +53,8 @@ pub struct Weather {
     /// From the first host to the second.
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub slow_disks: BTreeMap<HostId, Duration>,
+    /// This copy of a host gets no messages, so the other gets all.
+    pub passes_by: Option<Run>,
     /// Picks messages of host 0's group, by sender and receiver, for [`World::withheld`].
     pub withholds: Option<fn(HostId, HostId, &Body) -> bool>,
 }
@@ -284,6 +286,7 @@ impl World {
             + bulk
             + Duration::from_micros(250 + self.rng.random_range(0..=self.weather.jitter_us));
         let copies = self.processes.iter().filter(|(_, process)| process.host == to);
+        let copies = copies.filter(|&(&run, _)| Some(run) != self.weather.passes_by);
         let Some((&run, _)) = copies.choose(&mut self.rng) else {
             return self.enqueue(at, sender, Input::LinkLost(to));
         };

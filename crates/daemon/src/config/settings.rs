@@ -41,9 +41,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub(crate) fn core_config(&self, host: HostId, placement: Placement) -> Config {
+    pub(crate) fn core_config(&self, cluster: u64, host: HostId, placement: Placement) -> Config {
         let default = Config::new(host, placement);
         Config {
+            cluster,
+            salt: crate::clock::unique_seed(),
             segment_bytes: self.segment_bytes.unwrap_or(default.segment_bytes),
             force_pace: self.force_pace_us.map_or(default.force_pace, Duration::from_micros),
             checkpoint_bytes: self.checkpoint_bytes.unwrap_or(default.checkpoint_bytes),

@@ -25,6 +25,9 @@ const FILL_STEP_BYTES: u64 = 256 << 10;
 
 /// Linux reports a failed write once to each handle. If threads shared one, an fsync could succeed
 /// because another had taken its error.
+///
+/// A handle is kept only from a write to its sync, which must see that write's failure. So their
+/// number does not grow with the log.
 type Handles = FxHashMap<(u64, ThreadId), Arc<File>>;
 
 /// The files `N.segment` of one directory. Clones share them, and may work at the same time.
@@ -98,14 +101,7 @@ impl Storage for Files {
         let made = fill(&unfinished, len).and_then(|()| fs::rename(&unfinished, self.path(file)));
         if let Err(error) = made {
             let _ = fs::remove_file(unfinished);
-            if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-                return Err(error);
-            }
-            // A rebuild needs the room more.
-            return match wreck::clear(&self.directory)? {
-                true => self.create(file, len),
-                false => Err(ErrorKind::StorageFull.into()),
-            };
+            return Err(error);
         }
         self.close(file);
         self.sync_directory()
@@ -122,7 +118,7 @@ impl Storage for Files {
     }
 
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.handle(file)?.read_exact_at(buffer, offset)
+        File::open(self.path(file))?.read_exact_at(buffer, offset).map_err(as_loss)
     }
 
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -130,7 +126,20 @@ impl Storage for Files {
     }
 
     fn sync(&mut self, file: u64) -> io::Result<()> {
-        self.handle(file)?.sync_data()
+        let handle = self.handle(file)?;
+        self.handles().remove(&(file, thread::current().id()));
+        handle.sync_data()
+    }
+}
+
+/// Tells the core which failures of a read mean that the bytes are gone: those of a bad sector, and
+/// of a file system's own checksums. Any other, such as a lack of open files, says nothing of them.
+pub(crate) fn as_loss(error: io::Error) -> io::Error {
+    match error.raw_os_error() {
+        Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN) => {
+            io::Error::new(ErrorKind::InvalidData, error)
+        }
+        _ => error,
     }
 }
 
@@ -176,5 +185,30 @@ fn write_out(file: &File) -> io::Result<()> {
     match Errno::result(result) {
         Ok(_) | Err(Errno::ENOSYS | Errno::EPERM) => Ok(()),
         Err(errno) => Err(errno.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_log_keeps_no_files_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = Files::open(directory.path()).unwrap();
+        for file in 1..=10 {
+            files.create(file, 8).unwrap();
+            files.write(file, 0, b"label").unwrap();
+            files.sync(file).unwrap();
+            files.read(file, 0, &mut [0; 8]).unwrap();
+        }
+        assert!(files.handles().is_empty());
+    }
+
+    #[test]
+    fn a_bad_sector_is_a_loss_and_a_lack_of_open_files_is_not() {
+        let is_loss =
+            |errno| as_loss(io::Error::from_raw_os_error(errno)).kind() == ErrorKind::InvalidData;
+        assert_eq!([libc::EIO, libc::EMFILE, libc::ENOMEM].map(is_loss), [true, false, false]);
     }
 }

@@ -24,7 +24,7 @@ use amalgam_core::{
 };
 use anyhow::{Context, Result, bail};
 pub use files::Files;
-pub(crate) use files::{list, path};
+pub(crate) use files::{as_loss, list, path};
 use mio::Waker;
 
 use self::ring::Ring;

@@ -1,9 +1,56 @@
 //! What is left of a damaged log. The core erases one before it can know whether others still have
-//! what it held, so its files stay, under other names, until the host has caught up.
+//! what it held, so its files stay, under other names, for as long as they may be the last copy.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use amalgam_core::{Host, Time};
 
 const EXTENSION: &str = "damaged-";
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A new log knows only the host's first groups. This leaves time to hear of the others.
+const CAUGHT_UP_FOR: Duration = Duration::from_secs(3);
+
+/// Tells the host of the kept files, and deletes them once it has all that they held.
+pub struct Wreck {
+    directory: PathBuf,
+    /// None once there are no files. Only a start makes any.
+    pub look_at: Option<Time>,
+    caught_up_since: Option<Time>,
+    is_being_cleared: bool,
+}
+
+impl Wreck {
+    pub fn new(directory: &Path) -> Self {
+        let (directory, look_at) = (directory.to_owned(), Some(Time::default()));
+        Self { directory, look_at, caught_up_since: None, is_being_cleared: false }
+    }
+
+    pub fn watch(&mut self, now: Time, host: &mut Host) {
+        let Some(look_at) = self.look_at else { return };
+        // To catch up with a group that began again from fewer replicas proves nothing. The files
+        // then stay until an operator removes them.
+        let has_all = host.replicas().is_caught_up() && !host.replicas().knows_refounding();
+        self.caught_up_since = self.caught_up_since.or(Some(now)).filter(|_| has_all);
+        if look_at > now {
+            return;
+        }
+        let bytes = bytes(&self.directory);
+        host.note_kept_bytes(bytes);
+        self.look_at = (bytes > 0).then(|| now + LOOK_INTERVAL);
+        let may_go = self.caught_up_since.is_some_and(|since| now.since(since) >= CAUGHT_UP_FOR);
+        if may_go && !std::mem::replace(&mut self.is_being_cleared, true) {
+            let files = list(&self.directory);
+            thread::spawn(|| files.into_iter().try_for_each(fs::remove_file));
+        }
+    }
+}
 
 /// Takes a file out of the log. Its inode tells it from its namesake in an earlier wreck.
 pub fn keep(file: &Path) -> io::Result<()> {
@@ -11,27 +58,58 @@ pub fn keep(file: &Path) -> io::Result<()> {
     fs::rename(file, file.with_extension(format!("segment.{EXTENSION}{inode}")))
 }
 
-/// Removes all that was kept, and says whether there was anything.
-pub fn clear(directory: &Path) -> io::Result<bool> {
-    let mut any = false;
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|it| it.to_string_lossy().starts_with(EXTENSION)) {
-            any |= fs::remove_file(path).is_ok();
-        }
-    }
-    Ok(any)
+/// The size of all that is kept.
+pub fn bytes(directory: &Path) -> u64 {
+    list(directory).iter().flat_map(|path| path.metadata()).map(|it| it.len()).sum()
+}
+
+fn list(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_kept = |path: &PathBuf| {
+        path.extension().is_some_and(|it| it.to_string_lossy().starts_with(EXTENSION))
+    };
+    paths.filter(is_kept).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use amalgam_core::log::{ERASE_MARKER, Storage};
+    use amalgam_core::{
+        Config, Input, Output, Placement,
+        log::{ERASE_MARKER, MemoryStorage, Storage},
+    };
 
     use super::*;
     use crate::Files;
 
     #[test]
-    fn a_wreck_gives_way_when_the_disk_is_full() {
+    fn a_wreck_goes_once_the_host_has_caught_up_but_not_with_a_log_that_was_founded_anew() {
+        for is_refounded in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let file = directory.path().join("00000001.segment");
+            fs::write(&file, "records").and_then(|()| keep(&file)).unwrap();
+            let (config, disk) = (Config::new(0, Placement::ring(1, 1)), &mut MemoryStorage::new());
+            Host::init(&config, disk).unwrap();
+            let mut host = Host::recover(config, disk, Time(0), 0).unwrap();
+            if is_refounded {
+                host.refound(Time(0), 0, vec![0]).unwrap();
+            }
+            let mut wreck = Wreck::new(directory.path());
+            for now in (0..1000).map(|step| Time(step * 10_000)) {
+                host.flush(now);
+                while let Some(output) = host.outbox().poll() {
+                    if let Output::Disk(request) = output {
+                        host.handle(now, Input::Disk(request.execute(disk)));
+                    }
+                }
+                wreck.watch(now, &mut host);
+            }
+            assert!(host.replicas().is_caught_up());
+            assert_eq!(wreck.is_being_cleared, !is_refounded);
+        }
+    }
+
+    #[test]
+    fn a_wreck_stays_even_when_the_disk_is_full() {
         let directory = tempfile::tempdir().unwrap();
         let mut files = Files::open(directory.path()).unwrap();
         let count = || fs::read_dir(&directory).unwrap().count();
@@ -43,7 +121,7 @@ mod tests {
             std::os::unix::fs::symlink("/dev/full", directory.path().join("unfinished")).unwrap();
             files.create(file, 4096).map_err(|error| error.kind())
         };
-        assert_eq!((create_on_a_full_disk(1), count()), (Ok(()), 1));
-        assert_eq!(create_on_a_full_disk(2), Err(io::ErrorKind::StorageFull));
+        assert_eq!(create_on_a_full_disk(1), Err(io::ErrorKind::StorageFull));
+        assert_eq!((list(directory.path()).len(), count()), (1, 1));
     }
 }

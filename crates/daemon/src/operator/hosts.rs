@@ -35,7 +35,8 @@ impl Fleet {
         };
         let settings = self.settings(admit.host);
         self.equip(admit.host, admit.serial, &settings)?;
-        let config = settings.core_config(admit.host, self.cluster.placement());
+        let name = crate::certificate::fingerprint(&self.first_authority);
+        let config = settings.core_config(name, admit.host, self.cluster.placement());
         Host::join(&config, &mut Files::open(&self.layout.log(admit.host))?)?;
         Ok(admit.host)
     }

@@ -152,7 +152,8 @@ fn init_host(
     settings: &Settings,
 ) -> Result<()> {
     equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, settings)?;
-    let config = settings.core_config(host, placement.clone());
+    let name = certificate::fingerprint(&certificate::read(&layout.authority())?);
+    let config = settings.core_config(name, host, placement.clone());
     Ok(Host::init(&config, &mut Files::open(&layout.log(host))?)?)
 }
 
@@ -167,7 +168,8 @@ pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, settings: &Setti
     write(&directory.join("host.key"), &pass.key, SECRET)?;
     write(&layout.config(host), &config_text(host, settings)?, PUBLIC)?;
     Files::open(&layout.log(host))?;
-    name::check(&layout.log(host), &certificate::read(&layout.authority())?)
+    let cluster = certificate::fingerprint(&certificate::read(&layout.authority())?);
+    name::write(&layout.log(host), cluster)
 }
 
 fn config_text(host: HostId, settings: &Settings) -> Result<String> {

@@ -109,7 +109,7 @@ class Report(_message.Message):
     def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ...) -> None: ...
 
 class Summary(_message.Message):
-    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "copies_aside")
+    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "copies_aside")
     OPEN_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
@@ -127,6 +127,7 @@ class Summary(_message.Message):
     LIVE_BYTES_FIELD_NUMBER: _ClassVar[int]
     AWAITED_GROUPS_FIELD_NUMBER: _ClassVar[int]
     CLOSED_SERVERS_FIELD_NUMBER: _ClassVar[int]
+    KEPT_BYTES_FIELD_NUMBER: _ClassVar[int]
     COPIES_ASIDE_FIELD_NUMBER: _ClassVar[int]
     open: bool
     standing: str
@@ -145,8 +146,9 @@ class Summary(_message.Message):
     live_bytes: int
     awaited_groups: _containers.RepeatedScalarFieldContainer[int]
     closed_servers: _containers.RepeatedCompositeFieldContainer[ClosedServer]
+    kept_bytes: int
     copies_aside: _containers.RepeatedCompositeFieldContainer[CopyAside]
-    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ...) -> None: ...
+    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ...) -> None: ...
 
 class CopyAside(_message.Message):
     __slots__ = ("group", "name", "last", "bytes", "excess")

@@ -4,6 +4,7 @@ mod dump;
 
 use std::{cmp::Reverse, fmt::Write};
 
+use amalgam_core::replica::Examined;
 use amalgam_daemon::{Finding, HostConfig};
 use amalgam_wire::{
     HostId,
@@ -96,6 +97,11 @@ fn verify(disk: Disk) -> Result<bool> {
     let config = disk.config()?;
     let finding = config.verify_log()?;
     let (verdict, why, groups) = match &finding {
+        Finding::Sound(groups)
+            if groups.iter().any(|it| it.aside.is_none() && !lack(it).is_empty()) =>
+        {
+            ("incomplete", "every checksum is right, but it has yet to fetch records", &groups[..])
+        }
         Finding::Sound(groups) => {
             ("sound", "every checksum is right, and no record is missing", &groups[..])
         }
@@ -111,7 +117,8 @@ fn verify(disk: Disk) -> Result<bool> {
     if disk.json {
         let groups = groups.iter().map(|it| {
             json!({ "group": it.group, "term": it.term, "applied": it.applied,
-                "rebuilding": it.rebuilding, "aside": it.aside, "open": it.open })
+                "rebuilding": it.rebuilding, "aside": it.aside, "open": it.open,
+                "incomplete_servers": it.incomplete_servers })
         });
         let groups: Vec<_> = groups.collect();
         text::print_json(
@@ -122,18 +129,25 @@ fn verify(disk: Disk) -> Result<bool> {
         if !groups.is_empty() {
             writeln!(out, "\nGROUP\tTERM\tCOMMITTED UP TO\tOPEN TRANSACTIONS\tNOTE")?;
             for it in groups {
-                let note = match it.aside {
-                    Some(name) => format!("set aside, as group {name}"),
-                    None if it.rebuilding => "not yet rebuilt".into(),
-                    None => String::new(),
-                };
+                let note = it.aside.map_or(lack(it), |name| format!("set aside, as group {name}"));
                 writeln!(out, "{}\t{}\t{}\t{}\t{note}", it.group, it.term, it.applied, it.open)?;
             }
             write!(out, "\n{}", table(&pins[..pins.len().min(10)])?)?;
         }
         text::print(&out)?;
     }
-    Ok(matches!(finding, Finding::Sound(_) | Finding::Moving))
+    Ok(matches!(verdict, "sound" | "in use"))
+}
+
+/// What a replica lacks, if anything.
+fn lack(group: &Examined) -> String {
+    let servers =
+        Vec::from_iter(group.incomplete_servers.iter().map(|it| text::name(it).to_string()));
+    match group.rebuilding {
+        true => "not yet rebuilt".into(),
+        false if servers.is_empty() => String::new(),
+        false => format!("lacks records of {}", servers.join(", ")),
+    }
 }
 
 fn largest_first<'a>(pins: impl Iterator<Item = Pin<'a>>) -> Vec<Pin<'a>> {

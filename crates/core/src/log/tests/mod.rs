@@ -1,6 +1,8 @@
 //! The log on a disk in memory, through failures and power losses.
 
+mod damage;
 mod rig;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -246,7 +248,12 @@ fn a_missing_or_short_file_is_damage_unless_it_is_a_spare() {
 
 /// Five segments, with a restart point in the third that a label names.
 fn with_restart_point() -> Rig {
-    let mut rig = three_segments();
+    with_restart_point_in(Rig::new(0))
+}
+
+fn with_restart_point_in(mut rig: Rig) -> Rig {
+    while rig.force(1000).segment < 3 {}
+    rig.force(1000);
     rig.log.set_restart_point(3);
     while rig.force(1000).segment < 5 {}
     rig
@@ -264,7 +271,7 @@ fn start_and_read_back(disk: &mut MemoryStorage) -> Option<[Vec<Location>; 2]> {
             let Output::Disk(request) = output else { return None };
             log.handle_disk(now, request.execute(disk), out);
         }
-        read_back.extend(log.poll_read_back().map(|(at, _)| at));
+        read_back.extend(log.poll_read_back().and_then(|(at, frame)| frame.and(Some(at))));
     }
     (condition == Condition::Sound).then_some([at_once, read_back])
 }
@@ -293,23 +300,24 @@ fn no_label_names_a_restart_point_before_the_frames_that_allow_it_are_durable() 
 }
 
 #[test]
-fn a_readback_finds_all_damage_that_a_start_skips_and_the_next_start_knows_of_it() {
+fn a_readback_finds_all_damage_that_a_start_skips_and_shows_every_other_frame() {
     let rig = with_restart_point();
     for (file, offset) in (1..3).flat_map(|file| (0..SEGMENT_BYTES).map(move |it| (file, it))) {
         let mut disk = rig.disk.clone();
         disk.flip_bit(file, offset.into(), offset as u8 % 8);
-        let is_harmed = is_damaged(&disk);
-        assert_eq!(start_and_read_back(&mut disk).is_none(), is_harmed, "file {file} at {offset}");
-        let next = SharedLog::recover(&config(), &mut disk, Start::RestartPoint, |_, _| {});
-        assert_eq!(next.unwrap().1 != Condition::Sound, is_harmed, "file {file} at {offset}");
+        let is_hit =
+            |at: &Location| at.segment == file && (at.offset..at.end_offset()).contains(&offset);
+        let intact = Vec::from_iter(rig.appended.keys().copied().filter(|at| !is_hit(at)));
+        let read_back = start_and_read_back(&mut disk).map(|[_, read_back]| read_back);
+        assert_eq!(read_back, (offset >= LABEL_BYTES).then_some(intact), "file {file} at {offset}");
     }
 }
 
 #[test]
 fn a_log_of_the_format_before_is_read_from_its_floor() {
-    let mut rig = with_restart_point();
+    let mut rig = with_restart_point_in(Rig::plain(0));
     for file in rig.files() {
-        let mut label = [0; LABEL_BYTES as usize];
+        let mut label = [0; 36];
         rig.disk.read(file, 0, &mut label).unwrap();
         label[8] = 2;
         label[24..32].copy_from_slice(&1u64.to_le_bytes());
@@ -338,11 +346,11 @@ fn an_unknown_format_is_refused() {
     let mut rig = Rig::new(0);
     let mut label = [0; LABEL_BYTES as usize];
     rig.disk.read(1, 0, &mut label).unwrap();
-    label[8] = 5;
+    label[8] = 6;
     let checksum = crc32c::crc32c(&label[..32]);
-    label[32..].copy_from_slice(&checksum.to_le_bytes());
+    label[32..36].copy_from_slice(&checksum.to_le_bytes());
     rig.disk.write(1, 0, &label).unwrap();
-    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 5")));
+    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 6")));
 }
 
 #[test]

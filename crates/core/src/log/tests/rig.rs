@@ -13,6 +13,7 @@ pub fn config() -> Config {
     Config {
         segment_bytes: SEGMENT_BYTES,
         force_pace: Duration::ZERO,
+        salt: 0x5a17,
         ..Config::new(0, Placement::ring(1, 1))
     }
 }
@@ -71,13 +72,30 @@ impl Rig {
         }
     }
 
+    /// With a log that is written as version 4 did, until it is restarted.
+    pub fn plain(seed: u64) -> Self {
+        let mut disk = MemoryStorage::new();
+        let (found, _) = recovery::erase(&mut disk, Identity::PLAIN, SEGMENT_BYTES, &[]).unwrap();
+        Self { log: SharedLog::new(&config(), found), disk, ..Self::new(seed) }
+    }
+
+    /// Lets the time pass after which a label names the durable end.
+    pub fn rest(&mut self) {
+        self.now = self.now + MARK_DELAY;
+        self.settle();
+    }
+
     /// From now on time passes, and the log is kept in the belief that its disk is far away.
     pub fn on_slow_disk(self) -> Self {
         Self { is_slow: true, ..self }
     }
 
     pub fn append(&mut self, len: usize) -> Location {
-        let frame: Bytes = (0..len).map(|_| self.rng.random::<u8>()).collect();
+        let frame = (0..len).map(|_| self.rng.random::<u8>()).collect();
+        self.append_bytes(frame)
+    }
+
+    pub fn append_bytes(&mut self, frame: Bytes) -> Location {
         let location = self.log.append(&frame);
         assert!(location > self.last_appended());
         self.appended.insert(location, frame);

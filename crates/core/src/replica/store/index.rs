@@ -7,7 +7,7 @@ use amalgam_wire::{Lsn, record::Data};
 use crate::log::Location;
 
 /// At least what a record takes on disk besides its data and its server's name.
-const OVERHEAD_BYTES: u64 = 48;
+const OVERHEAD_BYTES: u64 = 52;
 
 struct Slot {
     location: Location,
@@ -73,6 +73,14 @@ impl Index {
         let kept = slots.split_off(&tail);
         let dropped = std::mem::replace(slots, kept);
         self.live_bytes -= dropped.values().map(|slot| slot.cost(server)).sum::<u64>();
+    }
+
+    /// Forgets the records that lie before this place.
+    pub fn drop_before(&mut self, place: Location) {
+        for (server, slots) in &mut self.streams {
+            let dropped = slots.extract_if(.., |_, slot| slot.location < place);
+            self.live_bytes -= dropped.map(|(_, slot)| slot.cost(server)).sum::<u64>();
+        }
     }
 
     /// Those of these records that are here.

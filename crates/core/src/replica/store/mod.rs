@@ -20,7 +20,7 @@ use amalgam_wire::{
     record::{Data, Record},
     replica::{
         Aside, Batch, BatchId, Content, Copies, Dropped, Entered, Entry, Frame, NumberedEntry,
-        Position, Promises, Roster, SetAside, Snapshot,
+        Place, Position, Promises, Roster, SetAside, Snapshot,
     },
 };
 use prost::Message;
@@ -34,7 +34,7 @@ use super::{
 use crate::{Fatal, Time, ledger::Ledger, log::Location};
 
 /// At least what the frames of a replica's promises and snapshot take on disk besides those two.
-const OVERHEAD_BYTES: usize = 96;
+const OVERHEAD_BYTES: usize = 104;
 
 #[derive(Default)]
 pub struct Store {
@@ -75,6 +75,8 @@ impl Store {
     pub fn create(promises: Promises, disk: &mut Disk) -> Self {
         let mut store = Self::blank(promises);
         store.write_snapshot(&store.snapshot(), disk);
+        store.promises.made_at =
+            store.written.map(|Location { segment, offset, .. }| Place { segment, offset });
         store.write_promises(disk);
         store
     }
@@ -98,6 +100,7 @@ impl Store {
     /// Goes over to a later epoch, and gives up the entries that are not applied, in one frame.
     pub fn enter(&mut self, promises: Promises, disk: &mut Disk) {
         self.drop_unapplied(0);
+        let promises = Promises { made_at: self.promises.made_at, ..promises };
         self.promises = promises.clone();
         self.write(Entered { promises }, disk);
     }

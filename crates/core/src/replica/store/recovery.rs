@@ -6,28 +6,31 @@
 //!
 //! A start replays only from the log's restart point. That gives each store all but the places of
 //! its older records. The [`Indexer`] then finds those, by replaying the whole log in the background.
+//!
+//! If a start meets damage, it tries again from the log's last save. Records that damage has taken
+//! are gaps like any others. Only damage after the last save loses the whole log.
 
 use std::collections::BTreeMap;
 
 use amalgam_wire::{
     HostId,
     replica::{
-        Append, Content, Entered, Frame, NumberedEntry, Part, Position, Promises, SetAside,
-        Snapshot,
+        Append, Content, Entered, Entry, Frame, NumberedEntry, Part, Place, Position, Promises,
+        SetAside, Snapshot,
     },
 };
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Gaps, Store};
+use super::{Gaps, Index, Store};
 use crate::{
-    Config, Fatal,
+    Config, Fatal, Outbox,
     ledger::Ledger,
     log::{Condition, Location, SharedLog, Start, Storage},
     replica::{
         consensus::{NUMBER_MAX, is_plausible},
         directory::{Directory, first_roster, is_sensible},
-        disk::Disk,
+        disk::{Disk, data_in},
         parts::{Assembly, Whole},
     },
 };
@@ -51,6 +54,10 @@ pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<Recovered,
     let mut replayed = replay(config, storage, Start::RestartPoint);
     if matches!(&replayed, Ok(Some(recovered)) if is_overgrown(config, recovered)) {
         replayed = replay(config, storage, Start::Floor);
+    }
+    if let Err(Fatal::Damaged(why)) = &replayed {
+        tracing::error!("the log is damaged: {why}");
+        replayed = replay(config, storage, Start::LastSave);
     }
     let loss = match replayed {
         Ok(Some(recovered)) => return Ok(recovered),
@@ -172,11 +179,20 @@ impl Indexer {
     }
 
     /// Takes about a chunk of frames, so that no turn is long.
-    pub fn step(&mut self, disk: &mut Disk) -> Result<(), Fatal> {
+    pub fn step(&mut self, disk: &mut Disk, out: &mut Outbox) -> Result<(), Fatal> {
         let mut bytes = 0;
         while bytes < disk.limits.chunk_bytes
             && let Some((location, frame)) = disk.log.poll_read_back()
         {
+            let Some(frame) = frame else {
+                let Location { segment, offset, .. } = location;
+                tracing::error!(
+                    "bad frame in segment {segment} at {offset}; its records will be fetched"
+                );
+                out.count("log_holes");
+                self.replays.values_mut().for_each(|replay| replay.skip_hole(location));
+                continue;
+            };
             bytes += frame.len();
             dispatch(&mut self.replays, &mut self.directory, location, frame)?;
         }
@@ -187,7 +203,7 @@ impl Indexer {
     /// of its group may have had other records under the same names.
     pub fn finish<'a>(mut self, stores: impl Iterator<Item = &'a mut Store>) {
         for store in stores.filter(|store| store.awaits_index) {
-            let found = self.replays.remove(&store.group_at_start).map(|replay| replay.store.index);
+            let found = self.replays.remove(&store.group_at_start).map(|it| it.into_index(store));
             store.complete_index(found.unwrap_or_default());
         }
     }
@@ -238,17 +254,49 @@ fn dispatch(
     Ok(())
 }
 
+#[derive(Default)]
 struct Replay {
     store: Store,
     assembly: Assembly,
     has_promises: bool,
     /// The ledger stems from a snapshot and every entry since.
     has_ledger: bool,
+    /// The last hole, unless promises have followed it.
+    hole: Option<Location>,
+    /// The entries that were not applied when a hole came. It may have held their replacements.
+    unsettled: Vec<(Entry, Location)>,
 }
 
 impl Replay {
     fn new(store: Store) -> Self {
-        Self { store, assembly: Assembly::default(), has_promises: false, has_ledger: false }
+        Self { store, ..Self::default() }
+    }
+
+    fn skip_hole(&mut self, hole: Location) {
+        for (Entry { term, batch }, location) in &self.store.unapplied {
+            // A slice would keep the whole of a segment in memory.
+            let batch = Bytes::copy_from_slice(batch);
+            self.unsettled.push((Entry { term: *term, batch }, *location));
+        }
+        self.store.drop_unapplied(0);
+        (self.assembly, self.hole) = (Assembly::default(), Some(hole));
+    }
+
+    /// The replica's present ledger says which records of the unsettled entries were committed.
+    fn into_index(self, present: &Store) -> Index {
+        let mut index = Index::default();
+        for (Entry { term, batch }, location) in self.unsettled {
+            let records = data_in(batch).into_iter().flatten();
+            records
+                .filter(|it| present.ledger.names(it, term))
+                .for_each(|it| index.insert(&it, location));
+        }
+        index.extend(self.store.index);
+        // A hole may have held the end of a void replica, with other records under the same names.
+        if let Some(Place { segment, offset }) = present.promises.made_at {
+            index.drop_before(Location { segment, offset, len: 0 });
+        }
+        index
     }
 
     fn visit_promises(&mut self, promises: Promises, directory: &Directory) -> Result<(), Fatal> {
@@ -266,6 +314,14 @@ impl Replay {
             && promises.incarnations.iter().chain([&promises.term]).all(|&it| it < NUMBER_MAX);
         if !makes_sense {
             return Err(foreign());
+        }
+        if let Some(hole) = self.hole.take()
+            && promises.made_at.is_none()
+            && roster.epoch != self.store.promises.roster.epoch
+        {
+            // An earlier version may have made it in the hole, and then in another epoch.
+            self.store.index.drop_before(hole);
+            self.unsettled.clear();
         }
         (self.store.promises, self.has_promises) = (promises, true);
         Ok(())

@@ -1,0 +1,151 @@
+//! Damage on every disk of a group at once.
+
+use amalgam_core::{
+    log::{MemoryStorage, Storage},
+    replica::Replicas,
+};
+use amalgam_wire::{Lsn, record::Data};
+
+use crate::{
+    stories::open,
+    world::{SEGMENT_BYTES, World, ms},
+};
+
+fn value(lsn: Lsn) -> Vec<u8> {
+    format!("<{lsn:04}>").repeat(100).into()
+}
+
+/// Lets time pass, with the turns that an idle daemon takes.
+fn idle(world: &mut World, millis: u64) {
+    for _ in 0..millis / 10 {
+        world.pass(ms(10));
+        for run in world.runs.clone() {
+            if world.processes[&run].replicas.look_at().is_some_and(|at| at <= world.now) {
+                world.turn(run, |_, _| {});
+            }
+        }
+    }
+}
+
+/// Host 0 has forced so many records, and all hosts lose power after this many milliseconds more.
+fn after_power_loss(records: Lsn, idle_ms: u64) -> World {
+    let mut world = open(0, 4);
+    for lsn in 0..records {
+        let data = value(lsn).into();
+        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+    }
+    idle(&mut world, idle_ms);
+    (0..4).for_each(|host| world.kill(world.runs[host]));
+    world
+}
+
+/// The file and offset of each copy of a record.
+fn places(disk: &mut MemoryStorage, lsn: Lsn) -> Vec<(u64, u64)> {
+    let (mut found, value) = (Vec::new(), value(lsn));
+    for (file, _) in disk.list().unwrap() {
+        let mut bytes = vec![0; SEGMENT_BYTES as usize];
+        // A sector that cannot be read stays zeros.
+        for (sector, offset) in bytes.chunks_mut(512).zip((0..).step_by(512)) {
+            _ = disk.read(file, offset, sector);
+        }
+        let at = bytes.windows(value.len()).enumerate().filter(|(_, it)| *it == value);
+        found.extend(at.map(|(offset, _)| (file, offset as u64)));
+    }
+    found
+}
+
+type Harm = fn(&mut MemoryStorage, u64, u64);
+
+const FLIP: Harm = |disk, file, offset| disk.flip_bit(file, offset + 300, 0);
+
+fn harm_each_disk(world: &mut World, lsns: [Lsn; 4], harm: Harm) {
+    for (disk, lsn) in world.shelf.values_mut().zip(lsns) {
+        places(disk, lsn).into_iter().for_each(|(file, offset)| harm(disk, file, offset));
+    }
+}
+
+fn assert_recovers(world: &mut World, records: Lsn) {
+    (0..4).for_each(|host| world.start(host));
+    idle(world, 5000);
+    for host in 0..4 {
+        let process = world.process(host);
+        assert!(
+            process.ward.is_open && process.replicas.is_caught_up(),
+            "host {host} has not recovered"
+        );
+        assert_eq!(process.replicas.ledger(0).unwrap().stream("archive").unwrap().next, records);
+        let mut disk = process.storage.clone();
+        (0..records).for_each(|lsn| assert!(!places(&mut disk, lsn).is_empty(), "{lsn}"));
+    }
+}
+
+#[test]
+fn rotten_bits_in_different_records_on_all_four_hosts_lose_nothing() {
+    // Below the restart point and beyond it, in a log that has none, and in the very last records.
+    for (records, lsns) in [(200, [3, 50, 120, 190]), (8, [0, 1, 2, 3]), (8, [7, 6, 5, 4])] {
+        let mut world = after_power_loss(records, 3000);
+        harm_each_disk(&mut world, lsns, FLIP);
+        assert!((0..4).all(|it| {
+            Replicas::examine(&world.config(it), &mut world.shelf[&it].clone()).is_err()
+        }));
+        assert_recovers(&mut world, records);
+        assert_eq!(["records_fetched", "rebuilds"].map(|it| world.count(it)), [4, 0]);
+
+        // The damage is still on the disks, and costs nothing more.
+        (0..4).for_each(|host| world.kill(world.runs[host]));
+        assert_recovers(&mut world, records);
+        assert_eq!(["records_fetched", "rebuilds"].map(|it| world.count(it)), [4, 0]);
+    }
+}
+
+// Known issue: journal/bug-rot-after-the-last-save.md
+#[test]
+#[should_panic(expected = "has not recovered")]
+fn rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing() {
+    let mut world = after_power_loss(8, 0);
+    harm_each_disk(&mut world, [0, 1, 2, 3], FLIP);
+    assert_recovers(&mut world, 8);
+}
+
+#[test]
+fn lost_headers_labels_and_sectors_on_all_four_hosts_lose_nothing() {
+    let harms: [Harm; 4] = [
+        |disk, file, offset| disk.write(file, offset.saturating_sub(200), &[0; 400]).unwrap(),
+        |disk, file, _| disk.flip_bit(file, 20, 0),
+        |disk, file, _| disk.lose_sector(file, 0),
+        |disk, file, offset| disk.lose_sector(file, offset),
+    ];
+    for harm in harms {
+        let mut world = after_power_loss(200, 3000);
+        harm_each_disk(&mut world, [3, 50, 120, 180], harm);
+        assert_recovers(&mut world, 200);
+        assert_eq!(world.count("rebuilds"), 0);
+    }
+}
+
+#[test]
+fn a_disk_that_has_yet_to_fetch_records_says_so_when_it_is_examined() {
+    let mut world = after_power_loss(200, 0);
+    world.fetch_delay = ms(60_000);
+    world.shelf.insert(3, MemoryStorage::new());
+    (0..4).for_each(|host| world.start(host));
+    world.pass(ms(2000));
+    for host in [2, 3] {
+        let disk = &mut world.process(host).storage.clone();
+        let groups = Replicas::examine(&world.config(host), disk).unwrap().unwrap();
+        let incomplete = Vec::from_iter(groups.into_iter().flat_map(|it| it.incomplete_servers));
+        assert_eq!(incomplete, vec!["archive"; host as usize - 2]);
+    }
+}
+
+#[test]
+fn a_record_that_is_rotten_on_every_disk_keeps_its_ward_closed_and_no_other() {
+    let mut world = after_power_loss(8, 3000);
+    harm_each_disk(&mut world, [2; 4], FLIP);
+    (0..4).for_each(|host| world.start(host));
+    world.pass(ms(5000));
+    assert_eq!(
+        [0, 1, 2, 3].map(|host| world.process(host).ward.is_open),
+        [false, true, true, true]
+    );
+}
