@@ -90,6 +90,7 @@ impl Inspector {
             open: standing == Standing::Open,
             standing: cx.replicas.standing_in_words(),
             draining: cx.config.placement.state(cx.config.host) == Some(State::Draining),
+            disk_wait_ms: Some(cx.replicas.disk_wait(cx.now).as_millis() as u64),
             strained: cx.strain.is_high(),
             uptime_ms: cx.now.millis_since(self.started),
             servers: servers.map(|server| server.name.clone()).collect(),

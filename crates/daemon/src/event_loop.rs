@@ -127,7 +127,8 @@ impl Daemon {
         let host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         disk::name::note_start(&config.log, &mut storage, name)?;
-        let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
+        let mut links = Links::listen(&config, dial_time, tap, &turn.poller)?;
+        links.asks_for_maps = true;
         let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, bare, &turn.poller)?;

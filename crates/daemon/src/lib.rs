@@ -17,6 +17,7 @@ pub mod operator;
 mod poller;
 mod privacy;
 mod probe;
+mod quarantine;
 mod sessions;
 pub mod setup;
 mod socket_path;

@@ -6,23 +6,33 @@
 use std::{fs, sync::Arc, time::Duration};
 
 use amalgam_core::{Host, Input, Intake, Time};
-use amalgam_wire::fleet::{Action, Answer, Decrees, Order, Renew, Replica, State};
+use amalgam_wire::{
+    fleet::{Action, Answer, Decrees, Order, Renew, Replica, State},
+    local::Status,
+};
 use anyhow::{Error, Result, ensure};
 use rustls::time_provider::DefaultTimeProvider;
 
 use crate::{
     HostConfig,
     certificate::{Der, Holder, WARNING_DAYS},
+    disk::wreck,
     durably::{self, PUBLIC, SECRET},
     links::{Credentials, Links, Mail},
     poller::Turn,
+    quarantine::Quarantine,
 };
 
 const DAY: Duration = Duration::from_secs(86_400);
 
+/// So many of the servers that lack records are named to the operator.
+const SERVERS_NAMED_MAX: usize = 16;
+
 pub struct Steward {
     config: HostConfig,
     first_authority: Der,
+    /// From the start until the map is known to be recent.
+    quarantine: Option<Quarantine>,
     /// When to look at the certificate's expiry.
     pub wake_at: Time,
 }
@@ -36,7 +46,8 @@ pub struct Parts<'a> {
 
 impl Steward {
     pub fn new(config: HostConfig, first_authority: Der) -> Self {
-        Self { config, first_authority, wake_at: Time(0) }
+        let quarantine = Some(Quarantine::new(config.host));
+        Self { config, first_authority, quarantine, wake_at: Time(0) }
     }
 
     pub fn state(&self) -> State {
@@ -71,11 +82,10 @@ impl Steward {
         }
         for mail in std::mem::take(&mut parts.links.mail) {
             match mail {
-                Mail::Decrees(peer, decrees) => {
-                    if let Err(error) = self.learn(decrees, parts) {
-                        tracing::warn!(peer, "cannot take changes to the map: {error:#}");
-                    }
-                }
+                Mail::Decrees(peer, decrees) => match self.learn(decrees, parts) {
+                    Ok(()) => self.quarantine.iter_mut().for_each(|it| it.note_shown_by(peer)),
+                    Err(error) => tracing::warn!(peer, "cannot take changes to the map: {error:#}"),
+                },
                 Mail::Order(id, order) if parts.links.may_give_orders(id) => {
                     let answer = self.answer(order, parts);
                     parts.links.answer(id, &answer);
@@ -86,6 +96,11 @@ impl Steward {
                     parts.links.answer(id, &Answer { refusal, ..Answer::default() });
                 }
             }
+        }
+        if let Some(quarantine) = &mut self.quarantine {
+            let is_over = quarantine.sift(parts.host.replicas(), &mut parts.turn.inputs);
+            self.quarantine.take_if(|_| is_over);
+            parts.links.asks_for_maps = !is_over;
         }
     }
 
@@ -107,18 +122,30 @@ impl Steward {
 
     fn answer(&mut self, order: Order, parts: &mut Parts) -> Answer {
         let done = self.learn(order.decrees, parts).and_then(|()| self.act(order.action, parts));
-        let (status, cluster) = (parts.host.status(), &self.config.cluster);
+        let (host, cluster) = (&*parts.host, &self.config.cluster);
+        if let Some(quarantine) = self.quarantine.as_mut().filter(|_| cluster.has(&order.held)) {
+            quarantine.note_shown_by_operator();
+        }
+        let status = host.status();
+        let known = |group| order.epochs.get(group as usize).copied().unwrap_or(0);
+        let rosters = host.replicas().changed_rosters().filter(|it| it.epoch > known(it.group));
         Answer {
             refusal: done.as_ref().err().map(|error| format!("{error:#}")),
             remark: done.ok().flatten(),
             held: cluster.held(),
             decrees: cluster.beyond(&order.held),
+            rosters: rosters.cloned().collect(),
+            depends_on: host.depends_on().into_iter().collect(),
+            holds_redo_of: host.holds_redo_of().into_iter().collect(),
+            troubles: troubles(host, &status),
+            owes_force: Some(host.replicas().owes_force()),
+            kept_bytes: Some(wreck::bytes(&self.config.log)),
             open: status.open,
             standing: status.standing,
             transactions: status.transactions,
             servers: status.servers,
-            replicas: replicas(parts.host),
-            groups_with_excess: (parts.host.replicas().copies_aside().into_iter())
+            replicas: replicas(host),
+            groups_with_excess: (host.replicas().copies_aside().into_iter())
                 .filter_map(|copy| copy.excess.and(Some(copy.group)))
                 .collect(),
         }
@@ -135,7 +162,13 @@ impl Steward {
             }
             Some(Action::Reopening(order)) => host.handle_reopening(now, order),
             Some(Action::Discard(it)) => host.discard_copies(it.group).map_err(Error::msg)?,
+            Some(Action::Check(_)) => host.check(now),
             Some(Action::Refound(it)) => {
+                let state = host.replicas().state(it.group);
+                ensure!(
+                    it.with_gaps() || !state.is_some_and(|state| state.lacks_records),
+                    "its replica has come to lack records; try again"
+                );
                 return host.refound(now, it.group, it.members).map(Some).map_err(Error::msg);
             }
         }
@@ -159,6 +192,13 @@ impl Steward {
     }
 }
 
+fn troubles(host: &Host, status: &Status) -> Vec<String> {
+    let awaited = status.awaited_groups.iter();
+    let awaited = awaited.map(|it| format!("its stores wait for the log of host {it}"));
+    let full = host.replicas().is_short_of_space().then(|| "its disk is full".into());
+    awaited.chain(full).collect()
+}
+
 fn replicas(host: &Host) -> Vec<Replica> {
     let reports = host.replicas().reports().into_iter().filter(|report| !report.is_apprentice);
     let replica = |report: amalgam_core::replica::Report| Replica {
@@ -170,6 +210,9 @@ fn replicas(host: &Host) -> Vec<Replica> {
         leads: report.leads,
         term: report.last.term,
         index: report.last.index,
+        unanswered: report.unanswered,
+        incomplete_servers: report.incomplete_servers.into_iter().take(SERVERS_NAMED_MAX).collect(),
+        records_lacking: Some(report.records_lacking),
     };
     reports.map(replica).collect()
 }

@@ -38,7 +38,8 @@ fn read_all<T: Framed + PartialEq + Debug>(bytes: &[u8]) {
 #[test]
 fn frames() {
     fuzz(|rng| {
-        let action = Some(Action::Refound(Refound { group: 1, members: vec![1, 2] }));
+        let action =
+            Some(Action::Refound(Refound { group: 1, members: vec![1, 2], with_gaps: None }));
         let answer = Answer { replicas: vec![Default::default()], ..Answer::default() };
         let mut samples = vec![frame(&Order { action, ..Order::default() }), frame(&answer)];
         Cluster::new(rng.random()).work(20, &mut |input| {

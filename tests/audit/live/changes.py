@@ -117,7 +117,7 @@ async def last_resort(cluster, ward, with_ward):
     await asyncio.gather(*(cluster.machines[host].kill() for host in lost))
     cluster.resting = False
     for host in lost:
-        await cluster.fleet("replace", host, "--address", new_address(cluster))
+        await cluster.fleet("replace", host, "--address", new_address(cluster), "--old-machine-is-off")
         await cluster.boot(host)
     await asyncio.sleep(2)
     for group in (each for each, members in enumerate(groups) if len(members & lost) == 3):

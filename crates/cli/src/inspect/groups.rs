@@ -4,11 +4,21 @@
 use std::collections::BTreeMap;
 
 use amalgam_core::replica::reopening::survivors_needed;
-use amalgam_wire::{HostId, inspect::Replica};
+use amalgam_wire::{
+    HostId,
+    inspect::{Replica, Summary},
+};
 use serde::Serialize;
 
 use super::survey::Survey;
 use crate::text;
+
+/// A disk that has had a write for this long counts as hung. Polls need no disk, so no leader notices.
+const HUNG_MS: u64 = 2000;
+
+pub fn has_hung_disk(summary: &Summary) -> bool {
+    summary.disk_wait_ms() >= HUNG_MS
+}
 
 #[derive(Serialize)]
 pub struct Group {
@@ -53,6 +63,10 @@ impl Group {
             let trouble = match replicas.get(&host) {
                 None if survey.reports.contains_key(&host) => Some("has no replica yet"),
                 None => Some("is down or cut off"),
+                Some(_) if has_hung_disk(&survey.reports[&host].summary) => {
+                    Some("has a disk that hangs")
+                }
+                Some(_) if survey.reports[&host].summary.disk_full => Some("has a full disk"),
                 Some(replica) if replica.epoch < best.epoch => {
                     Some("has missed a change of members")
                 }

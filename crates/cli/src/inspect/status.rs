@@ -10,7 +10,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use super::{
-    groups::{Group, groups},
+    groups::{Group, groups, has_hung_disk},
     survey::{Reach, Survey},
     txns,
 };
@@ -76,7 +76,8 @@ pub fn run(args: Args) -> Result<bool> {
     let is_well = status.hosts.iter().all(|host| host.state == State::Open)
         && survey.reports.values().all(|report| report.summary.longest_doubt_ms < DOUBT_LATE_MS)
         && (survey.reports.values().flat_map(|report| &report.summary.copies_aside))
-            .all(|copy| copy.excess.is_none());
+            .all(|copy| copy.excess.is_none())
+        && !survey.reports.values().any(|report| has_hung_disk(&report.summary));
     if args.json {
         text::print_json(&status)?;
     } else {
@@ -265,6 +266,10 @@ impl<'a> Host<'a> {
             (!summary.caught_up, format!("catching up in the groups of {}", text::hosts(gated))),
             (summary.longest_doubt_ms >= DOUBT_SHOWN_MS, format!("in doubt for {doubt}")),
             (!silent.is_empty(), format!("no answer from {}", text::hosts(silent))),
+            (
+                has_hung_disk(summary),
+                format!("its disk has hung for {}", text::time(summary.disk_wait_ms())),
+            ),
             (summary.disk_full, "its disk is full".into()),
             (
                 summary.kept_bytes.is_some(),

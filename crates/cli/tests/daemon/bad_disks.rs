@@ -170,6 +170,8 @@ fn logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back() {
         amalgam(&cluster.layout().host(0), &["status", "--dir", "."]).1,
         "of a damaged log",
     );
+    let last_resort = "refound 0 --accept-data-loss";
+    crate::fleet::refused(cluster.directory(), last_resort, "keep the files of a damaged log");
 
     cluster.during(Fault::Kill, &hosts, || {
         for host in hosts {

@@ -33,6 +33,15 @@ pub fn refused(directory: &Path, args: &str, why: &str) {
     assert_says(said, why);
 }
 
+/// The same for a command that would wait for what is in its way.
+#[track_caller]
+pub fn gives_up(directory: &Path, args: &str, why: &str) {
+    let args = format!("fleet {args} --dir . --timeout 2");
+    let (succeeded, said) = amalgam(directory, &args.split(' ').collect::<Vec<_>>());
+    assert!(!succeeded, "{args}: {said}");
+    assert_says(said, why);
+}
+
 pub fn free_address() -> String {
     setup::loopback_sites(1).unwrap()[0].address.to_string()
 }
@@ -46,7 +55,7 @@ pub fn members(report: &Value, ward: HostId) -> Vec<HostId> {
     serde_json::from_value(group.unwrap()["members"].clone()).unwrap()
 }
 
-fn start(directory: &Path, host: HostId) -> LocalCluster {
+pub fn start(directory: &Path, host: HostId) -> LocalCluster {
     let spec = Spec { hosts: Hosts::Existing(vec![host]), ..Spec::new(BINARY, directory, 0) };
     LocalCluster::start(spec.service("billing", ["freight", "billing"])).unwrap()
 }
@@ -57,7 +66,7 @@ fn copy(from: &Path, files: &[&str]) -> tempfile::TempDir {
     to
 }
 
-fn another_operator(cluster: &Fixture) -> tempfile::TempDir {
+pub fn another_operator(cluster: &Fixture) -> tempfile::TempDir {
     copy(cluster.directory(), &["cluster.toml", "authority.pem", "authority.key"])
 }
 
@@ -324,4 +333,60 @@ fn the_changes_of_another_cluster_are_refused_by_a_host_and_by_an_operator() {
     refused(ours.directory(), "show", "it is not this cluster's");
     ours.heal(dead).unwrap();
     assert_says(ours.wait_for_exit(), "it is not this cluster's");
+}
+
+#[test]
+fn show_finds_a_disk_that_hangs_even_while_all_is_idle_and_so_does_status_then() {
+    let cluster = Fixture::rigged(4);
+    fleet(cluster.directory(), "show --wait");
+    let _hung = cluster.apply(Fault::SlowDisk(10 * LIMIT), &[2, 3]).unwrap();
+    refused(cluster.directory(), "show", "host 3: its disk does not finish a write");
+    gives_up(cluster.directory(), "show --wait", "host 2: its disk does not finish a write");
+    eventually(|| {
+        let (is_well, said) = amalgam(cluster.directory(), &["status", "--dir", "host-0"]);
+        let is_said =
+            said.contains("4 without a majority") && said.contains("has a disk that hangs");
+        ensure!(!is_well && is_said, "{said}");
+        Ok(())
+    });
+}
+
+#[test]
+fn show_finds_two_hosts_that_do_not_reach_each_other_even_while_all_is_idle() {
+    let cluster = Fixture::rigged(4);
+    fleet(cluster.directory(), "show --wait");
+    let cut = cluster.apply(Fault::CutLink, &[1, 3]).unwrap();
+    refused(cluster.directory(), "show", "gets no answer on host 1 from its replica on 3");
+    cluster.heal(cut).unwrap();
+    fleet(cluster.directory(), "show --wait");
+}
+
+#[test]
+fn a_host_is_not_replaced_while_its_old_machine_could_go_on_with_a_member_that_is_away() {
+    let cluster = Fixture::plain(4);
+    let operator = another_operator(&cluster);
+    cluster.deposit(3, &[3]);
+    let away = cluster.apply(Fault::Kill, &[2]).unwrap();
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    gives_up(operator.path(), "replace 3", "hosts 2 do not answer");
+    assert!(!operator.path().join("host-3").exists());
+
+    let report = fleet(operator.path(), "replace 3 --old-machine-is-off");
+    assert_says(&report["message"], "Not told, for want of an answer: host 2");
+    cluster.heal(away).unwrap();
+    let _successor = start(operator.path(), 3);
+    assert_eq!(eventually(|| cluster.begin(0)?.call(3, "billing", "balance acme")), "1");
+}
+
+#[test]
+fn an_add_that_failed_half_way_is_completed_by_the_next() {
+    let cluster = Fixture::plain(4);
+    let (directory, command) = (cluster.directory(), format!("add {}", free_address()));
+    fs::create_dir(directory.join("host-4")).unwrap();
+    refused(directory, &command, "cannot make");
+    assert_eq!(fleet(directory, &command)["host"], 4);
+    let added = start(directory, 4);
+    cluster.deposit(0, &[4]);
+    drop(added);
+    refused(directory, &command, "is the address of host 4");
 }

@@ -1,5 +1,8 @@
 //! `amalgam fleet reopen`. Hosts 0 to 3 are a copyset, and so are hosts 4 to 7.
 
+use std::sync::{Arc, Mutex};
+
+use amalgam_daemon::operator::Fleet;
 use amalgam_lab::faults::Fault;
 use amalgam_wire::{HostId, Outcome};
 use anyhow::ensure;
@@ -103,4 +106,25 @@ fn the_other_half_is_never_reopened_once_one_half_has_begun() {
     cluster.heal(others).unwrap();
     assert_eq!(members(&fleet(directory, "show --wait"), 0), [0, 1, 2, 3]);
     assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn it_leaves_a_group_alone_once_a_missing_host_has_returned() {
+    let cluster = Arc::new(Fixture::plain(8));
+    cluster.deposit(0, &ALL);
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    let (away, during) = (Mutex::new(cluster.apply(Fault::Kill, &[2]).ok()), cluster.clone());
+    let narrate = move |news: &str| {
+        if let Some(away) = away.lock().unwrap().take_if(|_| news.contains("are agreeing")) {
+            during.heal(away).unwrap();
+            during.deposit(0, &[0]);
+        }
+    };
+    let mut operator = Fleet::open(cluster.layout().clone(), LIMIT, narrate).unwrap();
+    operator.reopen(0, false).unwrap();
+    operator.wait_for_majorities(&[0]).unwrap();
+    assert_eq!(
+        (&operator.survey().groups[0].members[..], cluster.balance(0)),
+        (&[0, 1, 2, 3][..], 2)
+    );
 }

@@ -114,6 +114,11 @@ impl Host {
         self.cx.replicas.move_guardian(now, group, from, to, &mut self.cx.out)
     }
 
+    /// See [`Replicas::check`].
+    pub fn check(&mut self, now: Time) {
+        self.cx.replicas.check(now, &mut self.cx.out);
+    }
+
     /// One step of a [reopening](crate::replica::reopening).
     pub fn handle_reopening(&mut self, now: Time, order: ReopeningOrder) {
         self.cx.replicas.handle_reopening(now, order, &mut self.cx.out);

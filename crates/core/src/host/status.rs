@@ -1,6 +1,8 @@
 //! What a host shows of itself, to its driver, its operator and tests.
 
-use amalgam_wire::local::Status;
+use std::collections::BTreeSet;
+
+use amalgam_wire::{HostId, local::Status};
 
 use super::Host;
 use crate::{
@@ -28,6 +30,19 @@ impl Host {
             awaited_groups: self.restart.awaited(),
             caught_up: Some(cx.replicas.is_caught_up()),
         }
+    }
+
+    /// The birth hosts whose word it needs on some transaction, or would after a crash. That is
+    /// all of them only while it is open.
+    pub fn depends_on(&self) -> BTreeSet<HostId> {
+        let logged = self.cx.replicas.own_ledger().open().keys().map(|txn| txn.birth);
+        let running = self.txns.table().births();
+        logged.chain(running).chain(self.restart.awaited()).collect()
+    }
+
+    /// The hosts that have not said that their own logs have the commits which this one holds.
+    pub fn holds_redo_of(&self) -> BTreeSet<HostId> {
+        self.cx.replicas.own_ledger().held().iter().map(|redo| redo.host).collect()
     }
 
     /// What it still holds for the sake of some transaction or request. Nothing, once at rest.

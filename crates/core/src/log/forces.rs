@@ -1,6 +1,6 @@
 //! How batches reach the disk: when a force starts, what it carries, and what its end makes durable.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
 
@@ -25,6 +25,11 @@ pub(super) struct Forcing {
 }
 
 impl SharedLog {
+    /// How long the oldest force that is not done has been under way.
+    pub fn force_wait(&self, now: Time) -> Duration {
+        self.forcing.front().map_or(Duration::ZERO, |force| now.since(force.started_at))
+    }
+
     /// When the next force may start, if there is one to start.
     pub(super) fn force_at(&self) -> Option<Time> {
         let sent = self.forcing.back().map_or(self.durable, |force| force.next);

@@ -85,6 +85,8 @@ pub struct Replicas {
     unchecked: Vec<HostId>,
     /// A last resort voids the other replicas, so nobody hears of it until this frame is durable.
     refounded: Vec<(Option<Location>, Roster)>,
+    /// The frame with which an operator last tried the disk.
+    checked_with: Option<Location>,
     /// The last force and the last confirmation that the host has been told of.
     forced: Ticket,
     confirmed: Ticket,
@@ -124,6 +126,7 @@ impl Replicas {
             cleaner: Cleaner::new(config),
             indexer: disk.log.is_reading_back().then(|| Indexer::new(config)),
             refounded: Vec::new(),
+            checked_with: None,
             forced: Ticket::default(),
             confirmed: Ticket::default(),
             kept_bytes: 0,

@@ -1,6 +1,6 @@
 //! What an operator sees of the groups, and can ask of them.
 
-use std::fmt::Write;
+use std::{fmt::Write, time::Duration};
 
 use amalgam_wire::{
     HostId,
@@ -23,6 +23,12 @@ pub struct Report {
     pub caught_up: bool,
     /// Its ledger names records that it has yet to fetch.
     pub lacks_records: bool,
+    /// How many.
+    pub records_lacking: u64,
+    /// Whose they are.
+    pub incomplete_servers: Vec<String>,
+    /// The followers that still owe something for the last [`Replicas::check`].
+    pub unanswered: Vec<HostId>,
     /// Where its log ends.
     pub last: Position,
     /// It leads, and has committed in its term.
@@ -40,11 +46,41 @@ impl Replicas {
             is_apprentice: group.is_apprentice(),
             caught_up: group.is_caught_up(&self.shared.disk),
             lacks_records: group.store.lacks_records(),
+            records_lacking: group.store.records_lacking(),
+            incomplete_servers: group.store.incomplete_servers().into_keys().collect(),
+            unanswered: group.unanswered().map(|seat| group.roster().members[seat]).collect(),
             last: group.last(),
             leads: group.open_term().is_some(),
             moving: group.moving().map(|it| (group.roster().members[it.seat], it.newcomer)),
         };
         self.groups.iter().filter(|group| !group.is_aside()).map(report).collect()
+    }
+
+    /// Tries the disk, and the followers of each group that this host leads. An idle host would
+    /// notice neither a disk that hangs nor a cut.
+    pub fn check(&mut self, now: Time, out: &mut Outbox) {
+        if !self.owes_force() {
+            let store = &mut self.groups[OWN].store;
+            store.write_promises(&mut self.shared.disk);
+            self.checked_with = store.written;
+        }
+        let turn = &mut self.shared.turn(now, out);
+        self.groups.iter_mut().for_each(|group| group.check_followers(turn));
+    }
+
+    /// What the last [`Self::check`] wrote is not durable yet.
+    pub fn owes_force(&self) -> bool {
+        !self.shared.disk.is_durable(self.checked_with)
+    }
+
+    /// How long the oldest force that is not done has been under way.
+    pub fn disk_wait(&self, now: Time) -> Duration {
+        self.shared.disk.log.force_wait(now)
+    }
+
+    /// The latest roster that it knows of each group that has left its first.
+    pub fn changed_rosters(&self) -> impl Iterator<Item = &Roster> {
+        self.shared.directory.changed()
     }
 
     /// Takes a later version of the cluster's map.

@@ -95,6 +95,11 @@ impl Table {
         }
     }
 
+    /// The birth host of each branch.
+    pub fn births(&self) -> impl Iterator<Item = HostId> {
+        self.iter().map(|branch| branch.txn().birth)
+    }
+
     pub fn has_opened(&self) -> bool {
         self.last.term > 0
     }

@@ -86,6 +86,11 @@ impl Cluster {
         (0..).zip(&self.hosts).filter(is_present).map(|(host, _)| host)
     }
 
+    /// Whether the cluster began with this host.
+    pub(crate) fn is_founder(&self, host: HostId) -> bool {
+        (host as usize) < self.founders.len()
+    }
+
     /// Why the holder of this certificate is shut out, if it is.
     pub(crate) fn objection(&self, host: HostId, serial: u64) -> Option<&'static str> {
         let member = self.hosts.get(host as usize)?;

@@ -77,6 +77,12 @@ impl Cluster {
         Held { names: self.decrees.iter().map(|entry| entry.name).collect() }
     }
 
+    /// Whether it has all of these.
+    pub(crate) fn has(&self, held: &Held) -> bool {
+        let own: FxHashSet<_> = self.decrees.iter().map(|entry| entry.name).collect();
+        held.names.iter().all(|name| own.contains(name))
+    }
+
     pub(crate) fn beyond(&self, held: &Held) -> Decrees {
         let held: FxHashSet<_> = held.names.iter().collect();
         let rest = self.decrees.iter().filter(|entry| !held.contains(&entry.name));

@@ -42,6 +42,8 @@ pub struct Settings {
 
 impl Settings {
     pub(crate) fn core_config(&self, cluster: u64, host: HostId, placement: Placement) -> Config {
+        // With one replica, the loss of a birth host's disk would take other hosts' commits along.
+        let is_replicated = !placement.guardians(host).is_empty();
         let default = Config::new(host, placement);
         Config {
             cluster,
@@ -55,7 +57,9 @@ impl Settings {
                 .outcome_retention_s
                 .map_or(default.outcome_retention, Duration::from_secs),
             grace: self.grace_s.map_or(default.grace, Duration::from_secs),
-            coordinator_log: self.coordinator_log.unwrap_or(default.coordinator_log),
+            coordinator_log: self
+                .coordinator_log
+                .unwrap_or(default.coordinator_log && is_replicated),
             trust_idle: self.trust_idle_s.map_or(default.trust_idle, Duration::from_secs),
             machines_never_freeze: self.machines_never_freeze.unwrap_or_default(),
             ..default

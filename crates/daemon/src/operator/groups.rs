@@ -1,17 +1,13 @@
 //! Who guards whom. The groups see to that themselves, unless they are told otherwise or cannot.
 
-use std::time::Duration;
-
 use amalgam_core::copysets;
 use amalgam_wire::{
     HostId,
-    fleet::{Discard, MoveGuardian, Refound, Replica, State},
+    fleet::{Discard, MoveGuardian, State},
 };
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Fleet, GroupView, list};
-
-const DOUBT_TIME: Duration = Duration::from_secs(3);
+use super::{Fleet, GroupView};
 
 impl Fleet {
     /// Gives the seat of one of `ward`'s guardians to another host, and returns which.
@@ -43,6 +39,13 @@ impl Fleet {
 
     /// Moves guardians, one at a time, until the hosts are in copysets. Returns how many it moved.
     pub fn regroup(&mut self) -> Result<usize> {
+        // The last move of a run that was interrupted may still be settling.
+        self.wait(|fleet| {
+            let group = fleet.groups().into_iter().find(|group| group.sound != group.members)?;
+            let is_settling = group.members.iter().all(|&host| fleet.reply(host).is_some());
+            is_settling
+                .then(|| format!("a replica of the log of host {} is catching up", group.ward))
+        })?;
         if let Some(group) = self.groups().iter().find(|group| group.sound != group.members) {
             bail!("the log of host {} lacks a replica; see `amalgam fleet show`", group.ward);
         }
@@ -75,70 +78,12 @@ impl Fleet {
         Some(moves)
     }
 
-    /// What the last resort would do: whose log would count, and who the members would be.
-    pub fn plan_refounding(&self, ward: HostId) -> Result<(HostId, Vec<HostId>)> {
-        let group = self.group(ward)?;
-        ensure!(
-            !group.has_majority(),
-            "the log of host {ward} has a majority, so nothing need be lost"
-        );
-        let survivors = self.replicas().filter(|(_, it)| it.group == ward);
-        let (best, _) = (survivors
-            .max_by_key(|&(host, it)| (it.epoch, it.term, it.index, host == ward)))
-        .with_context(|| format!("no host that answers has a replica of the log of host {ward}"))?;
-        // A ward keeps its seat even if it is dead. It can then be replaced or removed as usual.
-        let mut members = Vec::from_iter((self.state(ward)? != State::Removed).then_some(ward));
-        let alive = group.members.iter().copied().filter(|&host| self.reply(host).is_some());
-        for host in [best].into_iter().chain(alive) {
-            if !members.contains(&host) && members.len() < group.members.len() {
-                members.push(host);
-            }
-        }
-        while members.len() < group.members.len() {
-            members.push(*self.spares(&members, None).first().with_context(|| {
-                format!(
-                    "its group needs a host in a failure domain other than those of {}",
-                    list(&members)
-                )
-            })?);
-        }
-        Ok((best, members))
-    }
-
-    /// The last resort, for a group whose majority is gone for good. Returns what may be lost.
-    pub fn refound(&mut self, ward: HostId) -> Result<String> {
-        let before = self.group(ward)?.epoch;
-        let attempt = |fleet: &Self| {
-            let (best, members) = fleet.plan_refounding(ward)?;
-            fleet.order(best, Refound { group: ward, members })
-        };
-        // An idle leader refuses at first, and then finds out for itself that it has no majority.
-        let reply = attempt(self).or_else(|_| {
-            std::thread::sleep(DOUBT_TIME);
-            self.canvass().and_then(|()| attempt(self))
-        });
-        let lost = reply?.answer.remark.unwrap_or_default();
-        (self.narrate)(&lost);
-        self.wait(|fleet| {
-            let is_back = fleet.group(ward).is_ok_and(|it| it.epoch > before && it.has_majority());
-            (!is_back).then(|| format!("the new members are copying the log of host {ward}"))
-        })?;
-        Ok(lost)
-    }
-
     /// Has `host` destroy what it has set aside of the log of `ward`.
     pub fn discard(&self, ward: HostId, host: HostId) -> Result<()> {
         self.order(host, Discard { group: ward }).map(drop)
     }
 
-    /// It was added, but its guardians have never heard from it. So it has no data.
-    pub(super) fn has_never_started(&self, host: HostId) -> bool {
-        let guardians = self.cluster.placement().guardians(host).to_vec();
-        let has_replica = |(_, it): (_, &Replica)| it.group == host;
-        guardians.iter().all(|&it| self.reply(it).is_some()) && !self.replicas().any(has_replica)
-    }
-
-    fn group(&self, ward: HostId) -> Result<GroupView> {
+    pub(super) fn group(&self, ward: HostId) -> Result<GroupView> {
         let group = self.groups().into_iter().find(|group| group.ward == ward);
         group.with_context(|| format!("there is no log of a host {ward}"))
     }

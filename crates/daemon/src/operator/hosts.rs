@@ -5,20 +5,53 @@ use std::{fs, net::SocketAddr, path::PathBuf};
 use amalgam_core::Host;
 use amalgam_wire::{
     HostId,
-    fleet::{Admit, Order, Restate, Revocation, Revoke, State},
+    fleet::{Admit, Restate, Revocation, Revoke, State},
 };
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Fleet, GroupView, line, list};
+use super::{Fleet, GroupView, list};
 use crate::{
-    Cluster, Files, HostConfig, Settings,
+    Files, HostConfig, Settings,
     setup::{self, Site, VALID_DAYS_DEFAULT},
 };
 
 impl Fleet {
-    /// Puts a new host into the map, and makes its directory. It has yet to be started.
+    /// Puts a new host into the map, and makes its directory. It has yet to be started. If an
+    /// earlier try got as far as the map, this one completes it.
     pub fn add(&mut self, site: &Site) -> Result<HostId> {
-        let admit = loop {
+        let is_unfinished = |&host: &HostId| {
+            let it = &self.cluster.hosts[host as usize];
+            (it.address, &it.failure_domain, it.edge)
+                == (site.address, &site.failure_domain, site.edge)
+                && self.has_surely_never_started(host)
+        };
+        let unfinished = self.cluster.present().find(is_unfinished);
+        let (host, serial) = match unfinished {
+            Some(host) => {
+                (self.narrate)(&format!(
+                    "host {host} has never run; its earlier directory is void"
+                ));
+                let serial = self.revoke(host, site.address)?;
+                // Its guardians refuse the earlier directory now, so this cannot change any more.
+                ensure!(
+                    self.has_surely_never_started(host),
+                    "host {host} has just started; replace it"
+                );
+                (host, serial)
+            }
+            None => self.enrol(site).map(|admit| (admit.host, admit.serial))?,
+        };
+        let settings = self.settings(host);
+        unfinished.map(|host| self.put_aside(host)).transpose()?;
+        self.equip(host, serial, &settings)?;
+        let name = crate::certificate::fingerprint(&self.first_authority);
+        let config = settings.core_config(name, host, self.cluster.placement());
+        Host::join(&config, &mut Files::open(&self.layout.log(host))?)?;
+        Ok(host)
+    }
+
+    fn enrol(&mut self, site: &Site) -> Result<Admit> {
+        loop {
             self.ensure_free(site.address, None)?;
             let admit = Admit {
                 host: self.cluster.hosts.len() as HostId,
@@ -30,22 +63,16 @@ impl Fleet {
             };
             self.admit(&admit)?;
             if self.cluster.hosts[admit.host as usize].serial_min == admit.serial {
-                break admit;
+                return Ok(admit);
             }
-        };
-        let settings = self.settings(admit.host);
-        self.equip(admit.host, admit.serial, &settings)?;
-        let name = crate::certificate::fingerprint(&self.first_authority);
-        let config = settings.core_config(name, admit.host, self.cluster.placement());
-        Host::join(&config, &mut Files::open(&self.layout.log(admit.host))?)?;
-        Ok(admit.host)
+        }
     }
 
     /// Returns once the host begins nothing and guards nobody. It still takes calls.
     pub fn drain(&mut self, host: HostId) -> Result<()> {
         self.ensure_present(host)?;
         self.ensure_successors(host, false)?;
-        if self.state(host)? == State::Active {
+        if self.state(host)? != State::Draining {
             self.restate(host, State::Draining)?;
         }
         self.wait(|fleet| fleet.duties(host, false))
@@ -57,93 +84,96 @@ impl Fleet {
         self.restate(host, State::Active)
     }
 
-    /// Fails unless [`Self::remove`] would go ahead.
-    pub fn check_removal(&self, host: HostId, is_dead: bool) -> Result<()> {
-        if self.state(host)? == State::Removed {
-            return Ok(());
-        }
-        match (self.reply(host), is_dead) {
-            (Some(_), true) => bail!("host {host} is not dead: it answers"),
-            (None, false) => {
-                bail!("host {host} does not answer; say --dead if it is gone for good")
-            }
-            _ => {}
-        }
-        let own_too = !self.has_never_started(host);
-        if let Some(stalled) = self.seats(host, own_too).find(|group| !group.has_majority()) {
-            bail!(
-                "the log of host {} has no majority, and may need host {host} to get one again; \
-                 bring hosts back or replace them, and if that cannot be done see `amalgam fleet reopen`",
-                stalled.ward
-            );
-        }
-        self.ensure_successors(host, own_too)
-    }
-
-    /// For ever. Returns once no group counts on the host.
-    pub fn remove(&mut self, host: HostId, is_dead: bool) -> Result<()> {
-        self.check_removal(host, is_dead)?;
-        if self.state(host)? != State::Removed {
-            if !is_dead {
-                self.drain(host)?;
-                self.restate(host, State::Closed)?;
-                self.wait(|fleet| match fleet.reply(host).map(|it| it.answer.transactions) {
-                    Some(0) => None,
-                    Some(_) => Some(format!("transactions are still under way on host {host}")),
-                    None => Some(format!("host {host} does not answer")),
-                })?;
-            }
-            let before = self.cluster.clone();
-            self.restate(host, State::Removed)?;
-            self.dismiss(&before, host);
-        }
-        self.wait(|fleet| fleet.duties(host, true))
-    }
-
     /// Shuts the host's machine out, and makes the directory of a new one with an empty log. If the
     /// old directory was here, it says where that is now.
+    ///
+    /// The old machine may only be cut off, and could go on with the members that lack the decree. So
+    /// all must have it, unless the operator knows that the machine is off for good.
     pub fn replace(
         &mut self,
         host: HostId,
         address: Option<SocketAddr>,
+        is_off: bool,
     ) -> Result<Option<PathBuf>> {
+        let address = address.or(self.cluster.hosts.get(host as usize).map(|it| it.address));
+        let address = address.with_context(|| format!("there is no host {host}"))?;
+        let await_members = |fleet: &mut Self| {
+            fleet.wait(|fleet| {
+                let mut silent = fleet.silent_besides(host);
+                let seats = Vec::from_iter(fleet.seats(host, true));
+                silent.retain(|it| seats.iter().any(|group| group.members.contains(it)));
+                (!is_off && !silent.is_empty()).then(|| {
+                    format!(
+                        "hosts {} do not answer, and could go on with the old machine of host {host}; \
+                         if you know that it is off for good, say --old-machine-is-off",
+                        list(&silent)
+                    )
+                })
+            })
+        };
+        self.check_replacement(host, address)?;
+        await_members(self)?;
+        self.check_replacement(host, address)?;
+        let settings = self.settings(host);
+        let serial = self.revoke(host, address)?;
+        await_members(self)?;
+        let aside = self.put_aside(host)?;
+        self.equip(host, serial, &settings).map(|()| aside)
+    }
+
+    fn check_replacement(&self, host: HostId, address: SocketAddr) -> Result<()> {
         self.ensure_present(host)?;
         ensure!(self.reply(host).is_none(), "host {host} answers; stop its daemon first");
         let has_guardians = !self.cluster.hosts[host as usize].guardians.is_empty();
         ensure!(has_guardians, "the log of host {host} has no other replica to be rebuilt from");
         ensure!(
-            !self.has_never_started(host),
-            "host {host} has never run; remove it, and add another"
+            !self.has_surely_never_started(host),
+            "host {host} has never run; `amalgam fleet add` it again, or remove it"
         );
-        let address = address.unwrap_or(self.cluster.hosts[host as usize].address);
-        self.ensure_free(address, Some(host))?;
-        let (serial, settings) = (self.next_number(), self.settings(host));
+        self.ensure_free(address, Some(host))
+    }
+
+    /// Voids the host's certificates, and returns the serial number for its next.
+    fn revoke(&mut self, host: HostId, address: SocketAddr) -> Result<u64> {
+        let serial = self.next_number();
         let revocation = Revocation { host, serial, address: Some(address.to_string()) };
         self.decree(Revoke { hosts: vec![revocation] })?;
         let is_ours = self.cluster.hosts[host as usize].serial_min == serial;
         ensure!(is_ours, "another operator has replaced host {host} at the same time");
+        Ok(serial)
+    }
 
-        // It may hold the last copy of something.
+    /// The host's directory, if it is here, may hold the last copy of something.
+    fn put_aside(&self, host: HostId) -> Result<Option<PathBuf>> {
         let old = self.layout.host(host);
         let aside = old
             .exists()
             .then(|| old.with_extension(format!("replaced-{}", self.cluster.changes())));
         aside.iter().try_for_each(|aside| fs::rename(&old, aside))?;
-        self.equip(host, serial, &settings).map(|()| aside)
+        Ok(aside)
     }
 
-    fn restate(&mut self, host: HostId, state: State) -> Result<()> {
+    /// It was added, its group has never changed, and all its guardians answer and have no entry. So
+    /// it has never run, unless all of them have lost their disks.
+    pub(super) fn has_left_no_trace(&self, host: HostId) -> bool {
+        let guardians = self.cluster.placement().guardians(host).to_vec();
+        !self.cluster.is_founder(host)
+            && self.epoch(host) == 0
+            && !guardians.is_empty()
+            && guardians.iter().all(|&it| self.reply(it).is_some())
+            && self.replicas().all(|(at, it)| it.group != host || at != host && it.index == 0)
+    }
+
+    /// A guardian that starts makes an empty replica, whether or not it has lost one.
+    pub(super) fn has_surely_never_started(&self, host: HostId) -> bool {
+        self.has_left_no_trace(host) && self.replicas().all(|(_, it)| it.group != host)
+    }
+
+    pub(super) fn restate(&mut self, host: HostId, state: State) -> Result<()> {
         self.decree(Restate { host, state: state.into(), clock: self.next_number() })?;
         let now = self.state(host)?;
         ensure!(now == state, "another operator has made host {host} {now:?} at the same time");
         Ok(())
-    }
-
-    /// Nobody dials a removed host, so it would learn of its removal only when it next has work.
-    fn dismiss(&self, before: &Cluster, host: HostId) {
-        let decrees = self.cluster.beyond(&before.held());
-        let order = Order { decrees, ..Default::default() };
-        let _ = line::ask(before, &self.credentials, host, order);
     }
 
     fn equip(&self, host: HostId, serial: u64, settings: &Settings) -> Result<()> {
@@ -181,18 +211,18 @@ impl Fleet {
         Ok(guardians)
     }
 
-    fn seats(&self, host: HostId, own_too: bool) -> impl Iterator<Item = GroupView> {
+    pub(super) fn seats(&self, host: HostId, own_too: bool) -> impl Iterator<Item = GroupView> {
         let groups = self.groups().into_iter();
         groups.filter(move |it| it.members.contains(&host) && (own_too || it.ward != host))
     }
 
-    fn duties(&self, host: HostId, own_too: bool) -> Option<String> {
+    pub(super) fn duties(&self, host: HostId, own_too: bool) -> Option<String> {
         let wards: Vec<_> = self.seats(host, own_too).map(|group| group.ward).collect();
         (!wards.is_empty())
             .then(|| format!("host {host} has a seat in the groups of {}", list(&wards)))
     }
 
-    fn ensure_successors(&self, host: HostId, own_too: bool) -> Result<()> {
+    pub(super) fn ensure_successors(&self, host: HostId, own_too: bool) -> Result<()> {
         for mut group in self.seats(host, own_too).filter(|group| group.members.len() > 1) {
             group.members.retain(|&member| member != host);
             let has_successor = self.spares(&group.members, None).iter().any(|&it| it != host);

@@ -77,11 +77,12 @@ pub fn ask(
             Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
             answer => Ok(answer),
         };
-    let mut answer = exchange(Order { held: cluster.held(), ..Order::default() })?;
+    let plain = Order { held: cluster.held(), epochs: order.epochs, ..Order::default() };
+    let mut answer = exchange(plain.clone())?;
     let mut decrees = cluster.beyond(&answer.held);
     decrees.signed.extend(order.decrees.signed);
     if !decrees.signed.is_empty() || order.action.is_some() {
-        answer = exchange(Order { held: cluster.held(), decrees, action: order.action })?;
+        answer = exchange(Order { decrees, action: order.action, ..plain })?;
     }
     Ok(Reply { answer, facts, generation })
 }

@@ -5,10 +5,13 @@
 //! effect. All progress is in the map, so a command that was interrupted can simply be run again.
 
 mod certificates;
+mod checkup;
 mod groups;
 mod hosts;
 mod line;
 mod numbering;
+mod refounding;
+mod removal;
 mod reopening;
 mod survey;
 
@@ -21,10 +24,13 @@ use std::{
 use amalgam_wire::{
     HostId,
     fleet::{Action, Decree, Decrees, Order, State},
+    replica::Roster,
 };
 use anyhow::{Context, Result, bail, ensure};
 use line::Reply;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+pub use refounding::Refounding;
+pub use removal::Removal;
 pub use survey::{GroupView, HostView, Survey};
 
 use crate::{
@@ -45,6 +51,10 @@ pub struct Fleet {
     credentials: Credentials,
     /// The last from each host that is not removed.
     replies: BTreeMap<HostId, Result<Reply>>,
+    /// The latest that any host has told of, for each group that has left its first.
+    rosters: BTreeMap<HostId, Roster>,
+    /// What a checkup has found, if the last replies are its own.
+    findings: Vec<String>,
     /// They have not answered, and are not asked again.
     given_up: BTreeSet<HostId>,
     deadline: Instant,
@@ -68,6 +78,8 @@ impl Fleet {
         let mut fleet = Self {
             credentials: line::credentials(&authority, cluster.authorities(&first_authority))?,
             replies: BTreeMap::new(),
+            rosters: BTreeMap::new(),
+            findings: Vec::new(),
             given_up: BTreeSet::new(),
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),
@@ -90,19 +102,20 @@ impl Fleet {
         }
     }
 
-    /// Waits until [`Survey::problems`] is empty.
-    pub fn wait_until_sound(&mut self) -> Result<()> {
-        self.wait(|fleet| fleet.survey().problems.into_iter().next())
-    }
-
     /// Asks every host, until none has told of another change.
     fn canvass(&mut self) -> Result<()> {
+        self.findings.clear();
         loop {
             let changes = self.cluster.changes();
             let asked = self.cluster.present().filter(|host| !self.given_up.contains(host));
             let mut replies = self.tell(asked.map(|host| (host, None)));
             for reply in replies.values_mut() {
                 let Ok(Reply { answer, .. }) = reply else { continue };
+                for roster in &answer.rosters {
+                    if roster.epoch > self.epoch(roster.group) {
+                        self.rosters.insert(roster.group, roster.clone());
+                    }
+                }
                 match self.cluster.with(answer.decrees.clone(), &self.first_authority) {
                     Ok(later) => self.adopt(later)?,
                     Err(forged) => *reply = Err(forged),
@@ -121,9 +134,11 @@ impl Fleet {
         &self,
         orders: impl IntoIterator<Item = (HostId, Option<Action>)>,
     ) -> BTreeMap<HostId, Result<Reply>> {
+        let epochs =
+            Vec::from_iter((0..self.cluster.hosts.len()).map(|it| self.epoch(it as HostId)));
         thread::scope(|scope| {
             let ask = |(host, action)| {
-                let order = Order { action, ..Order::default() };
+                let order = Order { action, epochs: epochs.clone(), ..Order::default() };
                 (
                     host,
                     scope.spawn(move || line::ask(&self.cluster, &self.credentials, host, order)),
@@ -190,6 +205,15 @@ impl Fleet {
 
     fn answering(&self) -> impl Iterator<Item = HostId> {
         self.replies.iter().filter(|(_, reply)| reply.is_ok()).map(|(&host, _)| host)
+    }
+
+    /// The hosts of the cluster, other than this one, that have not answered.
+    fn silent_besides(&self, host: HostId) -> Vec<HostId> {
+        self.cluster.present().filter(|&it| it != host && self.reply(it).is_none()).collect()
+    }
+
+    fn epoch(&self, ward: HostId) -> u64 {
+        self.rosters.get(&ward).map_or(0, |roster| roster.epoch)
     }
 
     fn reply(&self, host: HostId) -> Option<&Reply> {

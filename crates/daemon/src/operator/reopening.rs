@@ -5,8 +5,12 @@
 //! finds one that names the other half gives up.
 
 use amalgam_core::replica::reopening::{Next, Refusal, Reopening, States};
-use amalgam_wire::{HostId, fleet::Reopen};
-use anyhow::{Context, Result, bail};
+use amalgam_wire::{
+    HostId,
+    fleet::{Reopen, State},
+    replica::ReplicaState,
+};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, list};
 
@@ -24,20 +28,31 @@ impl Fleet {
         self.given_up =
             self.replies.keys().copied().filter(|&it| self.reply(it).is_none()).collect();
         // If the group was changing its members, the first round only completes that change.
-        loop {
+        let error = loop {
             let reopening = Reopening::begin(&self.states(ward), no_disk_is_old);
-            match reopening.map_err(Into::into).and_then(|it| self.end_epoch(ward, &it)) {
-                Err(error) if error.downcast_ref() == Some(&Refusal::NotNeeded) => return Ok(()),
-                other => other?,
+            if let Err(error) =
+                reopening.map_err(Into::into).and_then(|it| self.end_epoch(ward, &it))
+            {
+                break error;
             }
-        }
+        };
+        self.given_up.clear();
+        if error.downcast_ref() == Some(&Refusal::NotNeeded) { Ok(()) } else { Err(error) }
     }
 
     /// Returns once the logs of these hosts have a majority.
     pub fn wait_for_majorities(&mut self, wards: &[HostId]) -> Result<()> {
         self.wait(|fleet| {
             let ward = fleet.stalled().into_iter().find(|ward| wards.contains(ward))?;
-            Some(format!("the members are copying the log of host {ward}"))
+            let states = fleet.states(ward);
+            let silent = fleet.group(ward).ok()?.members.into_iter().find(|it| !states.contains_key(it));
+            Some(match silent.filter(|_| states.values().all(|state| state.at_gate)) {
+                Some(host) => format!(
+                    "the log of host {ward} may be waiting for host {host}, as `amalgam status` would say; \
+                     if that is gone for good, remove or replace it"
+                ),
+                None => format!("the members are copying the log of host {ward}"),
+            })
         })
     }
 
@@ -47,8 +62,8 @@ impl Fleet {
     }
 
     fn end_epoch(&mut self, ward: HostId, reopening: &Reopening) -> Result<()> {
-        let members = reopening.members(|stayers| self.spares(stayers, None).first().copied());
-        let members = members.context(
+        ensure!(reopening.epoch() >= self.epoch(ward), Refusal::Changed);
+        let members = self.next_members(ward, reopening).context(
             "no host that answers could take a seat; `amalgam fleet replace` gives a missing member \
              a new machine, which loses nothing either",
         )?;
@@ -59,7 +74,17 @@ impl Fleet {
         self.ensure_unrivalled(&claim)?;
 
         let mut outcome = None;
-        self.wait(|fleet| match reopening.next(&fleet.states(ward), &members) {
+        let term = self.states(ward).values().map(|state| state.term).max();
+        // Only a leader writes anything but a handover, and only a majority elects one. So a missing
+        // host is back, and more orders would only depose that leader again.
+        let next = |states: States| {
+            let is_led = |it: &ReplicaState| Some(it.last.term) > term && it.handover.is_none();
+            match states.values().any(is_led) {
+                true => Err(Refusal::NotNeeded),
+                false => reopening.next(&states, &members),
+            }
+        };
+        self.wait(|fleet| match next(fleet.states(ward)) {
             Ok(Next::Await(host)) => {
                 Some(format!("host {host} has yet to store all of the log of host {ward}"))
             }
@@ -76,6 +101,17 @@ impl Fleet {
         let roster = outcome.expect("the wait has ended")?;
         (self.narrate)(&format!("the log of host {ward} moves to hosts {}", list(&roster.members)));
         self.decree(Reopen { next: Some(roster), ..claim })
+    }
+
+    /// A ward that was removed has no claim to its seat, which goes to an executor.
+    fn next_members(&self, ward: HostId, reopening: &Reopening) -> Option<Vec<HostId>> {
+        let successor = |stayers: &[HostId]| self.spares(stayers, None).first().copied();
+        let before = self.group(ward).ok()?.members;
+        let mut members = reopening.members(successor).unwrap_or(before.clone());
+        if members[0] == ward && self.state(ward).ok()? == State::Removed {
+            members[0] = successor(&members[1..]).unwrap_or(ward);
+        }
+        (members != before).then_some(members)
     }
 
     fn ensure_unrivalled(&self, claim: &Reopen) -> Result<()> {

@@ -9,7 +9,7 @@ use amalgam_wire::{
 };
 use serde::Serialize;
 
-use super::{Fleet, list};
+use super::{Fleet, line::Reply, list};
 use crate::certificate::{self, WARNING_DAYS};
 
 /// The whole cluster at one moment.
@@ -105,6 +105,7 @@ impl Fleet {
                 },
             ));
         }
+        problems.extend(self.findings.iter().cloned());
         for group in groups.iter().filter(|group| group.sound != group.members) {
             let missing = group.members.iter().filter(|host| !group.sound.contains(host));
             let missing = list(&Vec::from_iter(missing.copied()));
@@ -140,7 +141,8 @@ impl Fleet {
             state: format!("{:?}", member.state).to_lowercase(),
             answers: reply.is_some(),
             trouble: self.replies.get(&host).and_then(|reply| match reply {
-                Ok(reply) => (!reply.answer.open).then(|| reply.answer.standing.clone()),
+                Ok(Reply { answer, .. }) if !answer.open => Some(answer.standing.clone()),
+                Ok(Reply { answer, .. }) => answer.troubles.first().cloned(),
                 Err(error) => Some(format!("{error:#}")),
             }),
             guards: guarded.map(|group| group.ward).collect(),
@@ -156,7 +158,7 @@ impl Fleet {
         replies.flat_map(|(host, reply)| reply.answer.replicas.iter().map(move |it| (host, it)))
     }
 
-    /// The latest epoch that anybody reports counts. If nobody does, the founders are all we know.
+    /// The latest epoch that anybody knows counts, be it a member or not.
     pub(super) fn groups(&self) -> Vec<GroupView> {
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         self.replicas()
@@ -164,10 +166,12 @@ impl Fleet {
         let placement = self.cluster.placement();
         let view = |ward| {
             let reports = reports.get(&ward).map_or(&[][..], Vec::as_slice);
-            let (epoch, members) = match reports.iter().max_by_key(|(_, it)| it.epoch) {
-                Some((_, latest)) => (latest.epoch, latest.members.clone()),
-                None if self.cluster.hosts[ward as usize].state == State::Removed => return None,
-                None => (0, [&[ward], placement.guardians(ward)].concat()),
+            let is_removed = self.cluster.hosts[ward as usize].state == State::Removed;
+            let (epoch, members) = match (self.rosters.get(&ward), reports.first()) {
+                (Some(latest), _) if latest.members.is_empty() => return None,
+                (Some(latest), _) => (latest.epoch, latest.members.clone()),
+                (None, None) if is_removed => return None,
+                (None, _) => (0, [&[ward], placement.guardians(ward)].concat()),
             };
             let current = |host| reports.iter().find(|it| it.0 == host && it.1.epoch == epoch);
             let those = |wanted: fn(&Replica) -> bool| {

@@ -57,6 +57,9 @@ pub(super) enum Command {
         /// Do it. Otherwise this only says what would happen, and exits 1
         #[arg(long)]
         yes: bool,
+        /// For a log with no other replica: give up what other hosts may still need from it
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// Shut a dead machine out, and make the directory of one that takes over its host and its data
     Replace {
@@ -64,6 +67,10 @@ pub(super) enum Command {
         /// Where the new machine is [default: where the old one was]
         #[arg(long, value_parser = look_up)]
         address: Option<Address>,
+        /// You know that the old machine is off, and stays so. Otherwise all who share a log with
+        /// it must answer, since it could go on with those that do not
+        #[arg(long)]
+        old_machine_is_off: bool,
     },
     /// Give the seat of one of a host's guardians to another host
     Move {
@@ -102,6 +109,9 @@ pub(super) enum Command {
     Refound {
         /// The host whose log it is
         host: HostId,
+        /// The host whose replica is to count [default: the longest, if that loses nothing of another]
+        #[arg(long)]
+        from: Option<HostId>,
         /// Do it. Otherwise this only says what would happen, and exits 1
         #[arg(long)]
         accept_data_loss: bool,

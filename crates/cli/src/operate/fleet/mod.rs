@@ -7,7 +7,7 @@ use std::{process::ExitCode, time::Duration};
 
 use amalgam_core::replica::reopening::Refusal;
 use amalgam_daemon::{
-    operator::{Fleet, Survey},
+    operator::{Fleet, Refounding, Removal, Survey},
     setup::{Layout, Site},
 };
 use amalgam_wire::HostId;
@@ -66,8 +66,11 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
     };
     Ok(match command {
         Command::Show { wait } => {
-            let gave_up = wait.then(|| fleet.wait_until_sound().err()).flatten();
-            gave_up.inspect(|error| eprintln!("{error:#}"));
+            if !wait {
+                fleet.check_up()?;
+            } else if let Err(error) = fleet.wait_until_sound() {
+                eprintln!("{error:#}");
+            }
             match fleet.survey() {
                 Survey { problems, .. } if !problems.is_empty() => not_done(problems.join("\n")),
                 Survey { misplaced: 0, .. } => done("All is well.".into()),
@@ -103,14 +106,17 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Resume { host } => {
             fleet.resume(host).map(|()| done(format!("Host {host} is active.")))?
         }
-        Command::Remove { host, dead, yes } => remove(fleet, host, dead, yes)?,
-        Command::Replace { host, address } => {
-            let aside = fleet.replace(host, address.map(|it| it.socket))?;
+        Command::Remove { host, dead, yes, accept_data_loss } => {
+            remove(fleet, Removal { host, is_dead: dead, accepts_loss: accept_data_loss }, yes)?
+        }
+        Command::Replace { host, address, old_machine_is_off } => {
+            let aside = fleet.replace(host, address.map(|it| it.socket), old_machine_is_off)?;
             let aside = aside.map(|it| format!(" Its directory is kept as {}.", it.display()));
             done(format!(
                 "The old machine of host {host} is shut out.{} The new one rebuilds its services' \
-                 data from the guardians.\n{}",
+                 data from the guardians.{}\n{}",
                 aside.unwrap_or_default(),
+                unaware(fleet, host),
                 start(host)
             ))
         }
@@ -129,7 +135,9 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Reopen { hosts, no_disk_was_restored } => {
             reopen(fleet, hosts, no_disk_was_restored)?
         }
-        Command::Refound { host, accept_data_loss } => refound(fleet, host, accept_data_loss)?,
+        Command::Refound { host, from, accept_data_loss } => {
+            refound(fleet, host, from, accept_data_loss)?
+        }
     })
 }
 
@@ -151,8 +159,20 @@ fn domain_of(address: &Address, fleet: &Fleet) -> String {
     neighbour.map_or(address.machine.clone(), |host| host.failure_domain)
 }
 
-fn remove(fleet: &mut Fleet, host: HostId, is_dead: bool, is_sure: bool) -> Result<Effect> {
-    fleet.check_removal(host, is_dead)?;
+/// Who has yet to hear that a host's key is void.
+fn unaware(fleet: &Fleet, host: HostId) -> String {
+    match &fleet.unaware_of(host)[..] {
+        [] => String::new(),
+        hosts => format!(
+            "\nNot told, for want of an answer: {}. They hear of it from their peers.",
+            crate::text::hosts(hosts.iter().copied())
+        ),
+    }
+}
+
+fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> {
+    fleet.check_removal(removal)?;
+    let host = removal.host;
     let services = &fleet.survey().hosts[host as usize].services;
     let names =
         if services.is_empty() { String::new() } else { format!(" ({})", services.join(", ")) };
@@ -164,10 +184,15 @@ fn remove(fleet: &mut Fleet, host: HostId, is_dead: bool, is_sure: bool) -> Resu
              Nothing was changed. To go ahead, say --yes."
         )));
     }
-    fleet.remove(host, is_dead)?;
+    fleet.remove(removal)?;
+    let answers = match fleet.survey().groups.iter().any(|group| group.ward == host) {
+        true => "Other hosts answer for the transactions that it began.",
+        false => "The transactions that it began are forgotten.",
+    };
     let message = format!(
         "Host {host} is removed and shut out, and the data of its services{names} is out of reach. \
-         Other hosts answer for the transactions that it began."
+         {answers}{}",
+        unaware(fleet, host)
     );
     Ok(done(message))
 }
@@ -226,21 +251,28 @@ fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Re
     Ok(Effect { done: open == wards, message: lines.join("\n"), host: None })
 }
 
-fn refound(fleet: &mut Fleet, host: HostId, is_sure: bool) -> Result<Effect> {
-    let (best, members) = fleet.plan_refounding(host)?;
-    let members = list(&members);
+fn refound(fleet: &mut Fleet, host: HostId, from: Option<HostId>, is_sure: bool) -> Result<Effect> {
+    let Refounding { survivor, members, gaps, silent } = fleet.plan_refounding(host, from)?;
     if !is_sure {
+        let gaps = gaps.map(|gaps| {
+            format!("That replica {gaps}, which keep only those before their first gap.\n")
+        });
+        let silent = (!silent.is_empty())
+            .then(|| format!("Whatever is only on {} is given up.\n", crate::text::hosts(silent)));
         return Ok(not_done(format!(
-            "This would declare the replica on host {best} to be the whole log of host {host}, with \
-             the members {members}.\nWhatever only the lost replicas held is lost. Transactions that \
+            "This would declare the replica on host {survivor} to be the whole log of host {host}, with \
+             the members {}.\n{}{}Whatever only the lost replicas held is lost. Transactions that \
              were told \"committed\" may vanish from host {host}, and stay on the other hosts that \
              took part.\nIf a lost host can come back, or `amalgam fleet replace` can rebuild it, \
-             or `amalgam fleet reopen` is willing, do that instead.\nNothing was changed. To go ahead, say --accept-data-loss."
+             or `amalgam fleet reopen` is willing, do that instead.\nNothing was changed. To go ahead, say --accept-data-loss.",
+            list(&members),
+            gaps.unwrap_or_default(),
+            silent.unwrap_or_default(),
         )));
     }
-    let lost = fleet.refound(host)?;
-    let message = format!(
-        "The log of host {host} is on {members} again. Host {best} has logged this:\n{lost}"
-    );
-    Ok(done(message))
+    let (Refounding { survivor, members, .. }, lost) = fleet.refound(host, from)?;
+    let members = list(&members);
+    Ok(done(format!(
+        "The log of host {host} is on {members} again. Host {survivor} has logged this:\n{lost}"
+    )))
 }

@@ -31,6 +31,8 @@ pub struct Leader {
     pub answers: Answers,
     thrift: Thrift,
     pub moving: Option<Move>,
+    /// How far it had got when an operator last checked its followers.
+    checked: Progress,
 }
 
 #[derive(Clone, Default)]
@@ -61,6 +63,7 @@ impl Leader {
             answers: Answers::default(),
             thrift: Thrift::new(seats),
             moving: None,
+            checked: Progress::default(),
         }
     }
 
@@ -92,6 +95,21 @@ impl Group {
             }
         }
         round
+    }
+
+    /// Asks every follower for a sign of life and for all entries, since an idle leader knows nothing.
+    pub fn check_followers(&mut self, turn: &mut Turn) {
+        self.poll_all(turn);
+        let asked = self.asked();
+        let Some(leader) = &mut self.leader else { return };
+        leader.checked = asked;
+        self.others().for_each(|seat| _ = self.send_gathered(seat, turn));
+    }
+
+    /// The followers that still owe something for that.
+    pub fn unanswered(&self) -> impl Iterator<Item = Seat> {
+        let checked = self.leader.as_ref().map(|leader| leader.checked).unwrap_or_default();
+        self.others().filter(move |&seat| !self.reached_by(seat).covers(checked))
     }
 
     /// The latest round that a majority has answered.

@@ -186,6 +186,11 @@ impl Store {
         self.gaps.iter().next()
     }
 
+    /// How many records the ledger names that are not here.
+    pub fn records_lacking(&self) -> u64 {
+        self.gaps.iter().fold(0, |sum, (_, lsns)| sum.saturating_add(lsns.end - lsns.start))
+    }
+
     /// The servers that lack records here, each with the first of those.
     pub fn incomplete_servers(&self) -> BTreeMap<String, Lsn> {
         self.gaps.iter().rev().map(|(server, lsns)| (server.clone(), lsns.start)).collect()

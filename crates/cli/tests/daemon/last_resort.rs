@@ -1,0 +1,101 @@
+//! Which replica `amalgam fleet refound` chooses, while some are still fetching records.
+
+use std::time::Duration;
+
+use amalgam_lab::{
+    cluster::Spec,
+    faults::{Applied, Fault},
+};
+use amalgam_wire::{
+    HostId,
+    inspect::{Inspect, Question},
+    local::Notice,
+};
+use anyhow::{Context, bail, ensure};
+
+use crate::{
+    fixture::*,
+    fleet::{fleet, refused},
+};
+
+const PIECES: usize = 128;
+
+/// Host 0 holds 32 MB.
+fn cluster_with_papers() -> Fixture {
+    let cluster = Fixture::start(5, |spec| {
+        Spec { rigged: true, ..spec }.service("files", ["freight", "files"])
+    });
+    let request = format!("append papers {}", "x".repeat(256 << 10));
+    for _ in 0..PIECES {
+        eventually(|| {
+            let mut txn = cluster.begin(0)?;
+            txn.call(0, "files", &request)?;
+            txn.commit()
+        });
+    }
+    fleet(cluster.directory(), "show --wait");
+    cluster
+}
+
+/// Starts these hosts empty, on disks that take a quarter of a minute for that much, and returns
+/// once each has the ledger of host 0.
+fn rebuild_slowly(cluster: &Fixture, hosts: &[HostId]) -> Applied {
+    let wiped = cluster.apply(Fault::Wipe, hosts).unwrap();
+    let slow = cluster.apply(Fault::SlowDisk(Duration::from_millis(500)), hosts).unwrap();
+    cluster.heal(wiped).unwrap();
+    for &host in hosts {
+        eventually(|| {
+            let mut probe = amalgam_daemon::Probe::connect(&cluster.socket(host), LIMIT)?;
+            let asked = probe.ask(Inspect { tag: 1, host, question: Question::default() })?;
+            let Notice::Inspected(inspected) = asked else { bail!("{asked:?}") };
+            let replicas = inspected.report.context("there is no report")?.replicas;
+            ensure!(replicas.iter().any(|it| it.group == 0 && it.last > 0), "{replicas:?}");
+            Ok(())
+        });
+    }
+    slow
+}
+
+#[test]
+fn the_last_resort_keeps_the_complete_replica_beside_those_that_are_still_fetching() {
+    let cluster = cluster_with_papers();
+    let slow = rebuild_slowly(&cluster, &[0, 1, 2]);
+    refused(cluster.directory(), "refound 0", "the replica on host 3 to be the whole log");
+    cluster.heal(slow).unwrap();
+    fleet(cluster.directory(), "refound 0 --accept-data-loss");
+    let kept = eventually(|| cluster.begin(0)?.call(0, "files", "pieces papers"));
+    assert_eq!(kept, PIECES.to_string());
+}
+
+#[test]
+fn a_replica_that_votes_while_it_fetches_counts_against_the_last_resort() {
+    let cluster = cluster_with_papers();
+    let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let _slow = rebuild_slowly(&cluster, &[3]);
+    eventually(|| {
+        let (_, said) = amalgam(cluster.directory(), &["fleet", "refound", "0", "--dir", "."]);
+        assert!(!said.contains("the replica on host 3"), "{said}");
+        ensure!(said.contains("has a majority"), "{said}");
+        Ok(())
+    });
+    refused(cluster.directory(), "show", "the log of host 0 lacks its replica on 0, 3");
+}
+
+#[test]
+fn the_last_resort_does_not_choose_by_itself_among_replicas_that_all_lack_records() {
+    let cluster = cluster_with_papers();
+    let _slow = rebuild_slowly(&cluster, &[2, 3]);
+    let _dead = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
+    refused(cluster.directory(), "refound 0 --accept-data-loss", "may hold the last copies");
+    refused(cluster.directory(), "refound 0 --from 2", "of the records of files, which keep only");
+}
+
+#[test]
+fn nor_does_it_choose_an_empty_replica_while_a_member_is_silent() {
+    let cluster = Fixture::plain(5);
+    cluster.deposit(0, &[0]);
+    let _silent = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.heal(cluster.apply(Fault::Wipe, &[0, 1, 2]).unwrap()).unwrap();
+    (0..3).for_each(|host| _ = eventually(|| cluster.status(host)));
+    refused(cluster.directory(), "refound 0 --accept-data-loss", "last copy would be on hosts 3");
+}

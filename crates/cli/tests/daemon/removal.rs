@@ -1,0 +1,241 @@
+//! `amalgam fleet remove` where it could lose something, and what a removed host's key is still good for.
+
+use std::{fs, io::Write, net::TcpStream, sync::Arc, thread, time::Duration};
+
+use amalgam_daemon::Cluster;
+use amalgam_lab::{
+    cluster::{Hosts, Spec},
+    faults::Fault,
+};
+use amalgam_wire::{
+    HostId,
+    frame::Framed,
+    peer::Message,
+    replica::{GroupMessage, Roster},
+};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, StreamOwned,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+
+use crate::{
+    fixture::*,
+    fleet::{add, another_operator, fleet, free_address, gives_up, members, refused, start},
+};
+
+fn with_replicas(count: u32, replicas: u32, coordinator_log: Option<bool>) -> Fixture {
+    Fixture::start(count, |mut spec| {
+        spec.settings.coordinator_log = coordinator_log;
+        Spec { hosts: Hosts::New { count, replicas: Some(replicas) }, ..spec }
+    })
+}
+
+#[test]
+fn a_host_whose_whole_group_is_down_is_not_taken_for_one_that_never_ran() {
+    let cluster = Fixture::plain(7);
+    let directory = cluster.directory();
+    let host = add(directory);
+    let added = start(directory, host);
+    cluster.deposit(0, &[host]);
+    let first = members(&fleet(directory, "show --wait"), host);
+    let later = Vec::from_iter((0..7).filter(|it| !first.contains(it)).take(3));
+    for (from, to) in first[1..].iter().zip(&later) {
+        fleet(directory, &format!("move {host} --from {from} --to {to}"));
+    }
+    fleet(directory, "show --wait");
+    drop(added);
+    let down = cluster.apply(Fault::Kill, &later).unwrap();
+    gives_up(directory, &format!("remove {host} --dead --yes"), "has no majority");
+    gives_up(directory, &format!("replace {host}"), "do not answer");
+
+    cluster.heal(down).unwrap();
+    fleet(directory, &format!("replace {host}"));
+    let _successor = start(directory, host);
+    assert_eq!(eventually(|| cluster.begin(0)?.call(host, "billing", "balance acme")), "1");
+}
+
+#[test]
+fn the_only_replica_of_a_log_is_removed_only_once_nobody_needs_it() {
+    for coordinator_log in [true, false] {
+        let cluster = with_replicas(3, 1, Some(coordinator_log));
+        cluster.deposit(2, &[0, 1]);
+        let down = cluster.apply(Fault::Kill, &[0]).unwrap();
+        gives_up(
+            cluster.directory(),
+            "remove 2 --yes",
+            "hosts 0 cannot say whether they still need it",
+        );
+        cluster.heal(down).unwrap();
+        cluster.wait_ready(LIMIT).unwrap();
+        cluster.deposit(2, &[0, 1]);
+        fleet(cluster.directory(), "remove 2 --yes");
+        cluster.heal(cluster.apply(Fault::Kill, &[0, 1]).unwrap()).unwrap();
+        fleet(cluster.directory(), "show --wait");
+        assert_eq!([0, 1].map(|host| cluster.balance(host)), [2, 2]);
+    }
+}
+
+#[test]
+fn with_one_replica_a_lost_host_takes_no_other_hosts_stores_along() {
+    let cluster = with_replicas(3, 1, None);
+    cluster.deposit(2, &[0]);
+    cluster.deposit(0, &[0]);
+    let _lost = cluster.apply(Fault::Kill, &[2]).unwrap();
+    cluster.heal(cluster.apply(Fault::Kill, &[0]).unwrap()).unwrap();
+    assert_eq!(cluster.balance(0), 2);
+    fleet(cluster.directory(), "remove 2 --dead --yes");
+}
+
+#[test]
+fn stores_that_wait_for_a_log_with_no_replica_left_open_at_the_operators_word() {
+    let cluster = with_replicas(3, 1, Some(true));
+    let directory = cluster.directory();
+    // The second finds the first's trust in the log.
+    (0..2).for_each(|_| _ = cluster.deposit(2, &[0]));
+    cluster.deposit(0, &[0]);
+    let down = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let _lost = cluster.apply(Fault::Kill, &[2]).unwrap();
+    cluster.heal(down).unwrap();
+    eventually(|| cluster.begin(0));
+    refused(directory, "show", "host 0: its stores wait for the log of host 2");
+    refused(directory, "remove 2 --dead --yes", "hosts 0 need the word of host 2");
+    fleet(directory, "remove 2 --dead --yes --accept-data-loss");
+    assert_eq!(cluster.balance(0), 3);
+    fleet(directory, "show --wait");
+}
+
+#[test]
+fn with_two_replicas_the_guardian_of_a_removed_host_answers_for_it() {
+    let cluster = with_replicas(6, 2, None);
+    (0..2).for_each(|_| _ = cluster.deposit(0, &[4]));
+    let down = cluster.apply(Fault::Kill, &[4]).unwrap();
+    assert!(!members(&fleet(cluster.directory(), "remove 0 --yes"), 0).contains(&0));
+    cluster.heal(down).unwrap();
+    assert_eq!(cluster.balance(4), 2);
+}
+
+#[test]
+fn a_host_that_never_ran_leaves_nothing_behind_whenever_its_guardians_restart() {
+    let cluster = Fixture::plain(4);
+    let directory = cluster.directory();
+    for restarts_first in [false, true] {
+        let host = add(directory);
+        if restarts_first {
+            cluster.heal(cluster.apply(Fault::Kill, &[0, 1, 2, 3]).unwrap()).unwrap();
+            (0..4).for_each(|host| _ = eventually(|| cluster.begin(host)));
+        }
+        fleet(directory, &format!("remove {host} --dead --yes"));
+        cluster.during(Fault::Kill, &[0, 1, 2, 3], || ());
+        cluster.during(Fault::Wipe, &[1], || ());
+        assert_eq!(fleet(directory, "show --wait")["groups"].as_array().unwrap().len(), 4);
+    }
+}
+
+#[test]
+fn a_dead_host_is_removed_although_its_groups_wait_for_it_at_the_gate() {
+    let cluster = Fixture::plain(8);
+    cluster.deposit(0, &[0]);
+    fleet(cluster.directory(), "show --wait");
+    let _dead = cluster.apply(Fault::Kill, &[2]).unwrap();
+    let (restarted, wiped) = (cluster.apply(Fault::Kill, &[1]), cluster.apply(Fault::Wipe, &[0]));
+    [restarted, wiped].into_iter().for_each(|it| cluster.heal(it.unwrap()).unwrap());
+    [0, 1].into_iter().for_each(|host| _ = eventually(|| cluster.status(host)));
+    eventually(|| {
+        let args = ["fleet", "remove", "2", "--dead", "--yes", "--dir", "."];
+        let (succeeded, said) = amalgam(cluster.directory(), &args);
+        anyhow::ensure!(succeeded, "{said}");
+        Ok(())
+    });
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn a_drain_after_a_removal_that_gave_up_lets_calls_in_again() {
+    let cluster = Fixture::plain(5);
+    let _endless = cluster.begin(4).unwrap();
+    gives_up(cluster.directory(), "remove 4 --yes", "transactions are still under way");
+    assert_eq!(fleet(cluster.directory(), "drain 4")["hosts"][4]["state"], "draining");
+    cluster.deposit(0, &[4]);
+}
+
+/// Links to a higher host with another's key, and tells it that the log of host 0 was founded anew.
+fn forge_roster(cluster: &Fixture, from: HostId, to: HostId) -> anyhow::Result<impl Sized> {
+    let (file, mut roots) = (|name| cluster.layout().host(from).join(name), RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(file("authority.pem"))?)?;
+    let chain = vec![CertificateDer::from_pem_file(file("host.pem"))?];
+    #[allow(deprecated, reason = "the daemon uses it too")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(file("host.key"))?)?;
+    config.alpn_protocols = (1..20).map(|version| format!("amalgam/{version}").into()).collect();
+    let tls = ClientConnection::new(Arc::new(config), format!("host-{to}.amalgam").try_into()?)?;
+    let address = Cluster::load(&cluster.layout().cluster_file())?.hosts[to as usize].address;
+    let mut line = StreamOwned::new(tls, TcpStream::connect(address)?);
+
+    let (members, incarnations) = (vec![0, 1, 2, 3], vec![0; 4]);
+    let roster = Roster { epoch: 9, founded: 9, members, incarnations, ..Roster::default() };
+    let forged = GroupMessage { epoch: Some(9), body: Some(roster.into()), ..Default::default() };
+    let mut greeting_and_more = bytes::BytesMut::from(&[1; 16][..]);
+    Message::from(forged).write(&mut greeting_and_more)?;
+    line.write_all(&greeting_and_more)?;
+    line.flush()?;
+    Ok(line)
+}
+
+#[test]
+fn a_host_that_was_down_during_a_removal_does_not_believe_the_removed_key() {
+    let cluster = Fixture::plain(7);
+    cluster.deposit(0, &[0]);
+    let asleep = cluster.apply(Fault::Kill, &[6]).unwrap();
+    let report = fleet(cluster.directory(), "remove 5 --yes");
+
+    let paused = cluster.apply(Fault::Pause, &[0, 1, 2, 3, 4]).unwrap();
+    cluster.heal(asleep).unwrap();
+    let _line = eventually(|| forge_roster(&cluster, 5, 6));
+    thread::sleep(Duration::from_millis(300));
+    cluster.heal(paused).unwrap();
+    cluster.deposit(6, &[6]);
+    assert_eq!(fleet(cluster.directory(), "show --wait")["groups"][0]["epoch"], 0);
+    assert_eq!(cluster.balance(0), 1);
+    assert_says(&report["message"], "Not told, for want of an answer: host 6");
+}
+
+// Known issue: journal/bug-removed-key-behind-a-cut.md
+#[test]
+#[should_panic(expected = "it has believed the removed key")]
+fn a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key() {
+    let cluster = Fixture::rigged(7);
+    fleet(cluster.directory(), "show --wait");
+    let _cuts = [0, 1, 2, 3, 4].map(|host| cluster.apply(Fault::CutLink, &[host, 6]).unwrap());
+    // Nor does this operator reach host 6.
+    let operator = another_operator(&cluster);
+    let file = operator.path().join("cluster.toml");
+    let address = Cluster::load(&file).unwrap().hosts[6].address.to_string();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&address, &free_address()))
+        .unwrap();
+    let _dead = cluster.apply(Fault::Kill, &[5]).unwrap();
+    fleet(operator.path(), "remove 5 --dead --yes");
+
+    let _line = forge_roster(&cluster, 5, 6).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    let (_, shown) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);
+    assert!(!shown.contains(r#""epoch": 9"#), "it has believed the removed key");
+}
+
+#[test]
+fn a_removal_does_not_succeed_while_a_majority_of_some_group_has_not_heard_of_it() {
+    let cluster = Fixture::plain(9);
+    let down = cluster.apply(Fault::Kill, &[5, 6, 7]).unwrap();
+    fleet(cluster.directory(), "drain 8");
+    eventually(|| {
+        let args = ["fleet", "remove", "8", "--yes", "--dir", ".", "--timeout", "1"];
+        let (succeeded, said) = amalgam(cluster.directory(), &args);
+        assert!(!succeeded, "{said}");
+        anyhow::ensure!(said.contains("have not heard that"), "{said}");
+        Ok(())
+    });
+    cluster.heal(down).unwrap();
+    fleet(cluster.directory(), "remove 8 --yes");
+}

@@ -1,0 +1,182 @@
+//! Takes a host out for ever.
+//!
+//! Its log says what became of the transactions that it began, and may hold other hosts' commits. As a
+//! rule its guardians keep that log until nobody needs it. One that has no other replica ends with its
+//! host, so the command must see to that itself, and then tell everybody that the group is dissolved.
+
+use amalgam_core::replica::reopening::survivors_needed;
+use amalgam_wire::{
+    HostId,
+    fleet::{Order, Reopen, State},
+    replica::Roster,
+};
+use anyhow::{Result, bail, ensure};
+
+use super::{Fleet, GroupView, line, list};
+use crate::Cluster;
+
+/// What the operator says of a host that is to be removed.
+#[derive(Clone, Copy)]
+pub struct Removal {
+    /// Which.
+    pub host: HostId,
+    /// It will never answer again.
+    pub is_dead: bool,
+    /// If its log has no other replica, whatever other hosts still need from it is given up.
+    pub accepts_loss: bool,
+}
+
+impl Fleet {
+    /// Fails unless [`Self::remove`] would go ahead.
+    pub fn check_removal(&self, removal: Removal) -> Result<()> {
+        let Removal { host, is_dead, accepts_loss } = removal;
+        if self.state(host)? == State::Removed {
+            return Ok(());
+        }
+        match (self.reply(host), is_dead) {
+            (Some(_), true) => bail!("host {host} is not dead: it answers"),
+            (None, false) => {
+                bail!("host {host} does not answer; say --dead if it is gone for good")
+            }
+            _ => {}
+        }
+        let aside = self.reply(host).map_or(&[][..], |it| &it.answer.groups_with_excess);
+        ensure!(
+            aside.is_empty() || accepts_loss,
+            "host {host} has set aside what may be the last copy of commits in the logs of hosts {}; \
+             see `amalgam fleet discard`",
+            list(aside)
+        );
+        let own_too = !self.has_only_copy(host);
+        let is_stalled = |group: &GroupView| {
+            !(group.has_majority() || is_dead && self.only_waits_for(group, host))
+        };
+        if let Some(stalled) = self.seats(host, own_too).find(is_stalled) {
+            bail!(
+                "the log of host {} has no majority, and may need host {host} to get one again; \
+                 bring hosts back or replace them, and if that cannot be done see `amalgam fleet reopen`",
+                stalled.ward
+            );
+        }
+        // What a host that answers needs from another that runs is only a matter of time.
+        let is_hopeless = is_dead || !self.silent_besides(host).is_empty();
+        match self.need_for(host).filter(|_| !own_too && is_hopeless && !accepts_loss) {
+            Some(need) => bail!(
+                "the log of host {host} has no other replica, and {need}. Bring the hosts back. If \
+                 that cannot be done, --accept-data-loss gives up what they still need from that log, \
+                 which may leave transactions half applied"
+            ),
+            None => self.ensure_successors(host, own_too),
+        }
+    }
+
+    /// For ever. Returns once no group counts on the host, and its key is of no use.
+    pub fn remove(&mut self, removal: Removal) -> Result<()> {
+        let Removal { host, is_dead, accepts_loss } = removal;
+        self.check_removal(removal)?;
+        let groups_before = self.groups();
+        let need = |fleet: &Self| {
+            fleet.need_for(host).filter(|_| !accepts_loss && fleet.has_only_copy(host))
+        };
+        if self.state(host)? != State::Removed {
+            if !is_dead {
+                self.close(host)?;
+                self.wait(need)?;
+            }
+            let before = self.cluster.clone();
+            self.restate(host, State::Removed)?;
+            self.dismiss(&before, host);
+        }
+        // Only now that it is shut out is it certain that a host has never started.
+        self.wait(need)?;
+        if self.has_only_copy(host) && self.epoch(host) == 0 {
+            let next = Some(Roster { group: host, epoch: 1, ..Roster::default() });
+            self.decree(Reopen { group: host, epoch: 0, survivors: Vec::new(), next })?;
+        } else if self.group(host).is_ok_and(|it| it.members.len() == 2 && it.members[0] == host) {
+            // Its one guardian is no majority, but has every commit.
+            self.reopen(host, false)?;
+        }
+        self.wait(|fleet| fleet.duties(host, true))?;
+        self.wait(|fleet| fleet.unheard_majority(host, &groups_before))
+    }
+
+    /// The hosts that may not know yet that this one is shut out.
+    pub fn unaware_of(&self, host: HostId) -> Vec<HostId> {
+        self.silent_besides(host)
+    }
+
+    /// Returns once the host takes no call, and has no part in any transaction.
+    fn close(&mut self, host: HostId) -> Result<()> {
+        self.drain(host)?;
+        self.restate(host, State::Closed)?;
+        self.wait(|fleet| match fleet.reply(host).map(|it| it.answer.transactions) {
+            Some(0) => None,
+            Some(_) => Some(format!(
+                "transactions are still under way on host {host}, which takes no calls unless it is \
+                 drained or resumed"
+            )),
+            None => Some(format!("host {host} does not answer")),
+        })
+    }
+
+    /// No guardian could answer for it.
+    fn has_only_copy(&self, host: HostId) -> bool {
+        self.cluster.hosts[host as usize].guardians.is_empty() || self.has_left_no_trace(host)
+    }
+
+    /// Why somebody may still need the host's log.
+    fn need_for(&self, host: HostId) -> Option<String> {
+        if self.has_surely_never_started(host) {
+            return None;
+        }
+        let those = |is_meant: &dyn Fn(HostId) -> bool| {
+            let hosts = self.cluster.present().filter(|&it| it != host && is_meant(it));
+            Some(list(&Vec::from_iter(hosts))).filter(|hosts| !hosts.is_empty())
+        };
+        let answer = |host| self.reply(host).map(|reply| &reply.answer);
+        if let Some(hosts) = those(&|it| answer(it).is_none_or(|answer| !answer.open)) {
+            return Some(format!("hosts {hosts} cannot say whether they still need it"));
+        }
+        if let Some(hosts) = those(&|it| answer(it).is_some_and(|it| it.depends_on.contains(&host)))
+        {
+            return Some(format!("hosts {hosts} need the word of host {host} on some transaction"));
+        }
+        let held = those(&|it| answer(host).is_some_and(|own| own.holds_redo_of.contains(&it)));
+        held.map(|hosts| format!("host {host} may hold the only copy of commits on hosts {hosts}"))
+    }
+
+    /// The other members are a majority, and their gates wait only to hear from this one. Enough of
+    /// them have their disks to have every commit between them.
+    fn only_waits_for(&self, group: &GroupView, host: HostId) -> bool {
+        let (mut states, seats) = (self.states(group.ward), group.members.len());
+        states.retain(|it, state| *it != host && state.roster.epoch == group.epoch);
+        let whole = states.values().filter(|state| !state.rebuilding && !state.lacks_records);
+        states.len() == seats - 1
+            && 2 * states.len() > seats
+            && whole.count() >= survivors_needed(seats)
+    }
+
+    /// A host that starts believes its peers once it has seen the maps of a majority of some group
+    /// (see [`crate::quarantine`]). So no majority may consist of this host and those without the decree.
+    fn unheard_majority(&self, host: HostId, groups: &[GroupView]) -> Option<String> {
+        let silent = self.silent_besides(host);
+        groups.iter().find_map(|group| {
+            let unheard = Vec::from_iter(group.members.iter().copied().filter(|it| silent.contains(it)));
+            let believers = unheard.len() + usize::from(group.members.contains(&host));
+            (!unheard.is_empty() && 2 * believers > group.members.len()).then(|| {
+                format!(
+                    "host {host} is removed, but hosts {} have not heard that, and could still take \
+                     its key when they start",
+                    list(&unheard)
+                )
+            })
+        })
+    }
+
+    /// Nobody dials a removed host, so it would learn of its removal only when it next has work.
+    fn dismiss(&self, before: &Cluster, host: HostId) {
+        let decrees = self.cluster.beyond(&before.held());
+        let order = Order { decrees, ..Default::default() };
+        let _ = line::ask(before, &self.credentials, host, order);
+    }
+}
