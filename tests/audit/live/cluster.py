@@ -36,7 +36,8 @@ class Machine:
     def command(self, part):
         cluster = self.cluster
         if part == DAEMON:
-            return self.memory.around(cluster.binary, "daemon", self.directory / "amalgam.toml")
+            clock = isolation.wrong_clock(cluster.root, cluster.random) if cluster.header.get("wrong_clocks") else []
+            return self.memory.around(*clock, cluster.binary, "daemon", self.directory / "amalgam.toml")
         if (service := cluster.services[part]).get("sql"):
             return [cluster.sql_cells, self.socket, service["name"], self.postgres.service_address]
         script = Path(__file__).with_name("service.py")
@@ -131,7 +132,8 @@ class Cluster:
 
     async def found(self):
         founders = self.header.get("founders", self.header["hosts"])
-        await self.amalgam("init", "--dir", self.root / "fleet", "--hosts", founders)
+        replicas = ["--replicas", self.header["replicas"]] if "replicas" in self.header else []
+        await self.amalgam("init", "--dir", self.root / "fleet", "--hosts", founders, *replicas)
         if any(service.get("tower") for service in self.services):
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])
         await asyncio.gather(*map(self.boot, range(founders)))

@@ -249,23 +249,23 @@ def last_pages_are_lost(seed):
     return trace, script
 
 
-def harms_at_random(seed, hosts):
-    """In each round one host falls behind, some stop, two of those get bad disks, and all come back in any order."""
-    trace = loaded(seed, hosts, aloof=[0], fleet_changes=True)
+def harms_at_random(seed, hosts, replicas=4, **header):
+    """In each round one host falls behind, some stop, up to two of those get bad disks, and all come back in any order."""
+    trace = loaded(seed, hosts, aloof=[0], fleet_changes=True, replicas=replicas, **header)
     draw = trace.random
 
     async def one_round(cluster, copies):
-        if hosts > 4 and draw.random() < 0.6:
+        if hosts > replicas and draw.random() < 0.6:
             await changes.move(cluster)
-        behind, *group = draw.sample(await members(cluster, draw.choice([0, *trace.hosts])), 4)
+        behind, *bad = draw.sample(await members(cluster, draw.choice([0, *trace.hosts])), 3 if replicas > 3 else 2)
         outage = await lose_power(cluster, [behind], reboots=draw.random() < 0.5)
-        for host in group[:2]:
+        for host in bad:
             if host not in copies or draw.random() < 0.6:
                 copies[host] = await harms.back_up_all(cluster, host)
         await asyncio.sleep(draw.uniform(0.3, 2))
-        stopped = [*group[:2], *(host for host in trace.hosts if host not in (behind, *group[:2]) and draw.random() < 0.8)]
+        stopped = [*bad, *(host for host in trace.hosts if host not in (behind, *bad) and draw.random() < 0.8)]
         await asyncio.gather(*(outage.begin([host], reboots=draw.random() < 0.7) for host in stopped))
-        for host in group[:2]:
+        for host in bad:
             machine, copy = cluster.machines[host], copies[host]
             harm = draw.choice(["restore", "restore", "restore its log", "wipe", "last page", "lose a file"])
             cluster.history.append({"harm": harm, "host": host, "at_us": cluster.now()})
@@ -302,6 +302,21 @@ def harms_at_random_4(seed):
 @hazard
 def harms_at_random_9(seed):
     return harms_at_random(seed, 9)
+
+
+@hazard
+def harms_with_wrong_clocks(seed):
+    return harms_at_random(seed, 5, wrong_clocks=True)
+
+
+@hazard
+def harms_with_three_replicas(seed):
+    return harms_at_random(seed, 4, replicas=3)
+
+
+@hazard
+def harms_with_six_replicas(seed):
+    return harms_at_random(seed, 7, replicas=6, settings="coordinator_log = false\n")
 
 
 def crc32c(data, table=[]):

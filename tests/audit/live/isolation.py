@@ -68,6 +68,26 @@ class Memory:
         return ["unshare", "--mount", "sh", "-c", f'{binds}exec setpriv --regid {self.group} --clear-groups "$@"', "sh", *command]
 
 
+WRONG_CLOCK = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += atol(getenv("WRONG_BY_S"));
+    return failed;
+}
+"""
+
+
+def wrong_clock(root, draw):
+    """The words before a command whose calendar is wrong by up to 11 hours."""
+    if not (library := root / "wrong_clock.so").exists():
+        run("cc", "-shared", "-fPIC", "-xc", "-o", library, "-", input=WRONG_CLOCK)
+    return ["env", f"LD_PRELOAD={library}", f"WRONG_BY_S={draw.randint(-40_000, 40_000)}"]
+
+
 @contextlib.contextmanager
 def silenced(machines, ports):
     """Drops all that these daemons send, which their groups give away, and all that is sent to their ports."""

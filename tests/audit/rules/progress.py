@@ -75,8 +75,13 @@ def blames_a_host(record, attempt):
 
 
 def provoked_it(record, attempt):
-    """A mishap on the way, or a handler's misstep, may abort the transaction that it befalls, and no other."""
-    steps = every_step(record.plans.get(attempt["id"], {}).get("steps", []))
+    """A mishap on the way, or a handler's misstep, may abort the transaction that it befalls, and no other.
+
+    PostgreSQL vetoes a checkpoint, since it cannot keep its locks.
+    """
+    steps = list(every_step(record.plans.get(attempt["id"], {}).get("steps", [])))
+    if attempt.get("reason") == "vetoed" and {"op": "checkpoint"} in steps:
+        return any(record.header["services"][op["service"]].get("sql") for op in attempt["ops"])
     return any(step.get("http") or "misstep" in step for step in steps)
 
 
