@@ -65,6 +65,11 @@ class Cluster:
     def command(self, *args: str) -> str:
         return subprocess.check_output([BUILD / "amalgam", *args], text=True, timeout=60)
 
+    def set_limits(self, host: int, limits: str) -> None:
+        text = self._config(host).read_text().replace("[limits]", "")
+        self._config(host).write_text(f"{text}\n[limits]\n{limits}\n")
+        self.command("reload", "--dir", str(self._config(host).parent))
+
     def socket(self, host: int) -> Path:
         return self.directory / f"host-{host}" / "socket"
 

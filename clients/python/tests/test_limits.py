@@ -6,7 +6,7 @@ import sys
 
 import pytest
 from cluster import HOSTS, TESTS, Cluster, eventually
-from helpers import once, once_async
+from helpers import once, once_async, storing
 from services import bank
 
 from amalgam import AsyncHost, Host, Overload, Refused, store
@@ -55,3 +55,37 @@ def test_a_store_that_loses_its_data_says_so(
     cluster.restart_daemon(1)
     eventually(lambda: '"cache" has lost its volatile state' in capfd.readouterr().err, 5)
     assert once(host, 1, "cache", "count tea") == "0"
+
+
+@pytest.mark.anyio
+async def test_a_token_that_finds_no_room_hangs_nobody(cluster: Cluster) -> None:
+    async def send(_: str) -> None:
+        pytest.fail("a token counts twice while it is being issued")
+
+    async def gateway(access: store.Access, _: bytes) -> bytes:
+        await access.tx.carry(send, lambda _: None)
+        return b""
+
+    cluster.set_limits(1, "connection.requests = 1")
+    async with storing(cluster, 1, "gateway", gateway), AsyncHost(cluster.socket(1)) as host:
+        async with host.transaction() as tx:
+            with pytest.raises(Refused):
+                await tx.carry(send, lambda _: None)
+        with pytest.raises(Overload):
+            async with host.transaction() as tx:
+                await tx.call(1, "gateway", "")
+
+
+def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Cluster) -> None:
+    """The store holds 1 MB, and its limit is eight times that."""
+    cluster.set_limits(1, "log_mib = 8")
+    cluster.serve(1, "bank")
+    with Host(cluster.socket(0), timeout=100) as host:
+        with pytest.raises(Overload), host.transaction() as idle:
+            idle.call(1, "bank", "add other 1")
+            for _ in range(15):
+                once(host, 1, "bank", "fill key 10 100000")
+        assert cluster.status(1).counters.get("sessions_expelled", 0) == 0
+        cluster.restart_daemon(1)
+        assert once(host, 1, "bank", "count key9") == "7" * 100_000
+        assert once(host, 1, "bank", "count other") == "0"

@@ -8,6 +8,7 @@ mod example;
 mod fleet;
 mod guides;
 mod handlers;
+mod limits;
 mod long_work;
 mod oversize;
 mod owners;

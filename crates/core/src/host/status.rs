@@ -63,6 +63,11 @@ impl Host {
         self.streams.log_bytes(session)
     }
 
+    /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
+    pub fn allow_log_bytes(&mut self, bytes: u64) {
+        self.streams.set_quota(bytes);
+    }
+
     /// How many queues and claims the detector holds.
     pub fn reported_waits(&self) -> usize {
         self.detector.entries()

@@ -1,5 +1,6 @@
 //! The servers of this host: who holds each recovery name, and whether it takes calls yet.
 
+mod quota;
 mod streams;
 
 use std::{collections::VecDeque, time::Duration};

@@ -1,12 +1,13 @@
 //! The log as a server sees it: a stream of its own records, to write, force, scan and cut.
 
 use amalgam_wire::{
-    Lsn, TxnId,
+    Abort, Lsn, Reason, TxnId,
     local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Seize, Write},
     record::{Data, Enrolled, Tail},
 };
 use rustc_hash::FxHashMap;
 
+use super::quota::Quota;
 use crate::{
     SessionId,
     context::{Awaiting, Context, Violation},
@@ -31,9 +32,17 @@ struct Cursor {
     next: Lsn,
     bytes: u64,
     kept_bytes: u64,
-    checkpoint_wanted: bool,
+    /// The one that it has been asked for.
+    checkpoint: Option<Checkpoint>,
     forces: usize,
     scans: usize,
+}
+
+#[derive(Default)]
+struct Checkpoint {
+    written_bytes: u64,
+    /// The transactions that it may be waiting for have been aborted.
+    is_way_cleared: bool,
 }
 
 enum AfterForce {
@@ -49,6 +58,7 @@ pub(crate) struct Streams {
     forces: Awaiting<(SessionId, AfterForce)>,
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
+    quota: Quota,
 }
 
 impl Streams {
@@ -72,8 +82,11 @@ impl Streams {
     }
 
     pub fn log_bytes(&self, session: SessionId) -> u64 {
-        let Some(Cursor { tail, next, bytes, .. }) = self.cursors.get(&session) else { return 0 };
-        bytes.saturating_add(next.saturating_sub(*tail).saturating_mul(RECORD_OVERHEAD_BYTES))
+        self.cursors.get(&session).map_or(0, Cursor::used_bytes)
+    }
+
+    pub fn set_quota(&mut self, bytes: u64) {
+        self.quota = Quota(bytes);
     }
 
     /// Goes on with the servers that may start now.
@@ -102,7 +115,8 @@ impl Streams {
     }
 
     pub fn ready(&mut self, cx: &mut Context, session: SessionId) -> Result<(), Violation> {
-        self.cursor(session)?.ask_for_checkpoint_if_due(cx, session);
+        let quota = self.quota;
+        self.cursor(session)?.ask_for_checkpoint_if_due(cx, session, quota);
         if let Some(id) = cx.servers.of(session) {
             cx.servers.finish_recovery(id, &mut cx.out);
         }
@@ -114,8 +128,9 @@ impl Streams {
         cx: &mut Context,
         txns: &mut Manager,
         session: SessionId,
-        Write { lsn, txn, data }: Write,
+        Write { lsn, txn, mut data }: Write,
     ) -> Result<(), Violation> {
+        let quota = self.quota;
         let cursor = self.cursor(session)?;
         if lsn != cursor.next {
             return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
@@ -123,14 +138,38 @@ impl Streams {
         if cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
+        let chunks = cursor.checkpoint.as_ref().map_or(0, |it| it.written_bytes);
+        let is_refused = txn.is_some()
+            && !quota.has_room_for_redo(data.len() as u64, cursor.used_bytes(), chunks);
+        if is_refused {
+            // It still takes its number, since the server has counted it.
+            data.clear();
+        } else if let (None, Some(checkpoint)) = (txn, &mut cursor.checkpoint) {
+            checkpoint.written_bytes += data.len() as u64 + RECORD_OVERHEAD_BYTES;
+        }
         cursor.next = lsn.saturating_add(1);
         cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
         let mut record = Data { server: cursor.server.clone(), lsn, txn, data, void: false };
         if let Some((txn, server)) = txn.zip(cx.servers.of(session)) {
-            record.void = !txns.note_record(cx, server, txn, &record);
+            record.void = is_refused || !txns.note_record(cx, server, txn, &record);
+            if is_refused {
+                let (name, host) = (&cursor.server, cx.config.host);
+                let detail =
+                    format!("{name:?} on host {host} has no room in the log (limits.log_mib)");
+                let abort = Abort::new(Reason::Overload, detail);
+                txns.refuse_record(cx, server, txn, abort.clone());
+                // The tail cannot pass an undecided record, whose owner may idle for an hour.
+                if let Some(it @ Checkpoint { written_bytes: 0, is_way_cleared: false }) =
+                    &mut cursor.checkpoint
+                {
+                    it.is_way_cleared = true;
+                    txns.abort_writers(cx, server, &abort);
+                }
+                cursor.ask_for_checkpoint(cx, session, quota);
+            }
         }
         cx.replicas.write(record.into());
-        cursor.ask_for_checkpoint_if_due(cx, session);
+        cursor.ask_for_checkpoint_if_due(cx, session, quota);
         Ok(())
     }
 
@@ -188,7 +227,7 @@ impl Streams {
         let kept_bytes = in_ledger(cursor.tail.max(lsn)) + on_their_way;
         cursor.tail = cursor.tail.max(lsn);
         (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
-        cursor.checkpoint_wanted = false;
+        cursor.checkpoint = None;
         let server = cursor.server.clone();
         cx.replicas.write(Tail { server, lsn: cursor.tail, kept_bytes }.into());
         cx.out.count("checkpoints");
@@ -200,7 +239,7 @@ impl Streams {
         for (&session, cursor) in &mut self.cursors {
             let fits = cursor.kept_bytes < u64::from(cx.config.segment_bytes);
             if fits && cursor.bytes > 2 * cursor.kept_bytes {
-                cursor.ask_for_checkpoint(cx, session);
+                cursor.ask_for_checkpoint(cx, session, self.quota);
             }
         }
     }
@@ -262,28 +301,26 @@ impl Cursor {
         let &Stream { tail, next, bytes, kept_bytes, .. } =
             stream(cx, server).expect("attaching made the stream");
         let server = server.into();
-        Self {
-            server,
-            tail,
-            next,
-            bytes,
-            kept_bytes,
-            checkpoint_wanted: false,
-            forces: 0,
-            scans: 0,
-        }
+        Self { server, tail, next, bytes, kept_bytes, checkpoint: None, forces: 0, scans: 0 }
+    }
+
+    fn used_bytes(&self) -> u64 {
+        let records = self.next.saturating_sub(self.tail);
+        self.bytes.saturating_add(records.saturating_mul(RECORD_OVERHEAD_BYTES))
     }
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.
-    fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId) {
+    fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
         if self.bytes.saturating_sub(self.kept_bytes.saturating_mul(2)) > cx.config.checkpoint_bytes
+            || quota.is_nearly_used(self.used_bytes(), self.kept_bytes)
         {
-            self.ask_for_checkpoint(cx, session);
+            self.ask_for_checkpoint(cx, session, quota);
         }
     }
 
-    fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId) {
-        if !std::mem::replace(&mut self.checkpoint_wanted, true) {
+    fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
+        if self.checkpoint.is_none() && quota.has_room_for_checkpoint(self.used_bytes()) {
+            self.checkpoint = Some(Checkpoint::default());
             cx.notify(session, CheckpointWanted {});
         }
     }

@@ -228,6 +228,10 @@ impl Participants {
         self.any_as(server, |_| true)
     }
 
+    pub fn has_written(&self, server: ServerId) -> bool {
+        self.any_as(server, |it| it.wrote)
+    }
+
     pub fn keep_closed(&self, server: ServerId) -> bool {
         self.any_as(server, |it| it.is_closed)
     }

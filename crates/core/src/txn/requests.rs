@@ -133,6 +133,20 @@ impl Manager {
             == Some(true)
     }
 
+    /// The log has no room for a record that a server writes for a transaction.
+    pub fn refuse_record(&mut self, cx: &mut Context, server: ServerId, txn: TxnId, abort: Abort) {
+        if self.table.get(txn).is_some_and(|it| it.has_participant(server)) {
+            cx.out.count("pushed_back");
+            self.fail(cx, txn, abort);
+        }
+    }
+
+    /// Aborts the transactions that a server has written for, and that have not asked to commit.
+    pub fn abort_writers(&mut self, cx: &mut Context, server: ServerId, abort: &Abort) {
+        let is_writer = |it: &Branch| it.is_at_work_with_records_of(server);
+        self.step_all(cx, is_writer, |it, cx, shared| it.fail(cx, shared, abort.clone()));
+    }
+
     /// A process has gone. If it was a server, so have its locks.
     pub fn handle_disconnected(
         &mut self,

@@ -58,7 +58,7 @@ fn accounts() {
             let client = &mut clients[rng.random_range(0..5)];
             let (mut request, notice) = request_and_notice(rng);
             match guard.judge(client, &mut request, Time(step * 10_000), || 0) {
-                Ok(()) | Err(Ruling::PushBack(..)) => {}
+                Ok(()) | Err(Ruling::PushBack(..) | Ruling::Withhold { .. }) => {}
                 Err(Ruling::Refuse(refusal)) => guard.note(client, &refusal),
                 Err(Ruling::Expel(_)) => {
                     let next = connect(&mut guard, client.identity.uid);

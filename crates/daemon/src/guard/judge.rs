@@ -3,7 +3,7 @@
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
-    local::{Call, Finished, Notice, Refused, Request},
+    local::{Call, Finished, Issue, Notice, Refused, Request},
 };
 
 use super::{Client, Guard, Role, account::Debt};
@@ -17,6 +17,8 @@ pub enum Ruling {
     Refuse(Box<Notice>),
     /// A server is at a limit for the sake of its callers, so the one that needs this call is aborted.
     PushBack(Box<Call>, Abort),
+    /// An Issue has two answers. Its return aborts the transaction if the issuer is a server, as above.
+    Withhold { issue: Box<Issue>, why: String, aborts: bool },
     /// It has no answer, so the only way to refuse it is to close the connection.
     Expel(String),
 }
@@ -31,11 +33,18 @@ impl Guard {
         log_bytes: impl FnOnce() -> u64,
     ) -> Result<(), Ruling> {
         let tag = self.charge(client, request, now)?;
-        let verdict = self.permit(client, request).and_then(|()| match request {
+        let permitted = self.permit(client, request);
+        let is_permitted = permitted.is_ok();
+        let verdict = permitted.and_then(|()| match request {
             Request::Write(write) => {
-                let fits = log_bytes() + write.data.len() as u64 <= self.limits.log_bytes();
+                // Redo that does not fit is emptied by the core, which aborts its transaction. What is
+                // left of such records may go a little over, so that a full store can still be read.
+                let limit = self.limits.log_bytes();
+                let fits = match write.txn {
+                    Some(_) => log_bytes() <= limit.saturating_add(limit / 16),
+                    None => log_bytes() + write.data.len() as u64 <= limit,
+                };
                 fits.then_some(()).ok_or_else(|| {
-                    let limit = self.limits.log_bytes();
                     format!("a server may keep {limit} bytes in the log (limits.log_mib)")
                 })
             }
@@ -52,23 +61,21 @@ impl Guard {
         });
         match (verdict, &*request, tag) {
             (Ok(()), Request::Begin(begin), _) => {
-                self.check_transactions(client, now).map_err(|why| {
-                    let abort = Some(Abort::new(Reason::Overload, why));
-                    let outcome = Outcome::Aborted.into();
-                    Ruling::Refuse(Box::new(Finished { tag: begin.tag, outcome, abort }.into()))
-                })
+                self.check_transactions(client, now).map_err(|why| overload(begin.tag, why))
             }
             (Ok(()), ..) => Ok(()),
-            (Err(why), Request::Call(call), _) if client.is_server() => {
+            (Err(why), Request::Call(call), _)
+                if client.is_server() || is_permitted && call.within.is_some() =>
+            {
                 Err(Ruling::PushBack(call.clone().into(), Abort::new(Reason::Overload, why)))
             }
-            (Err(why), request, Some(tag)) => {
-                // A token that was never issued has no return.
-                if let Request::Issue(issue) = request {
-                    self.note(client, &Refused { tag: issue.returned_tag, why: "".into() }.into());
-                }
-                Err(Ruling::Refuse(Box::new(Refused { tag, why }.into())))
+            (Err(why), Request::Issue(issue), _) => {
+                let aborts = is_permitted && (client.is_server() || issue.within.is_some());
+                Err(Ruling::Withhold { issue: issue.clone().into(), why, aborts })
             }
+            // A refusal would say that the token is no good.
+            (Err(why), Request::Redeem(it), _) if is_permitted => Err(overload(it.tag, why)),
+            (Err(why), _, Some(tag)) => Err(Ruling::Refuse(Box::new(Refused { tag, why }.into()))),
             (Err(why), _, None) => Err(Ruling::Expel(why)),
         }
     }
@@ -171,4 +178,9 @@ impl Guard {
             self.check(client, Resource::Transactions)
         })
     }
+}
+
+fn overload(tag: u64, why: String) -> Ruling {
+    let (outcome, abort) = (Outcome::Aborted.into(), Some(Abort::new(Reason::Overload, why)));
+    Ruling::Refuse(Box::new(Finished { tag, outcome, abort }.into()))
 }

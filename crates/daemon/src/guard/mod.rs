@@ -151,6 +151,11 @@ impl Guard {
         self.remeasure(client, Resource::BufferBytes, bytes)
     }
 
+    /// How much of the log each server may take.
+    pub fn log_bytes_max(&self) -> u64 {
+        self.limits.log_bytes()
+    }
+
     /// How many more claims a server may report. Its callers make those, so it is the waiter that is
     /// aborted when they do not fit. A little of each limit is left for queues that have just been opened.
     pub fn room_for_waits(&self, client: &Client) -> usize {

@@ -30,6 +30,11 @@ fn ask(guard: &mut Guard, client: &mut Client, request: impl Into<Request>) -> O
     match guard.judge(client, &mut request, Time(0), || 0) {
         Ok(()) => return Some(request),
         Err(Ruling::Refuse(notice)) => guard.note(client, &notice),
+        Err(Ruling::Withhold { issue, why, .. }) => {
+            for tag in [issue.tag, issue.returned_tag] {
+                guard.note(client, &amalgam_wire::local::Refused { tag, why: why.clone() }.into());
+            }
+        }
         Err(Ruling::Expel(_) | Ruling::PushBack(..)) => {}
     }
     None

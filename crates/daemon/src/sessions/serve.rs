@@ -2,8 +2,9 @@
 
 use amalgam_core::{Host, Input, Output, SessionId};
 use amalgam_wire::{
+    Abort, Reason,
     frame::Framed,
-    local::{Finished, Notice, Refused, Reloaded, Request},
+    local::{Call, Finished, Issue, Notice, Refused, Reloaded, Request},
 };
 
 use super::{Hearing, Sessions};
@@ -79,11 +80,24 @@ impl Sessions {
                 Ok(()) => self.carry_out(id, request, host, turn)?,
                 Err(Ruling::Expel(why)) => return Err(why),
                 Err(Ruling::PushBack(call, abort)) => host.push_back(id, &call, abort),
+                Err(Ruling::Withhold { issue, why, aborts }) => {
+                    self.complaints.make(turn.now, &client.identity, &why);
+                    host.outbox().count("requests_refused");
+                    let Issue { tag, returned_tag, txn, within, .. } = *issue;
+                    host.outbox().notify(id, Refused { tag, why: why.clone() });
+                    if aborts {
+                        let call = Call { tag: returned_tag, txn, within, ..Call::default() };
+                        host.push_back(id, &call, Abort::new(Reason::Overload, why));
+                    } else {
+                        host.outbox().notify(id, Refused { tag: returned_tag, why });
+                    }
+                }
                 Err(Ruling::Refuse(notice)) => {
                     self.complaints.make(turn.now, &client.identity, reason(&notice));
                     host.outbox().count("requests_refused");
                     // A backlog must not keep fresh work out.
                     if let Notice::Finished(Finished { abort: Some(abort), .. }) = &*notice
+                        && matches!(request, Request::Begin(_))
                         && host.bump(id, abort.clone())
                     {
                         self.carry_out(id, request, host, turn)?;
@@ -120,6 +134,7 @@ impl Sessions {
         if let (Request::Deadlock(_), Some(session)) = (&request, self.open.get(&id)) {
             host.allow_waits(self.guard.room_for_waits(&session.client));
         }
+        host.allow_log_bytes(self.guard.log_bytes_max());
         let waits = host.reported_waits();
         host.handle(turn.now, Input::Request(id, request));
         match host.reported_waits() as isize - waits as isize {

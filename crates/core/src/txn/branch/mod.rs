@@ -295,6 +295,10 @@ impl Branch {
         self.participants.contains(server)
     }
 
+    pub fn is_at_work_with_records_of(&self, server: ServerId) -> bool {
+        !self.is_late && self.participants.has_written(server)
+    }
+
     /// Whether the server may not start again until this branch has ended.
     pub fn keeps_closed(&self, server: ServerId) -> bool {
         self.participants.keep_closed(server)

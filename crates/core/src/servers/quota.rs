@@ -1,0 +1,39 @@
+//! How a server's part of the log is shared between redo and the checkpoint that frees it.
+//!
+//! A checkpoint is a second copy of the live data, which is never more than the records so far. So
+//! redo may fill just under half of the quota, and the rest is always there for the checkpoint. A
+//! transaction whose redo does not fit is aborted, and the server goes on.
+
+use amalgam_wire::PAYLOAD_BYTES_MAX;
+
+/// Such a record may be a delete, so it finds room when larger ones no longer do.
+const SMALL_BYTES: u64 = 4 << 10;
+
+/// The most that each server may keep.
+#[derive(Clone, Copy)]
+pub(super) struct Quota(pub u64);
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self(u64::MAX)
+    }
+}
+
+impl Quota {
+    /// Of the `used` bytes, `chunks` are those of a checkpoint that is under way.
+    pub fn has_room_for_redo(self, bytes: u64, used: u64, chunks: u64) -> bool {
+        let share = self.0 / 32 * if bytes <= SMALL_BYTES { 15 } else { 14 };
+        used.saturating_sub(chunks) + bytes <= share && used + bytes <= self.0
+    }
+
+    /// Whether to checkpoint before the records have doubled, so that redo fits until that is done.
+    pub fn is_nearly_used(self, used: u64, kept: u64) -> bool {
+        used > self.0 / 32 * 11 && used.saturating_sub(kept) > self.0 / 32
+    }
+
+    /// After checkpoints that were cut short, or a lowering of the quota, the next one may not fit. A
+    /// server that was closed for trying has less room left than one record, and is not asked again.
+    pub fn has_room_for_checkpoint(self, used: u64) -> bool {
+        self.0.saturating_sub(used) >= (PAYLOAD_BYTES_MAX as u64).min(self.0 / 3)
+    }
+}
