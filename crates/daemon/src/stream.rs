@@ -70,6 +70,7 @@ pub struct Stream {
     pub socket: Arc<Socket>,
     /// What the next [`Self::flush`] writes. Its owner bounds it.
     pub unsent: BytesMut,
+    sent: Taken,
     source: Source,
     /// Room to write is of interest only while there is none, or every read at the other end would
     /// wake this one.
@@ -80,7 +81,13 @@ impl Stream {
     pub fn new(socket: Socket, source: Source, poller: &Poller) -> io::Result<Self> {
         poller.watch(socket.as_fd(), source)?;
         let interest = Interest::READABLE;
-        Ok(Self { socket: Arc::new(socket), unsent: BytesMut::new(), source, interest })
+        Ok(Self {
+            socket: Arc::new(socket),
+            unsent: BytesMut::new(),
+            sent: Taken::default(),
+            source,
+            interest,
+        })
     }
 
     /// What has arrived, as far as it fits in `scratch`. The end of the stream is an error.
@@ -125,9 +132,12 @@ impl Stream {
         }
         match (&*self.socket).write(&self.unsent) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            result => self.unsent.advance(result?),
+            result => {
+                let bytes = result?;
+                self.unsent.advance(bytes);
+                self.sent.note(bytes, &mut self.unsent);
+            }
         }
-        release_if_empty(&mut self.unsent);
         let interest = match self.unsent.is_empty() {
             true => Interest::READABLE,
             false => Interest::READABLE | Interest::WRITABLE,
@@ -144,5 +154,37 @@ impl Stream {
 pub fn release_if_empty(buffer: &mut BytesMut) {
     if buffer.is_empty() {
         *buffer = BytesMut::new();
+    }
+}
+
+/// The bytes that have been taken from the front of a buffer. It keeps their memory, although its length and
+/// its capacity no longer show that.
+#[derive(Default)]
+pub struct Taken(usize);
+
+impl Taken {
+    /// Frees them once they outweigh the rest. So a buffer keeps at most twice its length, and no byte is copied often.
+    pub fn note(&mut self, bytes: usize, buffer: &mut BytesMut) {
+        self.0 += bytes;
+        if self.0 > buffer.len() {
+            (self.0, *buffer) = (0, BytesMut::from(&buffer[..]));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_byte_that_is_left_does_not_keep_a_large_buffer() {
+        for piece in [8 << 20, 1 << 10] {
+            let (mut buffer, mut taken) = (BytesMut::zeroed((8 << 20) + 1), Taken::default());
+            while buffer.len() > 1 {
+                buffer.advance(piece);
+                taken.note(piece, &mut buffer);
+            }
+            assert!(!buffer.try_reclaim(4 << 10));
+        }
     }
 }

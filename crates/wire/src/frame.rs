@@ -8,6 +8,10 @@ use crate::{fleet, local, peer};
 /// The largest frame that anybody accepts.
 pub const FRAME_BYTES_MAX: usize = 8 << 20;
 
+/// How many numbers, tags and lengths a request may have. A list of empty messages takes forty times its size
+/// once it is read, and a request is read before anybody can judge it. A report of 4,096 changes needs under half.
+pub const REQUEST_STEPS_MAX: usize = 1 << 18;
+
 const HEADER_BYTES: usize = 4;
 
 /// The stream does not hold frames, and must be closed.
@@ -16,6 +20,9 @@ pub enum FrameError {
     /// Refused from its header alone, so that a bad length allocates nothing.
     #[error("a frame of {0} bytes is over the limit of {FRAME_BYTES_MAX}")]
     Oversized(usize),
+    /// A request with more than [`REQUEST_STEPS_MAX`] parts.
+    #[error("a request has too many fields")]
+    Intricate,
     /// Not a protocol buffer of the expected type.
     #[error("malformed frame: {0}")]
     Malformed(#[from] prost::DecodeError),
@@ -37,6 +44,14 @@ pub trait Framed: Sized {
 
 macro_rules! framed {
     ($kind:ty, $frame:ty, $encode:ident, $open:expr) => {
+        framed!($kind, $encode, |buffer| {
+            let Some(body) = first_body(buffer)? else { return Ok(None) };
+            let frame = <$frame>::decode(body)?;
+            buffer.advance(HEADER_BYTES + body.len());
+            $open(frame).map(Some).ok_or(FrameError::UnknownKind)
+        });
+    };
+    ($kind:ty, $encode:ident, |$buffer:ident| $read:expr) => {
         impl Framed for $kind {
             fn write(&self, buffer: &mut BytesMut) -> Result<(), FrameError> {
                 let len = within_limit(self.encoded_len())?;
@@ -46,21 +61,61 @@ macro_rules! framed {
                 Ok(())
             }
 
-            fn read(buffer: &mut BytesMut) -> Result<Option<Self>, FrameError> {
-                let Some(body) = first_body(buffer)? else { return Ok(None) };
-                let frame = <$frame>::decode(body)?;
-                buffer.advance(HEADER_BYTES + body.len());
-                $open(frame).map(Some).ok_or(FrameError::UnknownKind)
+            fn read($buffer: &mut BytesMut) -> Result<Option<Self>, FrameError> {
+                $read
             }
         }
     };
 }
 
-framed!(local::Request, local::RequestFrame, encode, |frame: local::RequestFrame| frame.request);
+framed!(local::Request, encode, |buffer| Self::read_counting(buffer, &mut 0));
 framed!(local::Notice, local::NoticeFrame, encode, |frame: local::NoticeFrame| frame.notice);
 framed!(peer::Message, peer::MessageFrame, encode, |frame: peer::MessageFrame| frame.message);
 framed!(fleet::Order, Self, encode_raw, Some);
 framed!(fleet::Answer, Self, encode_raw, Some);
+
+impl local::Request {
+    /// Like [`Framed::read`], and adds the steps that it took, also if it fails.
+    pub fn read_counting(
+        buffer: &mut BytesMut,
+        steps: &mut usize,
+    ) -> Result<Option<Self>, FrameError> {
+        let Some(body) = first_body(buffer)? else { return Ok(None) };
+        let mut metered = Metered { rest: body, steps: 0 };
+        let frame = local::RequestFrame::decode(&mut metered);
+        *steps += metered.steps;
+        if metered.steps > REQUEST_STEPS_MAX {
+            return Err(FrameError::Intricate);
+        }
+        buffer.advance(HEADER_BYTES + body.len());
+        frame?.request.map(Some).ok_or(FrameError::UnknownKind)
+    }
+}
+
+/// Bytes that come to an early end once too many pieces have been taken from them.
+struct Metered<'a> {
+    rest: &'a [u8],
+    steps: usize,
+}
+
+impl Buf for Metered<'_> {
+    fn remaining(&self) -> usize {
+        self.rest.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.rest
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        // Among the last few, the decoder takes a number byte by byte, and counts on them to stay.
+        const LAST_FEW: usize = 16;
+        (self.rest, self.steps) = (&self.rest[bytes..], self.steps + 1);
+        if self.steps > REQUEST_STEPS_MAX && self.rest.len() > LAST_FEW {
+            self.rest = &[];
+        }
+    }
+}
 
 fn first_body(buffer: &[u8]) -> Result<Option<&[u8]>, FrameError> {
     let Some(header) = buffer.first_chunk() else { return Ok(None) };
@@ -102,6 +157,23 @@ mod tests {
             is_written
         });
         assert_eq!(written.count(), 9);
+    }
+
+    #[test]
+    fn a_request_with_very_many_fields_is_not_read_to_its_end() {
+        use crate::deadlock::{Change, Claim, Report, ToDetector};
+        let read = |change: Change, count| {
+            let report = Report { table: 0, changes: vec![change; count] };
+            let (mut buffer, mut steps) = (BytesMut::new(), 0);
+            Request::from(ToDetector { kind: Some(report.into()) }).write(&mut buffer).unwrap();
+            (Request::read_counting(&mut buffer, &mut steps).map(drop), steps)
+        };
+        let claim = Claim { turn: Some(1), is_busy: Some(true), ..Claim::default() };
+        let (longest_of_the_sdks, steps) =
+            read(Change { queue: 1, kind: Some(claim.into()) }, 4096);
+        assert!(longest_of_the_sdks.is_ok() && steps < REQUEST_STEPS_MAX / 2, "{steps}");
+        let (flood, steps) = read(Change::default(), 1 << 20);
+        assert!(matches!(flood, Err(FrameError::Intricate)) && steps < REQUEST_STEPS_MAX + 16);
     }
 
     #[test]

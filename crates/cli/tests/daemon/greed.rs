@@ -96,6 +96,22 @@ fn a_backlog_does_not_use_up_the_limit_of_its_connection() {
 }
 
 #[test]
+fn a_checkpoint_counts_as_two_transactions() {
+    let cluster = Fixture::plain(1);
+    cluster.set_policy("[limits.connection]\ntransactions = 2");
+    let mut owner = cluster.probe(0);
+    let begin = Begin { tag: 1, timeout_ms: 600_000, age: None, can_yield: None };
+    let [first, second] = [(); 2].map(|()| match owner.ask(begin).unwrap() {
+        Notice::Begun(begun) => Checkpoint { tag: 2, txn: begun.txn, timeout_ms: 600_000 },
+        other => panic!("{other:?}"),
+    });
+    let Notice::Finished(refused) = owner.ask(first).unwrap() else { panic!("it was let pass") };
+    assert_says(refused.abort.unwrap(), "limits.connection.transactions");
+    assert_eq!(owner.outcome(first.txn).unwrap(), amalgam_wire::Outcome::Aborted);
+    assert!(matches!(owner.ask(second).unwrap(), Notice::Begun(_)));
+}
+
+#[test]
 fn a_stuck_owner_that_asked_for_all_the_time_in_the_world() {
     let cluster = Fixture::plain(1);
     cluster.set_policy("[limits]\ntransaction_s = 1");

@@ -1,6 +1,8 @@
 //! A ledger as bytes, to be saved or copied to another replica.
 
-use amalgam_wire::record::{CommittedImage, LedgerImage, OpenImage, StreamImage, Trust};
+use amalgam_wire::record::{
+    CommittedImage, LedgerImage, OpenImage, RecordName, StreamImage, Trust,
+};
 use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringTreemap;
@@ -27,7 +29,13 @@ impl Ledger {
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
             prepared: open.prepared,
-            records: open.records.clone(),
+            records: open
+                .records
+                .iter()
+                .flat_map(|(server, lsns)| {
+                    lsns.iter().map(|&lsn| RecordName { server: server.clone(), lsn })
+                })
+                .collect(),
             closed: open.closed.iter().cloned().collect(),
         });
         let committed = self.decisions.committed.iter().map(|(&term, it)| encode_term(term, it));
@@ -57,7 +65,12 @@ impl Ledger {
             (server, Stream { tail, next, bytes, kept_bytes, aborted, terms, coordinator_log })
         });
         let open = image.open.into_iter().map(|OpenImage { txn, prepared, records, closed }| {
-            (txn, Open { prepared, records, closed: closed.into_iter().collect() })
+            let mut open =
+                Open { prepared, closed: closed.into_iter().collect(), ..Open::default() };
+            for RecordName { server, lsn } in records {
+                open.records.entry(server).or_default().push_back(lsn);
+            }
+            (txn, open)
         });
         let mut held = Held::default();
         image.held.into_iter().for_each(|redo| held.insert(redo));
@@ -140,6 +153,19 @@ mod tests {
             let ledger = with_commits(3, each);
             assert!(Ledger::decode(ledger.encode()) == Some(ledger), "{each} in each term");
         }
+    }
+
+    #[test]
+    fn records_of_an_open_transaction_that_a_tail_has_passed_take_nothing() {
+        use amalgam_wire::record::{Data, Tail};
+        let (mut ledger, txn) = (Ledger::default(), Some(Default::default()));
+        for lsn in 0..10_000 {
+            ledger.append(&Data { server: "s".into(), lsn, txn, ..Data::default() });
+            ledger.move_tail(&Tail { server: "s".into(), lsn: lsn + 1, kept_bytes: 0 });
+        }
+        let image = ledger.encode();
+        assert!(image.len() < 200, "{} bytes", image.len());
+        assert!(Ledger::decode(image) == Some(ledger));
     }
 
     /// In seed 19556, four ledgers with a thousand commits each outweighed all records on the disk.

@@ -9,11 +9,11 @@ mod decisions;
 mod held;
 mod image;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
     HostId, Lsn, Outcome, TxnId,
-    record::{Data, Decided, Record, RecordName, Tail, Trust},
+    record::{Data, Decided, Record, Tail, Trust},
 };
 
 pub use self::{decisions::Decisions, held::Held};
@@ -42,8 +42,8 @@ pub struct Stream {
 pub struct Open {
     /// This host may have voted to commit it.
     pub prepared: bool,
-    /// What it wrote.
-    pub records: Vec<RecordName>,
+    /// What it wrote at each server, in order. Of those that a tail has passed, at most the last is kept.
+    pub records: BTreeMap<String, VecDeque<Lsn>>,
     /// The servers that must not start again until it has ended.
     pub closed: BTreeSet<String>,
 }
@@ -184,8 +184,8 @@ impl Ledger {
         if data.void {
             stream.aborted.insert(data.lsn);
         } else if let Some(txn) = data.txn {
-            let name = RecordName { server: data.server.clone(), lsn: data.lsn };
-            self.open.entry(txn).or_default().records.push(name);
+            let records = &mut self.open.entry(txn).or_default().records;
+            records.entry(data.server.clone()).or_default().push_back(data.lsn);
         }
     }
 
@@ -196,6 +196,15 @@ impl Ledger {
         stream.kept_bytes = tail.kept_bytes;
         stream.aborted = stream.aborted.split_off(&tail.lsn);
         stream.terms = stream.terms.split_off(&tail.lsn);
+        // No tail should pass these. But a server's limit counts only from there on, so they must not pile up.
+        for lsns in self.open.values_mut().filter_map(|open| open.records.get_mut(&tail.server)) {
+            while lsns.len() > 1 && lsns[0] < tail.lsn {
+                lsns.pop_front();
+            }
+            if lsns.capacity() > 4 * lsns.len() {
+                lsns.shrink_to_fit();
+            }
+        }
     }
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.
@@ -213,11 +222,10 @@ impl Ledger {
         if committed {
             return;
         }
-        for record in open.records {
-            match self.streams.get_mut(&record.server) {
-                Some(stream) if record.lsn >= stream.tail => stream.aborted.insert(record.lsn),
-                _ => continue,
-            };
+        for (server, lsns) in open.records {
+            if let Some(stream) = self.streams.get_mut(&server) {
+                stream.aborted.extend(lsns.into_iter().filter(|&lsn| lsn >= stream.tail));
+            }
         }
     }
 }

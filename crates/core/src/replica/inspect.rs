@@ -83,11 +83,12 @@ fn streams(ledger: &Ledger) -> Vec<Stream> {
         .collect();
     let mut lowest = vec![u64::MAX; streams.len()];
     for (&txn, open) in ledger.open() {
-        for record in &open.records {
-            if let Ok(at) = streams.binary_search_by(|stream| stream.server.cmp(&record.server))
-                && record.lsn < lowest[at]
+        for (server, lsns) in &open.records {
+            if let Ok(at) = streams.binary_search_by(|stream| stream.server.cmp(server))
+                && let Some(&lsn) = lsns.front()
+                && lsn < lowest[at]
             {
-                (lowest[at], streams[at].oldest_open) = (record.lsn, Some(txn));
+                (lowest[at], streams[at].oldest_open) = (lsn, Some(txn));
             }
         }
     }

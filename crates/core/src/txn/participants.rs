@@ -62,12 +62,12 @@ impl Participants {
     /// Those that have records of a transaction which is in doubt, or that are closed for its sake.
     pub fn recovered(servers: &mut Servers, open: &Open) -> Self {
         let mut all = Self { strongest: Some(Vote::Recoverable), ..Self::default() };
-        for name in open.records.iter().map(|record| &record.server).chain(&open.closed) {
+        for name in open.records.keys().chain(&open.closed) {
             let server = servers.intern(name);
             if !all.contains(server) {
                 let mut participant = Participant::new(server, Style::TwoPhase);
                 participant.standing = Standing::Voted;
-                participant.wrote = open.records.iter().any(|record| record.server == *name);
+                participant.wrote = open.records.contains_key(name);
                 if open.closed.contains(name) {
                     participant.close(servers);
                 }

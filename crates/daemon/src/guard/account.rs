@@ -1,5 +1,7 @@
 //! What each connection and each user holds of the daemon, kept from the requests and notices that pass.
 
+use std::collections::HashMap;
+
 use amalgam_core::Time;
 use amalgam_wire::{Outcome, TxnId, local::Notice};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -29,7 +31,8 @@ pub struct Account {
     pub used: Amounts,
     /// Its transactions that it has not yet asked to end, with their ages.
     owned: FxHashMap<TxnId, u64>,
-    unanswered: FxHashMap<u64, Debt>,
+    /// It chooses its tags, so they need a hash that it cannot make collide.
+    unanswered: HashMap<u64, Debt>,
 }
 
 /// What a request holds until it is answered.
@@ -46,6 +49,8 @@ pub enum Debt {
     End {
         txn: TxnId,
         age: u64,
+        /// A checkpoint is two transactions for as long as it takes.
+        has_heir: bool,
     },
     HandOver {
         txn: TxnId,
@@ -94,6 +99,10 @@ impl Account {
         is_new
     }
 
+    pub fn awaits_heir(&self, tag: u64) -> bool {
+        matches!(self.unanswered.get(&tag), Some(Debt::End { has_heir: true, .. }))
+    }
+
     /// Takes a transaction out of its hands, and gives its age.
     pub fn disown(&mut self, user: &mut User, txn: TxnId) -> Option<u64> {
         let age = self.owned.remove(&txn)?;
@@ -114,7 +123,7 @@ impl Account {
         self.count(user, debt, -1);
         match (debt, notice) {
             (_, Notice::Begun(begun)) => self.own(user, begun.txn, begun.age),
-            (Debt::End { txn, age } | Debt::HandOver { txn, age, .. }, Notice::Refused(_)) => {
+            (Debt::End { txn, age, .. } | Debt::HandOver { txn, age, .. }, Notice::Refused(_)) => {
                 self.own(user, txn, age);
             }
             (Debt::HandOver { txn, until, .. }, Notice::Issued(_)) if !user.is_trusted => {
@@ -142,7 +151,8 @@ impl Account {
             self.add(user, Resource::Requests, sign);
             self.add(user, Resource::CallBytes, sign * call_bytes as isize);
         } else {
-            self.add(user, Resource::Transactions, sign);
+            let has_heir = matches!(debt, Debt::End { has_heir: true, .. });
+            self.add(user, Resource::Transactions, sign * (1 + isize::from(has_heir)));
         }
     }
 }

@@ -13,7 +13,8 @@ const PLAIN: Debt = Debt::Request { call_bytes: 0 };
 
 #[derive(Debug)]
 pub enum Ruling {
-    /// This notice answers it in the core's place, and the connection goes on.
+    /// This notice answers it in the core's place, and the connection goes on. If it says that a checkpoint has
+    /// aborted, the core must be told so.
     Refuse(Box<Notice>),
     /// A server is at a limit for the sake of its callers, so the one that needs this call is aborted.
     PushBack(Box<Call>, Abort),
@@ -60,8 +61,9 @@ impl Guard {
             _ => Ok(()),
         });
         match (verdict, &*request, tag) {
-            (Ok(()), Request::Begin(begin), _) => {
-                self.check_transactions(client, now).map_err(|why| overload(begin.tag, why))
+            (Ok(()), Request::Checkpoint(it), _) if !client.account.awaits_heir(it.tag) => Ok(()),
+            (Ok(()), Request::Begin(_) | Request::Checkpoint(_), Some(tag)) => {
+                self.check_transactions(client, now).map_err(|why| overload(tag, why))
             }
             (Ok(()), ..) => Ok(()),
             (Err(why), Request::Call(call), _)
@@ -122,7 +124,7 @@ impl Guard {
         let shorten = |ms: &mut u32| *ms = longest.as_millis().min((*ms).into()) as u32;
         let (user, account) = (self.user(client), &mut client.account);
         let mut end = |txn: TxnId| account.disown(user, txn).map(|age| (txn, age));
-        let ending = |(txn, age)| Debt::End { txn, age };
+        let ending = |has_heir| move |(txn, age)| Debt::End { txn, age, has_heir };
         let mut second_tag = None;
         let (tag, debt) = match request {
             Request::Begin(begin) => {
@@ -134,10 +136,10 @@ impl Guard {
                 (begin.tag, Debt::Begin { age: begin.age })
             }
             Request::TakeOver(it) => (it.tag, Debt::Begin { age: None }),
-            Request::Commit(it) => (it.tag, end(it.txn).map_or(PLAIN, ending)),
+            Request::Commit(it) => (it.tag, end(it.txn).map_or(PLAIN, ending(false))),
             Request::Checkpoint(it) => {
                 shorten(&mut it.timeout_ms);
-                (it.tag, end(it.txn).map_or(PLAIN, ending))
+                (it.tag, end(it.txn).map_or(PLAIN, ending(true)))
             }
             Request::HandOver(it) => {
                 let offering = |(txn, age)| Debt::HandOver { txn, age, until: now + longest };

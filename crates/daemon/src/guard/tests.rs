@@ -156,3 +156,15 @@ fn a_user_that_has_had_its_share_of_a_turn_waits_for_the_next() {
     guard.begin_turn(3);
     assert!(guard.has_turn(&two));
 }
+
+#[test]
+fn one_that_overdraws_its_share_sits_out_as_many_turns() {
+    let guard = &mut guard("");
+    let user = client(guard, 1000);
+    guard.spend_on_reading(&user, amalgam_wire::frame::REQUEST_STEPS_MAX);
+    let turns = (1..).find(|_| {
+        guard.begin_turn(1);
+        guard.has_turn(&user)
+    });
+    assert_eq!(turns, Some(4));
+}

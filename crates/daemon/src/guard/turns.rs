@@ -4,7 +4,7 @@
 use amalgam_core::UNREAD_BYTES_MAX;
 use amalgam_wire::{frame::FRAME_BYTES_MAX, local::Request};
 
-use super::{Client, Guard};
+use super::{Client, Guard, account::User};
 
 /// Effort is counted in plain requests, which take about a microsecond each.
 const EFFORT_PER_TURN: usize = 8192;
@@ -12,6 +12,8 @@ const EFFORT_PER_USER: usize = 2048;
 const EFFORT_PER_CONNECTION: std::ops::RangeInclusive<usize> = 8..=1024;
 /// For a request that makes the core look through all its transactions, or read a file.
 const EFFORT_OF_A_SURVEY: usize = 256;
+/// So many steps of the decoder take as long as a plain request.
+const STEPS_PER_EFFORT: usize = 32;
 
 /// While so much waits for the disks, a server that has written so much is not heard. The core
 /// refuses everybody's new work at four times the first.
@@ -33,7 +35,18 @@ impl Guard {
 
     pub fn has_turn(&self, client: &Client) -> bool {
         let user = &self.users[&client.identity.uid];
-        user.is_trusted || user.effort.0 < self.turn || user.effort.1 < EFFORT_PER_USER
+        user.is_trusted || self.owed_by(user) < EFFORT_PER_USER
+    }
+
+    /// Whoever overdraws its share with one large request sits out as many turns.
+    fn owed_by(&self, user: &User) -> usize {
+        let (turn, effort) = user.effort;
+        effort.saturating_sub(EFFORT_PER_USER.saturating_mul((self.turn - turn) as usize))
+    }
+
+    /// Gives the effort of decoding a frame, which may turn out to be no request at all.
+    pub fn spend_on_reading(&mut self, client: &Client, steps: usize) -> usize {
+        self.charge_effort(client, steps / STEPS_PER_EFFORT)
     }
 
     /// Gives the request's effort.
@@ -48,9 +61,14 @@ impl Guard {
         if let Request::Write(_) | Request::MoveTail(_) = request {
             client.written_bytes += frame_bytes + RECORD_OVERHEAD_BYTES;
         }
-        let turn = self.turn;
-        let spent = &mut self.user(client).effort;
-        *spent = (turn, effort + if spent.0 == turn { spent.1 } else { 0 });
+        self.charge_effort(client, effort)
+    }
+
+    fn charge_effort(&mut self, client: &Client, effort: usize) -> usize {
+        if effort > 0 {
+            let owed = (self.turn, self.owed_by(&self.users[&client.identity.uid]) + effort);
+            self.user(client).effort = owed;
+        }
         effort
     }
 }

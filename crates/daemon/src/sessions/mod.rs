@@ -31,7 +31,7 @@ use crate::{
     config::Identity,
     guard::{Client, Guard},
     poller::{Poller, Source, Turn},
-    stream::{Listener, Stream},
+    stream::{Listener, Stream, Taken},
 };
 
 const SESSIONS_MAX: u64 = 8192;
@@ -69,6 +69,7 @@ struct Session {
     stream: Stream,
     client: Client,
     received: BytesMut,
+    served: Taken,
     hearing: Hearing,
     /// Nothing more is said, and it ends once all is written.
     closing: bool,
@@ -150,7 +151,9 @@ impl Sessions {
             let id = SessionId(self.accepted);
             let stream = Stream::new(socket, Source::Session(id.0), &turn.poller)?;
             let (received, hearing) = (BytesMut::new(), Hearing::Idle);
-            self.open.insert(id, Session { stream, client, received, hearing, closing: false });
+            let served = Taken::default();
+            self.open
+                .insert(id, Session { stream, client, received, served, hearing, closing: false });
         }
         Ok(())
     }
@@ -201,6 +204,8 @@ impl Sessions {
                 session.received.extend_from_slice(bytes);
                 session.hearing = Hearing::Waiting { has_more: false };
                 self.waiting.push(id);
+                // Its buffer is measured there, even if it gets no turn.
+                self.due.push(id);
             }
             Err(error) => {
                 if error.kind() == io::ErrorKind::InvalidData {

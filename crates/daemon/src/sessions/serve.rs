@@ -3,14 +3,11 @@
 use amalgam_core::{Host, Input, Output, SessionId};
 use amalgam_wire::{
     Abort, Reason,
-    frame::Framed,
-    local::{Call, Finished, Issue, Notice, Refused, Reloaded, Request},
+    local::{Call, Cancel, Finished, Issue, Notice, Refused, Reloaded, Request},
 };
 
 use super::{Hearing, Sessions};
-use crate::{
-    HostConfig, config::Access, guard::Ruling, poller::Turn, privacy, stream::release_if_empty,
-};
+use crate::{HostConfig, config::Access, guard::Ruling, poller::Turn, privacy};
 
 enum Progress {
     Done,
@@ -66,16 +63,19 @@ impl Sessions {
             if before > 0 && must_wait {
                 return Ok(if effort > 0 { Progress::Some } else { Progress::None });
             }
-            let request = Request::read(&mut session.received).map_err(|it| it.to_string())?;
-            let Some(mut request) = request else {
-                release_if_empty(&mut session.received);
+            let mut steps = 0;
+            let request = Request::read_counting(&mut session.received, &mut steps);
+            effort += self.guard.spend_on_reading(client, steps);
+            let Some(mut request) = request.map_err(|it| it.to_string())? else {
                 session.hearing = Hearing::Idle;
                 if has_more {
                     session.stream.watch_again(&turn.poller).map_err(|it| it.to_string())?;
                 }
                 break;
             };
-            effort += self.guard.spend(client, &request, before - session.received.len());
+            let frame_bytes = before - session.received.len();
+            session.served.note(frame_bytes, &mut session.received);
+            effort += self.guard.spend(client, &request, frame_bytes);
             match self.guard.judge(client, &mut request, turn.now, || host.log_bytes(id)) {
                 Ok(()) => self.carry_out(id, request, host, turn)?,
                 Err(Ruling::Expel(why)) => return Err(why),
@@ -102,6 +102,10 @@ impl Sessions {
                     {
                         self.carry_out(id, request, host, turn)?;
                     } else {
+                        if let (Request::Checkpoint(it), Notice::Finished(_)) = (&request, &*notice)
+                        {
+                            self.carry_out(id, Cancel { txn: it.txn }.into(), host, turn)?;
+                        }
                         // Behind what the core has said to it so far.
                         host.outbox().notify(id, *notice);
                     }

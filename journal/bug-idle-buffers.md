@@ -1,0 +1,15 @@
+# A connection with one unread byte could keep 8 MB of the daemon's memory
+
+S8. Fixed.
+
+## How it showed
+A user with 200 connections made the daemon keep 1.6 GB, against a `buffer_mib` of 128.
+
+## The cause
+The limit counted a buffer's length. Its memory was freed only when it was empty, and was not counted at all while its user waited for a turn.
+
+## The fix
+A buffer for reading or for writing is copied afresh once more has been taken from it than is left, and it is measured in every turn in which it grows.
+
+## Tests
+`one_byte_that_is_left_does_not_keep_a_large_buffer`. In the first reproducer the daemon now grows by 48 MiB.
