@@ -54,3 +54,12 @@ peer or a senseless frame with a good checksum.
 **What we got wrong.** Peer messages first passed 4 million inputs, because a copied log travels under a checksum of its own and
 every mutation died there. Once the fuzzer repaired that checksum, five of six runs failed within 300,000. And the last two bugs took about
 2 million inputs each, so the 20,000 of the test command would never see them again: they have a test of their own.
+
+## Cost
+These targets looked for crashes, and so missed [a chain of certificates](bug-strangers-chain.md), [a report of waits](bug-report-stops-daemons.md) and
+[a list of empty messages](bug-frames-decoded-first.md) that were merely dear. Now every turn of every host in the cluster, and every frame that is read, has an
+allowance of allocations and bytes that grows with its input and with the waits that hosts keep (`cost.rs`). Those counts are the same in every run. Three targets are new:
+reports of any shape, the longest lists that fit in a request, and chains of certificates, whose steps are their paths.
+
+The first of those found [that a crowd of quick searches took one turn](bug-crowd-of-searches.md). A loop that allocates nothing does not show in these counts. The two that are
+known have tests of their own, which compare processor time with a control's.

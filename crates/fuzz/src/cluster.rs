@@ -11,6 +11,7 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     HostId, PAYLOAD_BYTES_MAX, Token, TxnId, VERSION,
+    deadlock::{Checked, FromDetector, ToDetector, from_detector},
     frame::Framed,
     local::{Begin, Begun, Checkpoint, Hello, Issued, Notice, Redeem, Request, TakeOver},
     peer::Message,
@@ -21,7 +22,10 @@ use bytes::BytesMut;
 use prost::Message as _;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::processes::{ISSUE, Process, REDEEM, STORES};
+use crate::{
+    cost::Allowance,
+    processes::{ISSUE, Process, REDEEM, STORES},
+};
 
 pub const HOSTS: u32 = 5;
 pub const SEGMENT_BYTES: u32 = 8 << 10;
@@ -62,6 +66,8 @@ pub struct Cluster {
     tokens: Vec<Token>,
     /// By host and place, with their connections.
     processes: BTreeMap<(HostId, usize), (SessionId, Process)>,
+    /// What has been said to the connections that a target speaks for itself.
+    unread: BTreeMap<SessionId, VecDeque<Notice>>,
     last_session: u64,
     inputs: VecDeque<(HostId, Input)>,
     rng: SmallRng,
@@ -88,6 +94,7 @@ impl Cluster {
             deadlines: BTreeMap::new(),
             tokens: Vec::new(),
             processes: BTreeMap::new(),
+            unread: BTreeMap::new(),
             last_session: 0,
             inputs: VecDeque::new(),
             rng: SmallRng::seed_from_u64(seed),
@@ -163,6 +170,41 @@ impl Cluster {
         panic!("the hosts never fall silent: {:.2000}", format!("{:?}", self.inputs));
     }
 
+    /// Makes a connection for a target's own use.
+    pub fn connect(&mut self, host: HostId) -> (HostId, SessionId) {
+        self.last_session += 1;
+        let connection = (host, SessionId(self.last_session));
+        self.unread.insert(connection.1, VecDeque::new());
+        self.ask(connection, Hello { version: VERSION });
+        connection
+    }
+
+    pub fn tell(&mut self, (host, session): (HostId, SessionId), request: impl Into<Request>) {
+        self.turn(host, Some(Input::Request(session, request.into())));
+    }
+
+    /// Lets time pass until the connection hears something.
+    pub fn ask(&mut self, connection: (HostId, SessionId), request: impl Into<Request>) -> Notice {
+        self.tell(connection, request);
+        loop {
+            match self.unread.entry(connection.1).or_default().pop_front() {
+                Some(notice) => return notice,
+                None => self.tick(false, &mut |_| None),
+            }
+        }
+    }
+
+    pub fn deny_checks(&mut self, connection: (HostId, SessionId)) {
+        for notice in std::mem::take(self.unread.entry(connection.1).or_default()) {
+            if let Notice::Deadlock(FromDetector { kind: Some(from_detector::Kind::Check(it)) }) =
+                notice
+            {
+                let checked = Checked { id: it.id, stands: false };
+                self.tell(connection, ToDetector { kind: Some(checked.into()) });
+            }
+        }
+    }
+
     pub fn boot(&mut self, host: HostId) {
         let disk = &mut self.disks[host as usize];
         self.hosts[host as usize] =
@@ -190,20 +232,22 @@ impl Cluster {
     }
 
     fn turn(&mut self, host: HostId, input: Option<Input>) {
+        let waits = self.hosts.iter().flatten().map(Host::reported_waits).sum();
+        let allowance = allowance(input.as_ref(), waits);
         let Some(running) = &mut self.hosts[host as usize] else { return };
-        if let Some(input) = input {
-            if let Input::Request(
-                session,
-                Request::Begin(Begin { timeout_ms, .. })
-                | Request::Checkpoint(Checkpoint { timeout_ms, .. }),
-            ) = input
-            {
-                let longest = self.timeouts.entry(session).or_default();
-                *longest = Duration::from_millis(timeout_ms.into()).max(*longest);
-            }
-            running.handle(self.now, input);
+        if let Some(Input::Request(
+            session,
+            Request::Begin(Begin { timeout_ms, .. })
+            | Request::Checkpoint(Checkpoint { timeout_ms, .. }),
+        )) = input
+        {
+            let longest = self.timeouts.entry(session).or_default();
+            *longest = Duration::from_millis(timeout_ms.into()).max(*longest);
         }
-        running.flush(self.now);
+        allowance.spend(|| {
+            input.into_iter().for_each(|input| running.handle(self.now, input));
+            running.flush(self.now);
+        });
         while let Some(output) =
             self.hosts[host as usize].as_mut().and_then(|it| it.outbox().poll())
         {
@@ -249,6 +293,9 @@ impl Cluster {
                         self.carry(token.clone());
                     }
                 }
+                if let Some(unread) = self.unread.get_mut(&to) {
+                    return unread.push_back(notice);
+                }
                 let mut processes = self.processes.values_mut();
                 let Some((_, process)) = processes.find(|(session, _)| *session == to) else {
                     return;
@@ -273,6 +320,19 @@ impl Cluster {
                 self.crash(host);
             }
         }
+    }
+}
+
+/// For one turn of a host: a little, and some more for each byte of its input and each wait that hosts keep.
+fn allowance(input: Option<&Input>, waits: usize) -> Allowance {
+    let input_bytes = match input {
+        Some(Input::Request(_, request)) => request.encoded_len(),
+        Some(Input::Message(_, message)) => message.encoded_len(),
+        _ => 0,
+    };
+    Allowance {
+        steps: 5000 + input_bytes + 32 * waits,
+        bytes: (1 << 20) + 256 * input_bytes + 8192 * waits,
     }
 }
 

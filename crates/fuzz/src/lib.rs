@@ -1,5 +1,5 @@
 //! Seeded mutation fuzzing of everything that parses. Bad input may be refused, but must not cause
-//! a panic, a hang or an unbounded allocation.
+//! a panic or a hang, nor [`cost`] time or memory out of proportion to its size.
 //!
 //! The samples are never written by hand: a small `cluster` does real work, and its messages,
 //! disks and records are [`mutate`]d. So new messages are fuzzed as soon as they are used. The
@@ -11,6 +11,7 @@
 mod cluster;
 #[cfg(test)]
 mod config;
+pub mod cost;
 #[cfg(test)]
 mod disks;
 pub mod mutate;
@@ -20,6 +21,8 @@ mod processes;
 mod protocols;
 #[cfg(test)]
 mod steps;
+#[cfg(test)]
+mod waits;
 
 use std::{
     env,
@@ -70,10 +73,8 @@ pub fn fuzz(round: impl Round) {
 fn play(round: impl Round, seed: u64) -> (u64, u64) {
     let (sender, receiver) = mpsc::channel();
     thread::spawn(move || {
-        let mut tried = 0;
-        let measured = || tried = round(&mut SmallRng::seed_from_u64(seed));
-        let memory = allocation_counter::measure(measured);
-        sender.send((tried, memory.bytes_max))
+        let tried = round(&mut SmallRng::seed_from_u64(seed));
+        sender.send((tried, cost::peak_bytes()))
     });
     let (tried, bytes) = match receiver.recv_timeout(HANG) {
         Ok(result) => result,

@@ -60,6 +60,22 @@ pub fn inflate(rng: &mut SmallRng, message: &[u8], bytes: usize) -> Vec<u8> {
     encode(&fields)
 }
 
+/// Fills about so many bytes with empty copies of one field, at any depth.
+pub fn multiply(rng: &mut SmallRng, message: &[u8], bytes: usize) -> Vec<u8> {
+    let mut fields = parse(message).unwrap_or_default();
+    let delimited = fields.iter_mut().filter_map(|(number, value)| match value {
+        Value::Delimited(inner) => Some((*number, inner)),
+        _ => None,
+    });
+    let Some((number, inner)) = delimited.choose(rng) else { return message.to_vec() };
+    if rng.random_ratio(1, 3) {
+        let once = encode(&[(number, Value::Delimited(Vec::new()))]);
+        return [message, &once.repeat(bytes / once.len())].concat();
+    }
+    *inner = multiply(rng, inner, bytes);
+    encode(&fields)
+}
+
 /// Makes a part a whole with a good checksum, so that what it holds is read.
 pub fn vouch_for(part: &mut Part) {
     if part.offset == 0 {

@@ -5,8 +5,10 @@ use std::{collections::BTreeMap, fmt::Debug};
 use amalgam_core::Input;
 use amalgam_wire::{
     Abort, PAYLOAD_BYTES_MAX, Reason, Token, TxnId, Wait,
+    deadlock::{Report, ToDetector},
     fleet::{Action, Answer, Order, Refound},
     frame::{FRAME_BYTES_MAX, Framed},
+    inspect::{Inspect, Question},
     local::{Notice, Quit, Reply, Request, Write},
     peer::Message,
     replica::{Body, GroupMessage},
@@ -19,7 +21,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use crate::{cluster::Cluster, fuzz, mutate};
+use crate::{cluster::Cluster, cost::Allowance, fuzz, mutate};
 
 fn frame(message: &impl Framed) -> Vec<u8> {
     let mut buffer = BytesMut::new();
@@ -30,7 +32,8 @@ fn frame(message: &impl Framed) -> Vec<u8> {
 /// Whatever is accepted must mean the same when it is written and read again.
 fn read_all<T: Framed + PartialEq + Debug>(bytes: &[u8]) {
     let mut buffer = BytesMut::from(bytes);
-    while let Ok(Some(message)) = T::read(&mut buffer) {
+    let allowance = Allowance { steps: 8 + bytes.len(), bytes: 4096 + 512 * bytes.len() };
+    while let Ok(Some(message)) = allowance.spend(|| T::read(&mut buffer)) {
         assert_eq!(T::read(&mut frame(&message)[..].into()).unwrap(), Some(message));
     }
 }
@@ -60,6 +63,29 @@ fn frames() {
             read_all::<Answer>(&stream);
         }
         10_000
+    });
+}
+
+/// Anybody who may connect has its requests read, so the longest list of the smallest things must cost little.
+#[test]
+fn long_lists() {
+    fuzz(|rng| {
+        let abort = Abort { cycle: vec![Wait::default()], ..Abort::default() };
+        let report = Report { table: 0, changes: vec![Default::default()] };
+        let question = Question { about: vec![TxnId::default()], ..Question::default() };
+        let samples: [Request; 4] = [
+            ToDetector { kind: Some(report.into()) }.into(),
+            Inspect { question, ..Inspect::default() }.into(),
+            Reply { result: abort.clone().into(), ..Reply::default() }.into(),
+            Quit { abort, ..Quit::default() }.into(),
+        ];
+        let sample = frame(samples.choose(rng).unwrap()).split_off(4);
+        let body = mutate::multiply(rng, &sample, FRAME_BYTES_MAX - 1024);
+        let mut buffer = BytesMut::from(&(body.len() as u32).to_le_bytes()[..]);
+        buffer.extend_from_slice(&body);
+        _ = Allowance { steps: 1 << 18, bytes: 48 << 20 }.spend(|| Request::read(&mut buffer));
+        // One takes as long as some hundreds of the usual inputs.
+        400
     });
 }
 

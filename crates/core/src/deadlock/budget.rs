@@ -16,6 +16,8 @@ use crate::{Time, bucket::Bucket};
 
 const QUESTIONS_PER_SECOND: f64 = 2000.0;
 const QUESTIONS_SAVED_MAX: f64 = 512.0;
+/// A long answer costs as much as one more question for so many of its claims.
+const CLAIMS_PER_QUESTION: usize = 16;
 const MESSAGES_PER_SECOND: f64 = 2000.0;
 const MESSAGES_SAVED_MAX: f64 = 2048.0;
 
@@ -67,6 +69,11 @@ impl Budget {
     /// The same for a quick search's question to this host, unless that is spared.
     pub fn spend_on(&mut self, host: HostId, purpose: Purpose) -> bool {
         self.spared_until.get(&host).is_none_or(|&until| until <= self.now) && self.spend(purpose)
+    }
+
+    /// The usual answer is short, and costs nothing more.
+    pub fn pay_for_answer(&mut self, claims: usize) {
+        self.questions.add(self.now, -((claims / CLAIMS_PER_QUESTION) as f64));
     }
 
     pub fn spare(&mut self, host: HostId) {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use amalgam_wire::{
     HostId, TxnId, Wait,
     deadlock::{
-        Accusation, AskActive, AskStands, Check, Checked, Edge, FromDetector, Route, Step,
+        Accusation, AskActive, AskStands, Check, Checked, Edge, FromDetector, QueueId, Route, Step,
         Testimony,
     },
     inspect::Deadlock,
@@ -23,6 +23,7 @@ use super::{
     Transactions,
     patience::Patience,
     post::Post,
+    queues::Queues,
     routes::{Routes, direct, for_repeat},
     trees::routes_over,
 };
@@ -63,6 +64,8 @@ struct PassedOn {
     asker: Route,
     topic: u64,
     question: u32,
+    /// The queue and its version, if the server's own reports say yes.
+    reported: Option<(QueueId, u64)>,
 }
 
 impl Confirmations {
@@ -121,10 +124,10 @@ impl Confirmations {
     /// Only the server knows: the detector's copy of its queues may be behind.
     pub fn pass_on(
         &mut self,
-        asker: Route,
-        topic: u64,
+        (now, asker, topic): (Time, Route, u64),
         AskStands { question, queue, edges }: AskStands,
         session: Option<SessionId>,
+        queues: &mut Queues,
         post: &mut Post,
         out: &mut Outbox,
     ) {
@@ -134,16 +137,60 @@ impl Confirmations {
         if self.checks.len() == CHECKS_MAX {
             self.checks.pop_first();
         }
-        self.last_check += 1;
-        self.checks.insert(self.last_check, PassedOn { session, asker, topic, question });
-        let check = Check { id: self.last_check, table: queue.table, edges };
-        out.notify(session, FromDetector { kind: Some(check.into()) });
+        let is_reported = edges.iter().all(|edge| queues.shows(queue, edge));
+        let reported = queues.version(queue).filter(|_| is_reported).map(|it| (queue, it));
+        let id = self.check(now, (session, queue), edges, queues, out);
+        self.checks.insert(id, PassedOn { session, asker, topic, question, reported });
     }
 
-    pub fn handle_checked(&mut self, session: SessionId, checked: Checked, post: &mut Post) {
+    /// Asks a server that has waits about no edge at all, to see whether it answers.
+    pub fn check_on(
+        &mut self,
+        now: Time,
+        (session, reporter): (SessionId, u64),
+        queues: &mut Queues,
+        out: &mut Outbox,
+    ) {
+        let any = queues.reported_by(reporter).next();
+        if let Some(queue) = any.filter(|_| out.reserve(Recipient::Session(session), 0)) {
+            self.check(now, (session, queue), Vec::new(), queues, out);
+        }
+    }
+
+    fn check(
+        &mut self,
+        now: Time,
+        (session, queue): (SessionId, QueueId),
+        edges: Vec<Edge>,
+        queues: &mut Queues,
+        out: &mut Outbox,
+    ) -> u64 {
+        self.last_check += 1;
+        queues.witnesses.note_check(now, queue.reporter, self.last_check);
+        let check = Check { id: self.last_check, table: queue.table, edges };
+        out.notify(session, FromDetector { kind: Some(check.into()) });
+        self.last_check
+    }
+
+    pub fn handle_checked(
+        &mut self,
+        now: Time,
+        (session, reporter): (SessionId, u64),
+        checked: Checked,
+        queues: &mut Queues,
+        post: &mut Post,
+    ) {
+        queues.witnesses.note_answer(reporter, checked.id);
         if self.checks.get(&checked.id).is_some_and(|check| check.session == session)
-            && let Some(PassedOn { asker, topic, question, .. }) = self.checks.remove(&checked.id)
+            && let Some(PassedOn { asker, topic, question, reported, .. }) =
+                self.checks.remove(&checked.id)
         {
+            let is_unchanged = |&(queue, version): &_| queues.version(queue) == Some(version);
+            if let Some((queue, version)) =
+                reported.filter(|it| !checked.stands && is_unchanged(it))
+            {
+                queues.witnesses.note_denial(now, queue, version);
+            }
             post.send(asker, topic, Testimony { question, yes: checked.stands });
         }
     }

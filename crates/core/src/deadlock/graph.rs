@@ -166,12 +166,14 @@ impl Builder {
         // For an upgrade: the holders before and after its own hold.
         let mut others = FxHashMap::<TxnId, [Option<NodeIndex>; 2]>::default();
         let (mut all, mut writers, mut later) = (None, None, None);
-        for holder in holders {
+        // Only waiters matter, and the others may be made up so as to collide in that table.
+        let holders = || holders.iter().filter(|holder| holder.waiter.is_some());
+        for holder in holders() {
             others.entry(holder.claim.txn).or_insert([all, None]);
             self.extend(holder, &mut all, &mut writers);
         }
         if waits.iter().any(|wait| others.contains_key(&wait.claim.txn)) {
-            for holder in holders.iter().rev() {
+            for holder in holders().rev() {
                 others.entry(holder.claim.txn).or_default()[1] = later;
                 later = self.chain(holder, later);
             }

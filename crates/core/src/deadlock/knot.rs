@@ -33,8 +33,14 @@ const SENIORITY: Duration = Duration::from_secs(1);
 /// Each try at a more lasting cycle leaves out so many times as many members as the one before.
 const TIER_FACTOR: usize = 4;
 /// The steps for such tries, which the victims of a knot share, and the least that each gets.
-const EFFORT: usize = 1 << 21;
-const EFFORT_MIN: usize = 1 << 9;
+const EFFORT: usize = 1 << 19;
+const EFFORT_MIN: usize = 1 << 6;
+
+/// A knot gets as many visits as so many walks of it take, and what is then left waits for the next sweep.
+/// Otherwise one that was made to be hard could keep every host from sweeping.
+const WALKS_MAX: usize = 512;
+/// What it costs to send and confirm one edge of an accusation.
+const VISITS_PER_ACCUSED_EDGE: usize = 128;
 
 /// A flag for each node.
 type Nodes = Vec<bool>;
@@ -66,13 +72,17 @@ pub(super) struct Culling {
     /// Those that are yet to be judged, oldest last.
     suspects: Vec<Member>,
     kept: Nodes,
+    visits_left: usize,
 }
 
 impl Culling {
     fn new(knot: Knot, finder: CycleFinder) -> Self {
-        let sieve = Sieve::new(&knot.graph, knot.members.iter().map(|it| it.node).collect());
-        let kept = vec![true; knot.size()];
-        Self { knot, finder, sieve: Some(sieve), suspects: Vec::new(), kept }
+        let outline = &finder.outline;
+        let sieve =
+            Sieve::new(outline, knot.members.iter().map(|it| outline.stop(it.node)).collect());
+        let kept = vec![true; knot.graph.node_count()];
+        let visits_left = VISITS_PER_TURN.max(WALKS_MAX * knot.size());
+        Self { knot, finder, sieve: Some(sieve), suspects: Vec::new(), kept, visits_left }
     }
 
     pub fn is_done(&self) -> bool {
@@ -81,12 +91,14 @@ impl Culling {
 
     /// The next victims: as many as one turn has time for.
     pub fn advance(&mut self) -> Vec<Accusation> {
-        let Knot { graph, members, .. } = &self.knot;
-        if let Some(picked) = self.sieve.as_mut().and_then(|it| it.advance(graph, VISITS_PER_TURN))
+        let (members, outline) = (&self.knot.members, &self.finder.outline);
+        if let Some(picked) =
+            self.sieve.as_mut().and_then(|it| it.advance(outline, VISITS_PER_TURN))
         {
             self.suspects = picked.into_iter().rev().map(|place| members[place]).collect();
             self.suspects.iter().for_each(|suspect| self.kept[suspect.node.index()] = false);
             self.knot.effort = EFFORT_MIN.max(EFFORT / self.suspects.len().max(1));
+            self.finder.keep_only(&self.kept);
             self.sieve = None;
         }
         let (mut accusations, mut visits) = (Vec::new(), 0);
@@ -97,17 +109,27 @@ impl Culling {
             let Self { knot, finder, kept, .. } = self;
             let is_pool = |node: &NodeIndex| knot.graph[*node].role == Role::PoolWait;
             // Without a pool, any cycle is stuck.
-            let accusation = finder.find(member.node, |it| kept[it.index()]).and_then(|cycle| {
-                if !cycle.iter().any(is_pool) {
-                    let cycle = knot.most_lasting(cycle, kept, finder);
-                    return knot.accusation(member, &cycle, kept, true);
-                }
-                visits += kept.len();
-                knot.accuse(member, &knot.stuck(kept), true, finder)
-            });
+            let accusation =
+                finder.find(&knot.graph, member.node, |it| kept[it.index()]).and_then(|cycle| {
+                    if !cycle.iter().any(is_pool) {
+                        let cycle = knot.most_lasting(cycle, kept, finder);
+                        return knot.accusation(member, &cycle, kept, true);
+                    }
+                    visits += knot.size();
+                    knot.accuse(member, &knot.stuck(kept), true, finder)
+                });
             kept[member.node.index()] = accusation.is_none();
-            accusations.extend(accusation);
+            if accusation.is_none() {
+                finder.put_back(member.node);
+            }
+            let steps = accusation.iter().flat_map(|it| &it.steps);
+            visits += VISITS_PER_ACCUSED_EDGE * steps.map(|step| step.edges.len()).sum::<usize>();
             visits += finder.take_visits();
+            accusations.extend(accusation);
+        }
+        self.visits_left = self.visits_left.saturating_sub(visits);
+        if self.visits_left == 0 {
+            self.suspects.clear();
         }
         accusations
     }
@@ -129,9 +151,9 @@ impl Knot {
         Self { tiers_ms: tiers_ms.collect(), effort: EFFORT, graph, queues, members }
     }
 
-    /// How many nodes it has.
+    /// About what it takes to walk all of it. Only pools give it more than two edges for each node.
     pub fn size(&self) -> usize {
-        self.graph.node_count()
+        self.graph.node_count().max(self.graph.edge_count() / 2)
     }
 
     pub fn contains(&self, txn: TxnId) -> bool {
@@ -152,7 +174,11 @@ impl Knot {
         let mut finder = CycleFinder::new(&self.graph);
         let stuck = self.stuck(&vec![true; self.graph.node_count()]);
         let mut accuse = |member, youngest| self.accuse(member, &stuck, youngest, &mut finder);
-        let Some(example) = self.members.iter().find_map(|&member| accuse(member, true)) else {
+        let oldest = self.members.iter().find(|member| stuck[member.node.index()]);
+        let example = oldest.and_then(|&oldest| {
+            accuse(oldest, true).or_else(|| accuse(self.member_of_a_cycle(oldest, &stuck)?, true))
+        });
+        let Some(example) = example else {
             return (Vec::new(), None);
         };
         let suspects: FxHashSet<_> = example.steps.iter().map(|step| step.waiter).collect();
@@ -162,6 +188,16 @@ impl Knot {
         }
         let mut culling = Culling::new(self, finder);
         (culling.advance(), Some(culling).filter(|culling| !culling.is_done()))
+    }
+
+    /// Every stuck node leads to another, so a walk from one comes round. Pools can leave it outside that cycle.
+    fn member_of_a_cycle(&self, from: Member, stuck: &Nodes) -> Option<Member> {
+        let mut is_passed = vec![false; stuck.len()];
+        let onward = |&node: &NodeIndex| self.graph.neighbors(node).find(|it| stuck[it.index()]);
+        let node = std::iter::successors(Some(from.node), onward)
+            .filter(|&node| self.graph[node].role == Role::Txn)
+            .find(|node| std::mem::replace(&mut is_passed[node.index()], true))?;
+        self.members.iter().find(|member| member.node == node).copied()
     }
 
     /// The first of `suspects` whose abort frees everybody.
@@ -212,7 +248,8 @@ impl Knot {
         finder: &mut CycleFinder,
     ) -> Option<Accusation> {
         let is_stuck = |node: NodeIndex| stuck[node.index()];
-        let cycle = is_stuck(victim.node).then(|| finder.find(victim.node, is_stuck))??;
+        let cycle =
+            is_stuck(victim.node).then(|| finder.find(&self.graph, victim.node, is_stuck))??;
         self.accusation(victim, &self.most_lasting(cycle, stuck, finder), stuck, youngest)
     }
 
@@ -233,7 +270,10 @@ impl Knot {
                 let is_fit = |node: NodeIndex| {
                     within[node.index()] && lasts(node) && self.graph[node].role != Role::PoolWait
                 };
-                let Some(better) = finder.find_near(cycle[0], is_fit, self.effort) else { break };
+                let Some(better) = finder.find_near(&self.graph, cycle[0], is_fit, self.effort)
+                else {
+                    break;
+                };
                 cycle = better;
             }
         }

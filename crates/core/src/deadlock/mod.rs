@@ -1,6 +1,6 @@
 //! Finds cycles of waits across hosts, confirms them, and names their victims.
 //!
-//! 1. Servers report the waits that last, and `queues` keeps a copy.
+//! 1. Servers report the waits that last, and `queues` keeps a copy. It shows only those of good `witnesses`.
 //! 2. A quick `search` pulls a small part of the graph to one host. `searches` starts one for each of the
 //!    `suspects`, within a `budget`. While waits last, `sweeps` also has some host make a `sweep`, which
 //!    pulls all of it, and is the guarantee.
@@ -19,6 +19,7 @@ mod confirm;
 mod cycles;
 mod graph;
 mod knot;
+mod outline;
 mod patience;
 mod post;
 mod queues;
@@ -32,11 +33,12 @@ mod sweep;
 mod sweeps;
 mod trees;
 mod untangling;
+mod witnesses;
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
     deadlock::{
-        DetectorMessage, Letter, Report, Sighting, ToDetector, Unreachable, letter::Kind,
+        Claim, DetectorMessage, Letter, Report, Sighting, ToDetector, Unreachable, letter::Kind,
         to_detector,
     },
     inspect::{self, Question},
@@ -139,7 +141,9 @@ impl Detector {
                 return self.handle_report(now, session, it, txns);
             }
             Some(to_detector::Kind::Checked(checked)) => {
-                self.confirmations.handle_checked(session, checked, &mut self.post);
+                let (reporter, Self { confirmations, queues, post, .. }) =
+                    (self.reporter(session), self);
+                confirmations.handle_checked(now, (session, reporter), checked, queues, post);
             }
             None => {}
         }
@@ -160,6 +164,7 @@ impl Detector {
         txns: &impl Transactions,
         out: &mut Outbox,
     ) {
+        self.queues.witnesses.now = now;
         for letter in self.post.open(now, from, message) {
             self.handle_letter(now, from, letter, txns, out);
         }
@@ -178,6 +183,7 @@ impl Detector {
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
     pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
         self.post.handle_time(now);
+        self.queues.witnesses.now = now;
         self.searches.handle_time(now, &self.queues, txns, &mut self.post, out);
         self.sweeps.handle_time(now, &self.queues, &mut self.post, out);
         self.confirmations.handle_time(now, &mut self.post, out);
@@ -248,8 +254,12 @@ impl Detector {
         report: Report,
         txns: &impl Transactions,
     ) -> Vec<TxnId> {
-        let server = txns.server_name(session).unwrap_or_default();
-        let mut applied = self.queues.apply(now, self.reporter(session), server, report);
+        let Some(server) = txns.server_name(session) else { return Vec::new() };
+        // A great age would spare its waiter in a deadlock, so the server's word is not taken for that either.
+        let age_of = |wait: &Claim| {
+            txns.has_joined(wait.txn, session).then(|| txns.age(wait.txn).unwrap_or(wait.age))
+        };
+        let mut applied = self.queues.apply(now, self.reporter(session), server, report, age_of);
         for claim in applied.moved {
             self.searches.handle_claim(now, claim);
             self.sweeps.handle_claim(now, &self.post);
@@ -313,6 +323,10 @@ impl Detector {
                 for part in sweeps.show(now, ask, queues, txns, post) {
                     post.send(from.clone(), topic, part);
                 }
+                for reporter in self.queues.witnesses.unchecked(now) {
+                    let session = self.session(reporter);
+                    self.confirmations.check_on(now, (session, reporter), &mut self.queues, out);
+                }
             }
             Kind::Waits(waits) => sweeps.handle_waits(now, topic, from.host, waits),
             Kind::Accusation(accusation) => {
@@ -326,7 +340,8 @@ impl Detector {
                     ask.edges.iter().all(|edge| txns.has_joined(edge.waiter, session))
                 };
                 let session = session.filter(may_know);
-                self.confirmations.pass_on(from, topic, ask, session, &mut self.post, out);
+                let Self { confirmations, queues, post, .. } = self;
+                confirmations.pass_on((now, from, topic), ask, session, queues, post, out);
             }
             Kind::Testimony(testimony) => {
                 confirmations.handle_testimony(now, topic, testimony, txns, out);

@@ -4,7 +4,10 @@
 //! and those hosts say in which queues it waits. There are no rounds: each answer is followed as it
 //! comes, so a silent host holds up only what lies beyond it. No question is repeated.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
 use amalgam_wire::{
     HostId, TxnId,
@@ -17,6 +20,8 @@ use super::{budget::Purpose, graph, knot::Knot, post::Post, routes::direct, susp
 /// It stops at this many waits from its start, or at this many questions.
 const DEPTH_MAX: u32 = 32;
 const QUESTIONS_MAX: usize = 96;
+/// Nor does it look at more excerpts once it has so many claims. The usual search has a dozen.
+const CLAIMS_MAX: usize = 512;
 
 /// After this many questions it follows only holders, and only with budget to spare.
 const SHORT_QUESTIONS_MAX: usize = 24;
@@ -31,7 +36,8 @@ pub(super) struct Search {
     asked: FxHashSet<Question>,
     /// With the number of waits that led to each.
     unanswered: FxHashMap<Question, u32>,
-    queues: FxHashMap<QueueId, Arc<Queue>>,
+    queues: BTreeMap<QueueId, Arc<Queue>>,
+    claims: usize,
     /// Those whose roots have vouched for them.
     active: FxHashSet<TxnId>,
 }
@@ -40,8 +46,9 @@ impl Search {
     /// Looks for short cycles through `origin`: from one of its waits, or else from all of them.
     pub fn begin(id: u64, start: Start, post: &mut Post) -> Self {
         let Start { origin, wait, waits_for_younger } = start;
-        let (asked, unanswered, queues, active) = Default::default();
-        let mut search = Self { id, origin, waits_for_younger, asked, unanswered, queues, active };
+        let (asked, unanswered, queues, claims, active) = Default::default();
+        let mut search =
+            Self { id, origin, waits_for_younger, asked, unanswered, queues, claims, active };
         match wait {
             Some(excerpt) => search.add_excerpt(origin, excerpt, 0, post),
             None => search.follow(origin, 0, post),
@@ -66,6 +73,7 @@ impl Search {
     pub fn handle_sighting(&mut self, from: HostId, seen: Sighting, post: &mut Post) {
         let Sighting { txn, active, callees, excerpts, .. } = seen;
         let Some(depth) = self.unanswered.remove(&(from, txn)) else { return };
+        post.budget.pay_for_answer(excerpts.iter().map(|it| it.claims.len()).sum());
         self.active.extend(active.then_some(txn));
         if !self.active.contains(&txn) {
             return;
@@ -82,6 +90,10 @@ impl Search {
     }
 
     fn add_excerpt(&mut self, waiter: TxnId, excerpt: Queue, depth: u32, post: &mut Post) {
+        if self.claims >= CLAIMS_MAX {
+            return;
+        }
+        self.claims += excerpt.claims.len();
         // Those ahead matter only if they wait elsewhere too, so they get a small part of the budget.
         // A reader also needs a writer that links it to the readers who hold the lock.
         let ahead = post.budget.allows(Purpose::Roam)

@@ -3,7 +3,7 @@
 //! A quick search from one of the [suspects](super::suspects) finds the usual short cycle within a few
 //! round trips. It may miss one, since a [sweep](super::sweeps) will come.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{HostId, deadlock::Sighting};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -19,11 +19,17 @@ use super::{
 };
 use crate::{Outbox, Time};
 
+/// A crowd of suspects takes several turns. A search counts as a look at so many, since it may end in the same turn.
+const LOOKS_PER_TURN: usize = 512;
+const LOOKS_PER_SEARCH: usize = 32;
+const TURN_PAUSE: Duration = Duration::from_micros(10);
+
 pub(super) struct Searches {
     random: SmallRng,
     running: FxHashMap<u64, Running>,
     timers: BTreeSet<(Time, u64)>,
     suspects: Suspects,
+    resume_at: Time,
 }
 
 struct Running {
@@ -35,8 +41,8 @@ struct Running {
 
 impl Searches {
     pub fn new(seed: u64) -> Self {
-        let (running, timers, suspects) = Default::default();
-        Self { random: SmallRng::seed_from_u64(seed), running, timers, suspects }
+        let (running, timers, suspects, resume_at) = Default::default();
+        Self { random: SmallRng::seed_from_u64(seed), running, timers, suspects, resume_at }
     }
 
     pub fn handle_claim(&mut self, now: Time, claim: ClaimId) {
@@ -60,10 +66,15 @@ impl Searches {
             silent.for_each(|host| post.budget.spare(host));
             self.conclude(now, running, post, out);
         }
-        while let Some((suspect, start)) = self.suspects.poll(now, queues, txns, post.round_trip) {
+        let mut looks = LOOKS_PER_TURN;
+        while self.resume_at <= now
+            && let Some((suspect, start)) =
+                self.suspects.poll(now, queues, txns, post.round_trip, &mut looks)
+        {
             let purpose = if start.waits_for_younger { Purpose::Continue } else { Purpose::Begin };
             if post.budget.spend(purpose) {
                 out.count("searches");
+                looks = looks.saturating_sub(LOOKS_PER_SEARCH);
                 let id = self.new_topic();
                 let search = Search::begin(id, start, post);
                 self.settle(now, id, Running { search, start: suspect, ends_at: now }, post, out);
@@ -71,6 +82,9 @@ impl Searches {
                 out.count("searches_put_off");
                 self.suspects.repeat(now, suspect, post.round_trip);
             }
+        }
+        if looks == 0 {
+            self.resume_at = now + TURN_PAUSE;
         }
     }
 
@@ -90,7 +104,7 @@ impl Searches {
 
     pub fn wake_at(&self) -> Option<Time> {
         let timer = self.timers.first().map(|&(due, _)| due);
-        timer.into_iter().chain(self.suspects.wake_at()).min()
+        timer.into_iter().chain(self.suspects.wake_at().map(|due| due.max(self.resume_at))).min()
     }
 
     pub fn new_topic(&mut self) -> u64 {

@@ -3,28 +3,23 @@
 //! It walks depth first. When the path runs into itself, the youngest of that cycle is taken out, and the
 //! walk backs up to there. What it has finished with leads to no cycle, and is never walked again.
 
-use petgraph::{
-    Direction::Outgoing,
-    graph::{EdgeIndex, NodeIndex},
-};
-
-use super::graph::Graph;
+use super::outline::{Outline, Stop};
 
 pub(super) struct Sieve {
     /// Oldest first.
-    members: Vec<NodeIndex>,
+    members: Vec<Stop>,
     /// It has finished with so many of them.
     started: usize,
     nodes: Vec<Progress>,
-    path: Vec<NodeIndex>,
+    path: Vec<Stop>,
     picked: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
 struct Progress {
     state: State,
-    /// Those before it lead to nodes that are finished.
-    edge: Option<EdgeIndex>,
+    /// So many of its hops lead to stops that are finished.
+    hops: u32,
     /// Its place among the members.
     member: Option<u32>,
 }
@@ -37,16 +32,15 @@ enum State {
 }
 
 impl Sieve {
-    pub fn new(graph: &Graph, members: Vec<NodeIndex>) -> Self {
-        let edges = graph.node_indices().map(|node| graph.first_edge(node, Outgoing));
-        let mut nodes: Vec<_> =
-            edges.map(|edge| Progress { state: State::Unfinished, edge, member: None }).collect();
-        (0..).zip(&members).for_each(|(place, node)| nodes[node.index()].member = Some(place));
+    pub fn new(outline: &Outline, members: Vec<Stop>) -> Self {
+        let mut nodes =
+            vec![Progress { state: State::Unfinished, hops: 0, member: None }; outline.nodes.len()];
+        (0..).zip(&members).for_each(|(place, &node)| nodes[node].member = Some(place));
         Self { members, started: 0, nodes, path: Vec::new(), picked: Vec::new() }
     }
 
     /// Takes about so many steps. At its end it returns the places of those that it has picked, in order.
-    pub fn advance(&mut self, graph: &Graph, steps_max: usize) -> Option<Vec<usize>> {
+    pub fn advance(&mut self, outline: &Outline, steps_max: usize) -> Option<Vec<usize>> {
         let mut steps = 0;
         while steps < steps_max {
             steps += 1;
@@ -55,20 +49,19 @@ impl Sieve {
                     self.picked.sort_unstable();
                     return Some(std::mem::take(&mut self.picked));
                 };
-                match self.nodes[member.index()].state {
+                match self.nodes[member].state {
                     State::Finished => self.started += 1,
                     _ => self.enter(member),
                 }
                 continue;
             };
-            let Some(edge) = self.nodes[node.index()].edge else {
-                self.nodes[node.index()].state = State::Finished;
+            let Some(next) = outline.successor(node, self.nodes[node].hops as usize) else {
+                self.nodes[node].state = State::Finished;
                 self.path.pop();
                 continue;
             };
-            let next = graph.raw_edges()[edge.index()].target();
-            match self.nodes[next.index()].state {
-                State::Finished => self.nodes[node.index()].edge = graph.next_edge(edge, Outgoing),
+            match self.nodes[next].state {
+                State::Finished => self.nodes[node].hops += 1,
                 State::Unfinished => self.enter(next),
                 State::OnPath => steps += self.pick_from_cycle(next),
             }
@@ -76,20 +69,20 @@ impl Sieve {
         None
     }
 
-    fn enter(&mut self, node: NodeIndex) {
-        self.nodes[node.index()].state = State::OnPath;
+    fn enter(&mut self, node: Stop) {
+        self.nodes[node].state = State::OnPath;
         self.path.push(node);
     }
 
     /// The path leads from `first` back to it. Returns the length of that cycle.
-    fn pick_from_cycle(&mut self, first: NodeIndex) -> usize {
+    fn pick_from_cycle(&mut self, first: Stop) -> usize {
         let start = self.path.iter().rposition(|&node| node == first).expect("it is on the path");
         let length = self.path.len() - start;
-        let members = (start..self.path.len())
-            .filter_map(|at| Some((self.nodes[self.path[at].index()].member?, at)));
+        let members =
+            (start..self.path.len()).filter_map(|at| Some((self.nodes[self.path[at]].member?, at)));
         let (youngest, at) = members.max().expect("every cycle passes through a transaction");
-        self.path.drain(at..).for_each(|node| self.nodes[node.index()].state = State::Unfinished);
-        self.nodes[self.members[youngest as usize].index()].state = State::Finished;
+        self.path.drain(at..).for_each(|node| self.nodes[node].state = State::Unfinished);
+        self.nodes[self.members[youngest as usize]].state = State::Finished;
         self.picked.push(youngest as usize);
         length
     }

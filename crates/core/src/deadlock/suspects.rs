@@ -70,9 +70,11 @@ impl Suspects {
         queues: &Queues,
         txns: &impl Transactions,
         round_trip: RoundTrip,
+        looks_left: &mut usize,
     ) -> Option<(Suspect, Start)> {
         loop {
             self.planned.first().filter(|(due, _)| *due <= now)?;
+            *looks_left = looks_left.checked_sub(1)?;
             let (_, suspect) = self.planned.pop_first()?;
             let Some(start) = Start::at(suspect.claim, queues, txns) else { continue };
             let stops_at = suspect.reported + round_trip.usual() * STOP_ROUND_TRIPS;

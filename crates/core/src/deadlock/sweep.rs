@@ -8,7 +8,11 @@
 //! A host is asked for its waits only once it has answered. So the large answer takes a route that works
 //! both ways, and a host that this one cannot hear is not led to rely on it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId, TxnId,
@@ -44,7 +48,8 @@ pub(super) struct Sweep {
     routes: Routes,
     trees: Trees,
     has_asked_all: bool,
-    queues: FxHashMap<QueueId, Arc<Queue>>,
+    /// Servers choose these ids, and could make them collide in a hash table.
+    queues: BTreeMap<QueueId, Arc<Queue>>,
     entries: usize,
     /// With the milliseconds that each has left.
     active: FxHashMap<TxnId, u32>,

@@ -24,7 +24,7 @@ const CALL_OVERHEAD_BYTES: usize = 12 << 10;
 const END_LINGER: Duration = Duration::from_millis(200);
 
 /// A recovery name. It stays the same when the server restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ServerId(usize);
 
 #[derive(Default)]

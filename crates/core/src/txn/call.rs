@@ -1,5 +1,10 @@
 //! The calls that a branch has outstanding. Each starts or ends on this host, or both.
 
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
+
 use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
 
 use super::tokens::is_same;
@@ -82,26 +87,100 @@ impl Caller {
     }
 }
 
-#[derive(Default, derive_more::IntoIterator)]
-#[into_iterator(owned, ref)]
-pub(super) struct Calls(Vec<Call>);
+/// One branch may have a hundred thousand, so no question about them looks through them all.
+#[derive(Default)]
+pub(super) struct Calls {
+    by_sequence: BTreeMap<u64, Call>,
+    index: BTreeSet<(Key, u64)>,
+}
+
+/// Something by which calls are looked up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Key {
+    ToPeer(HostId),
+    ToServer(ServerId),
+    /// A short digest of the secret, so that the time of a search says too little to guess that.
+    ToToken(u32),
+    ByPeer(HostId, Stamp),
+    ByToken(Stamp),
+    /// And whether it is handling a call.
+    BySession(SessionId, bool),
+    Within(u64),
+}
+
+impl Key {
+    fn to_token(secret: &Secret) -> Self {
+        Self::ToToken(BuildHasherDefault::<DefaultHasher>::default().hash_one(secret) as u32)
+    }
+
+    fn by(caller: Caller) -> Self {
+        match caller {
+            Caller::Session { session, within, .. } => Self::BySession(session, within.is_some()),
+            Caller::Peer { host, call } => Self::ByPeer(host, call),
+            Caller::Token(stamp) => Self::ByToken(stamp),
+        }
+    }
+
+    fn all_of(call: &Call) -> impl Iterator<Item = (Self, u64)> + use<> {
+        let to = match call.callee {
+            Callee::Peer(host) => Self::ToPeer(host),
+            Callee::Server(server) => Self::ToServer(server),
+            Callee::Token(secret, _) => Self::to_token(&secret),
+        };
+        let within = match call.caller {
+            Caller::Session { within, .. } => within.map(Self::Within),
+            Caller::Peer { .. } | Caller::Token(_) => None,
+        };
+        let sequence = call.stamp.sequence;
+        [to, Self::by(call.caller)].into_iter().chain(within).map(move |key| (key, sequence))
+    }
+}
+
+impl IntoIterator for Calls {
+    type Item = Call;
+    type IntoIter = btree_map::IntoValues<u64, Call>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.by_sequence.into_values()
+    }
+}
 
 impl Calls {
     pub fn push(&mut self, call: Call) {
-        self.0.push(call);
+        self.index.extend(Key::all_of(&call));
+        self.by_sequence.insert(call.stamp.sequence, call);
     }
 
-    pub fn take(&mut self, is_it: impl Fn(&Call) -> bool) -> Option<Call> {
-        Some(self.0.swap_remove(self.0.iter().position(is_it)?))
+    pub fn get(&self, sequence: u64) -> Option<&Call> {
+        self.by_sequence.get(&sequence)
+    }
+
+    pub fn take(&mut self, sequence: u64, is_it: impl Fn(&Call) -> bool) -> Option<Call> {
+        let call = self.get(sequence).copied().filter(is_it)?;
+        Key::all_of(&call).for_each(|entry| _ = self.index.remove(&entry));
+        self.by_sequence.remove(&sequence)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Call> {
+        self.by_sequence.values()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_sequence.is_empty()
     }
 
-    /// The other hosts that have a call to answer, once for each.
+    /// The other hosts that have a call to answer, in order, and each only once.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        self.0.iter().filter_map(|call| match call.callee {
+        let first_from = |host| match self.index.range((Key::ToPeer(host), 0)..).next()? {
+            &(Key::ToPeer(host), _) => Some(host),
+            _ => None,
+        };
+        std::iter::successors(first_from(0), move |host| first_from(host.checked_add(1)?))
+    }
+
+    /// The same, but once for each call.
+    pub fn host_of_each(&self) -> impl Iterator<Item = HostId> {
+        self.iter().filter_map(|call| match call.callee {
             Callee::Peer(host) => Some(host),
             Callee::Server(_) | Callee::Token(..) => None,
         })
@@ -109,65 +188,66 @@ impl Calls {
 
     /// The servers of this host that have a call to answer, once for each.
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
-        self.0.iter().filter_map(|call| match call.callee {
+        self.iter().filter_map(|call| match call.callee {
             Callee::Server(server) => Some(server),
             Callee::Peer(_) | Callee::Token(..) => None,
         })
     }
 
     pub fn tokens(&self) -> usize {
-        self.0.iter().filter(|call| matches!(call.callee, Callee::Token(..))).count()
+        self.iter().filter(|call| matches!(call.callee, Callee::Token(..))).count()
     }
 
     pub fn is_calling(&self, server: ServerId) -> bool {
-        self.servers().any(|callee| callee == server)
+        self.has(Key::ToServer(server))
     }
 
     /// Whether the call of this number is outstanding, and is for this server.
     pub fn is_for(&self, call: u64, server: ServerId) -> bool {
-        self.0.iter().any(|it| it.stamp.sequence == call && it.callee == Callee::Server(server))
+        self.get(call).is_some_and(|it| it.callee == Callee::Server(server))
     }
 
     pub fn has_any_by(&self, caller: Caller) -> bool {
-        self.0.iter().any(|call| call.caller == caller)
+        self.with(Key::by(caller)).any(|call| call.caller == caller)
     }
 
     /// Whether the server that handles this call has made one for it, which is still outstanding.
     pub fn has_any_within(&self, call: u64) -> bool {
-        self.0
-            .iter()
-            .any(|it| matches!(it.caller, Caller::Session { within, .. } if within == Some(call)))
+        self.has(Key::Within(call))
     }
 
     pub fn has_any_by_voter(&self, voter: SessionId) -> bool {
-        let is_it =
-            |by| matches!(by, Caller::Session { session, within: None, .. } if session == voter);
-        self.0.iter().any(|call| is_it(call.caller))
+        self.has(Key::BySession(voter, false))
     }
 
     /// Whether a server makes or must answer any of them.
     pub fn involve(&self, session: SessionId, server: ServerId) -> bool {
-        self.is_calling(server) || self.0.iter().any(|call| call.caller.session() == Some(session))
+        self.is_calling(server)
+            || [false, true]
+                .into_iter()
+                .any(|is_within| self.has(Key::BySession(session, is_within)))
     }
 
     /// The call that stands for a token.
     pub fn token(&mut self, secret: &Secret) -> Option<(Call, &mut Presented)> {
-        self.0.iter_mut().find_map(|call| match (*call, &mut call.callee) {
-            (call, Callee::Token(own, presented)) if is_same(own, secret) => {
-                Some((call, presented))
-            }
-            _ => None,
-        })
+        let is_it =
+            |call: &&Call| matches!(&call.callee, Callee::Token(own, _) if is_same(own, secret));
+        let call = *self.with(Key::to_token(secret)).find(is_it)?;
+        match &mut self.by_sequence.get_mut(&call.stamp.sequence)?.callee {
+            Callee::Token(_, presented) => Some((call, presented)),
+            Callee::Server(_) | Callee::Peer(_) => None,
+        }
     }
 
     pub fn note_no_change(&mut self, token: Stamp) {
-        if let Some(call) = self.0.iter_mut().find(|call| call.stamp == token) {
+        if let Some(call) = self.by_sequence.get_mut(&token.sequence).filter(|it| it.stamp == token)
+        {
             call.changed_nothing = true;
         }
     }
 
     pub fn has_changed_nothing(&self, token: Stamp) -> bool {
-        self.0.iter().any(|call| call.stamp == token && call.changed_nothing)
+        self.get(token.sequence).is_some_and(|call| call.stamp == token && call.changed_nothing)
     }
 
     /// Whether both the bearer's reply and the issuer's receipt have come.
@@ -175,6 +255,16 @@ impl Calls {
         let has_receipt = |call: &Call| {
             call.stamp == stamp && matches!(call.callee, Callee::Token(_, Presented::WithReceipt))
         };
-        self.0.iter().any(has_receipt) && !self.has_any_by(Caller::Token(stamp))
+        self.get(stamp.sequence).is_some_and(has_receipt) && !self.has_any_by(Caller::Token(stamp))
+    }
+
+    fn with(&self, key: Key) -> impl Iterator<Item = &Call> {
+        self.index
+            .range((key, 0)..=(key, u64::MAX))
+            .map(|(_, sequence)| &self.by_sequence[sequence])
+    }
+
+    fn has(&self, key: Key) -> bool {
+        self.with(key).next().is_some()
     }
 }

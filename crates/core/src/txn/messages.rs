@@ -259,7 +259,7 @@ impl Manager {
         self.probe_at = cx.now + interval;
         let mut by_callee: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
         for branch in self.table.iter() {
-            for call in branch.calls().into_iter().filter(|it| cx.now.since(it.since) >= interval) {
+            for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= interval) {
                 if let Callee::Peer(host) = call.callee {
                     by_callee
                         .entry(host)

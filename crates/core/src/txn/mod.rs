@@ -184,7 +184,7 @@ impl Manager {
     /// Every run numbers its calls from one, so only the stamp tells a peer's return from a stray one.
     pub fn outstanding(&self, call: u64) -> Option<(TxnId, Stamp, Time)> {
         let branch = self.table.get(*self.shared.calls.get(&call)?)?;
-        let call = branch.calls().into_iter().find(|it| it.stamp.sequence == call)?;
+        let call = branch.calls().get(call)?;
         Some((branch.txn(), call.stamp, call.since))
     }
 

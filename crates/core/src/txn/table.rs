@@ -159,10 +159,7 @@ impl Table {
 
     /// The other hosts to which the transaction has calls outstanding from here.
     pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
-        let mut hosts = Vec::from_iter(self.get(txn).into_iter().flat_map(|it| it.calls().hosts()));
-        hosts.sort_unstable();
-        hosts.dedup();
-        hosts
+        self.get(txn).into_iter().flat_map(|it| it.calls().hosts()).collect()
     }
 
     /// The transactions that this host may not decide, and what each waits for.

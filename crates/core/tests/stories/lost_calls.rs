@@ -58,3 +58,27 @@ fn a_call_that_is_only_slow_goes_on() {
     stage.vote(server, Vote::Recoverable);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
 }
+
+/// What this thread takes to make so many calls in each of so many transactions, to probe them, and to answer them.
+fn processor_time(txns: usize, calls: usize) -> std::time::Duration {
+    let clock = || nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap();
+    let mut stage = Stage::new(4);
+    let (owner, server, began) = (stage.owner(0), stage.server(1, "s"), clock());
+    for _ in 0..txns {
+        let txn = stage.begin(owner);
+        (0..calls).for_each(|_| stage.send_call(owner, None, txn, server));
+    }
+    stage.pass_ms(5000);
+    for _ in 0..txns * calls {
+        let call = hears!(stage, server, Invoke).call;
+        stage.reply(server, call);
+    }
+    (0..txns * calls).for_each(|_| assert_eq!(stage.returned(owner), Ok(())));
+    (clock() - began).into()
+}
+
+#[test]
+fn calls_cost_no_more_in_one_transaction_than_in_many() {
+    let (narrow, wide) = (processor_time(200, 100), processor_time(1, 20_000));
+    assert!(wide < 4 * narrow, "{wide:?}, against {narrow:?}");
+}

@@ -23,3 +23,4 @@ mod stage;
 mod stalls;
 mod survival;
 mod views;
+mod witnesses;

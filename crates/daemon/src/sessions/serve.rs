@@ -97,7 +97,7 @@ impl Sessions {
                     host.outbox().count("requests_refused");
                     // A backlog must not keep fresh work out.
                     if let Notice::Finished(Finished { abort: Some(abort), .. }) = &*notice
-                        && matches!(request, Request::Begin(_))
+                        && matches!(request, Request::Begin(_) | Request::Checkpoint(_))
                         && host.bump(id, abort.clone())
                     {
                         self.carry_out(id, request, host, turn)?;

@@ -1,16 +1,21 @@
 //! This host's copy of the queues that its servers have reported.
+//!
+//! Servers choose all the numbers in a report. So nothing here is kept in a hash table, in which they could collide.
 
 mod inspect;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId, KEY_BYTES_MAX, TxnId,
-    deadlock::{Claim, Open, Queue, QueueId, Report, Seek, Sighting, Standing, change::Kind},
+    deadlock::{Claim, Edge, Open, Queue, QueueId, Report, Seek, Sighting, Standing, change::Kind},
 };
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 
+use super::witnesses::Witnesses;
 use crate::Time;
 
 /// Queues and claims together. A queue of this length still fits in a frame.
@@ -19,6 +24,11 @@ const ENTRIES_MAX: usize = 1 << 17;
 /// How much of a queue a quick search is shown.
 const EXCERPT_HOLDERS_MAX: usize = 32;
 const EXCERPT_AHEAD_MAX: usize = 6;
+/// A part of a pool's holders would make it look stuck, so a larger pool is left to the sweeps.
+const EXCERPT_POOL_HOLDERS_MAX: usize = 96;
+/// How many of one transaction's waits it is shown. It gets no more once those have so many claims.
+const SIGHTING_WAITS_MAX: usize = 32;
+const SIGHTING_CLAIMS_MAX: usize = 128;
 
 type Place = (Standing, u64, u64);
 
@@ -38,8 +48,12 @@ pub(super) struct ClaimId {
 pub(super) struct Queues {
     host: HostId,
     copies: BTreeMap<QueueId, QueueCopy>,
-    waits: FxHashMap<TxnId, Vec<ClaimId>>,
-    claims: usize,
+    waits: BTreeSet<(TxnId, ClaimId)>,
+    pub witnesses: Witnesses,
+    /// The sum of the queues' sizes.
+    entries: usize,
+    /// How many changes it has taken.
+    version: u64,
     /// With so many entries it takes no new claim from whoever reports now.
     limit: usize,
 }
@@ -59,7 +73,10 @@ struct QueueCopy {
     pool: bool,
     claims: BTreeMap<Place, Claim>,
     /// Of each claim, and since when it has had it.
-    places: FxHashMap<u64, (Place, Time)>,
+    places: BTreeMap<u64, (Place, Time)>,
+    holders: usize,
+    /// That of all the queues, when this one last changed.
+    version: u64,
     opened: Time,
     /// When a wait was last granted.
     moved: Time,
@@ -70,8 +87,10 @@ impl Queues {
         Self {
             host,
             copies: BTreeMap::new(),
-            waits: FxHashMap::default(),
-            claims: 0,
+            waits: BTreeSet::new(),
+            witnesses: Witnesses::default(),
+            entries: 0,
+            version: 0,
             limit: ENTRIES_MAX,
         }
     }
@@ -80,22 +99,36 @@ impl Queues {
         self.limit = self.entries().saturating_add(more).min(ENTRIES_MAX);
     }
 
+    /// `age_of` knows the transactions that have called this server, and no others can wait there.
     pub fn apply(
         &mut self,
         now: Time,
         reporter: u64,
         server: &str,
         Report { table, changes }: Report,
+        age_of: impl Fn(&Claim) -> Option<u64>,
     ) -> Applied {
         let mut applied = Applied::default();
+        self.witnesses.note_report(now, reporter);
         for change in changes {
+            self.version += 1;
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
             match change.kind {
                 Some(Kind::Open(open)) => self.open(now, id, server, open),
-                Some(Kind::Put(claim)) if self.has_room(id, claim) => {
-                    applied.moved.extend(self.put(now, id, claim));
+                Some(Kind::Put(mut claim)) => {
+                    if place_of(claim) >= FRONT {
+                        let Some(age) = age_of(&claim) else {
+                            self.remove(id, claim.id);
+                            continue;
+                        };
+                        claim.age = age;
+                    }
+                    if self.has_room(id, claim) {
+                        applied.moved.extend(self.put(now, id, claim));
+                    } else {
+                        applied.turned_away.extend(self.turn_away(id, claim));
+                    }
                 }
-                Some(Kind::Put(claim)) => applied.turned_away.extend(self.turn_away(id, claim)),
                 Some(Kind::Remove(claim)) => _ = self.remove(id, claim),
                 Some(Kind::Close(_)) => self.close(id),
                 None => {}
@@ -105,15 +138,36 @@ impl Queues {
     }
 
     pub fn forget(&mut self, reporter: u64) {
-        let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
-        let ids = self.copies.range(first..).map(|(&id, _)| id);
-        for id in ids.take_while(|id| id.reporter == reporter).collect::<Vec<_>>() {
+        for id in self.reported_by(reporter).collect::<Vec<_>>() {
             self.close(id);
         }
+        self.witnesses.forget(reporter);
+    }
+
+    pub fn reported_by(&self, reporter: u64) -> impl Iterator<Item = QueueId> {
+        let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
+        self.copies.range(first..).map(|(&id, _)| id).take_while(move |id| id.reporter == reporter)
+    }
+
+    /// A number that changes whenever the queue does.
+    pub fn version(&self, id: QueueId) -> Option<u64> {
+        self.copies.get(&id).map(|copy| copy.version)
+    }
+
+    /// Whether its server has reported that this edge stands.
+    pub fn shows(&self, id: QueueId, edge: &Edge) -> bool {
+        let Some(copy) = self.copies.get(&id) else { return false };
+        let claim =
+            |id| copy.places.get(&id).and_then(|(place, _)| copy.claims.get(place)).copied();
+        claim(edge.wait).zip(claim(edge.obstacle)).is_some_and(|(wait, obstacle)| {
+            (wait.txn, obstacle.txn) == (edge.waiter, edge.blocker)
+                && place_of(wait) >= FRONT
+                && place_of(obstacle) < place_of(wait)
+        })
     }
 
     pub fn entries(&self) -> usize {
-        self.copies.len() + self.claims
+        self.entries
     }
 
     pub fn is_empty(&self) -> bool {
@@ -129,7 +183,8 @@ impl Queues {
     }
 
     pub fn all(&self) -> impl Iterator<Item = Queue> {
-        self.copies.iter().map(|(&id, copy)| copy.with_claims(id, copy.claims.values()))
+        let credible = self.copies.iter().filter(|(id, _)| self.is_shown(**id));
+        credible.map(|(&id, copy)| copy.with_claims(id, copy.claims.values()))
     }
 
     pub fn holders(&self) -> impl Iterator<Item = TxnId> {
@@ -143,14 +198,27 @@ impl Queues {
 
     /// Says where the sighted transaction waits here.
     pub fn add_waits(&self, sighting: &mut Sighting, seek: Seek) {
-        let waits = self.waits.get(&sighting.txn).into_iter().flatten();
+        let waits = self.waits_from(sighting.txn, QueueId::default());
         if seek.whole() {
-            let whole: Option<_> = waits.map(|&wait| self.all_ahead(wait)).collect();
+            let whole: Option<_> = waits.map(|wait| self.all_ahead(wait)).collect();
             sighting.is_partial = whole.is_none().then_some(true);
             sighting.excerpts = whole.unwrap_or_default();
         } else {
-            sighting.excerpts = waits.filter_map(|&wait| self.excerpt(wait, seek.origin)).collect();
+            let mut claims = 0;
+            let excerpts =
+                waits.take(SIGHTING_WAITS_MAX).filter_map(|it| self.excerpt(it, seek.origin));
+            let fits = |excerpt: &Queue| {
+                claims += excerpt.claims.len();
+                claims <= SIGHTING_CLAIMS_MAX
+            };
+            sighting.excerpts = excerpts.take_while(fits).collect();
         }
+    }
+
+    /// A transaction's waits in order, beginning with those in this queue.
+    fn waits_from(&self, txn: TxnId, queue: QueueId) -> impl Iterator<Item = ClaimId> {
+        let later = self.waits.range((txn, ClaimId { queue, place: FRONT })..);
+        later.take_while(move |(waiter, _)| *waiter == txn).map(|&(_, wait)| wait)
     }
 
     pub fn claim(&self, ClaimId { queue, place }: ClaimId) -> Option<&Claim> {
@@ -167,14 +235,17 @@ impl Queues {
     ) -> Option<Queue> {
         let copy = self.copies.get(&queue).filter(|_| place >= FRONT)?;
         let wait = copy.claims.get(&place)?;
-        let holders_max = if copy.pool { usize::MAX } else { EXCERPT_HOLDERS_MAX };
+        let holders_max = if copy.pool { EXCERPT_POOL_HOLDERS_MAX } else { EXCERPT_HOLDERS_MAX };
+        if !self.is_shown(queue) || (copy.pool && copy.holders > holders_max) {
+            return None;
+        }
         let holders = copy.claims.range(..FRONT).take(holders_max);
         let mut ahead = copy.claims.range(FRONT..place);
         let head = ahead.next();
         let nearest = ahead.rev().take(EXCERPT_AHEAD_MAX - 1);
         let nearest = nearest.filter(|(_, claim)| claim.exclusive || wait.exclusive);
-        let buried = origin.and_then(|origin| self.waits.get(&origin)).into_iter().flatten();
-        let buried = buried.copied().find(|it| it.queue == queue && it.place < place);
+        let buried = origin.and_then(|origin| self.waits_from(origin, queue).next());
+        let buried = buried.filter(|it| it.queue == queue && it.place < place);
         let claims = holders.chain(head).chain(nearest).map(|(_, claim)| claim);
         Some(
             copy.with_claims(
@@ -191,10 +262,18 @@ impl Queues {
         claims().nth(EXCERPT_HOLDERS_MAX).is_none().then(|| copy.with_claims(queue, claims()))
     }
 
+    fn is_shown(&self, id: QueueId) -> bool {
+        self.witnesses.is_credible(id.reporter, |queue| self.version(queue))
+    }
+
     fn has_room(&self, id: QueueId, claim: Claim) -> bool {
-        let fits =
-            |copy: &QueueCopy| self.entries() < self.limit || copy.places.contains_key(&claim.id);
-        self.copies.get(&id).is_some_and(fits)
+        let Some(copy) = self.copies.get(&id) else { return false };
+        let old = copy.places.get(&claim.id).map(|&(place, _)| place);
+        let holds = |place: Option<Place>| usize::from(place.is_some_and(|it| it < FRONT));
+        let holders = copy.holders + holds(Some(place_of(claim))) - holds(old);
+        let size =
+            size_of_queue(copy.pool, copy.claims.len() + usize::from(old.is_none()), holders);
+        size <= copy.size() || self.entries + size - copy.size() <= self.limit
     }
 
     /// Returns those whose waits cannot be known without this claim. Without a holder that is the whole
@@ -220,23 +299,38 @@ impl Queues {
         }
         let key = Bytes::copy_from_slice(&key[..key.len().min(KEY_BYTES_MAX)]);
         let (server, (claims, places)) = (server.to_owned(), Default::default());
-        let copy = QueueCopy { server, key, pool, claims, places, opened: now, moved: now };
+        let (holders, version) = (0, self.version);
+        let copy = QueueCopy {
+            server,
+            key,
+            pool,
+            claims,
+            places,
+            holders,
+            version,
+            opened: now,
+            moved: now,
+        };
+        self.entries += copy.size();
         self.copies.insert(id, copy);
     }
 
     fn close(&mut self, id: QueueId) {
-        for claim in self.copies.remove(&id).into_iter().flat_map(|copy| copy.claims.into_values())
-        {
-            self.unlist(id, claim);
+        let Some(copy) = self.copies.remove(&id) else { return };
+        self.entries -= copy.size();
+        for (&place, wait) in copy.claims.range(FRONT..) {
+            self.waits.remove(&(wait.txn, ClaimId { queue: id, place }));
         }
     }
 
     fn put(&mut self, now: Time, queue: QueueId, claim: Claim) -> Option<ClaimId> {
         let was_known = self.remove(queue, claim.id);
         let (copy, place) = (self.copies.get_mut(&queue)?, place_of(claim));
+        self.entries -= copy.size();
         copy.claims.insert(place, claim);
         copy.places.insert(claim.id, (place, now));
-        self.claims += 1;
+        (copy.holders, copy.version) = (copy.holders + usize::from(place < FRONT), self.version);
+        self.entries += copy.size();
         let id = ClaimId { queue, place };
         if place < FRONT {
             if was_known {
@@ -244,29 +338,42 @@ impl Queues {
             }
             return was_known.then_some(id);
         }
-        self.waits.entry(claim.txn).or_default().push(id);
+        self.waits.insert((claim.txn, id));
         Some(id)
     }
 
     fn remove(&mut self, queue: QueueId, id: u64) -> bool {
         let Some(copy) = self.copies.get_mut(&queue) else { return false };
-        let claim = copy.places.remove(&id).and_then(|(place, _)| copy.claims.remove(&place));
-        claim.inspect(|&claim| self.unlist(queue, claim)).is_some()
-    }
-
-    fn unlist(&mut self, queue: QueueId, claim: Claim) {
-        self.claims -= 1;
-        let Some(waits) = self.waits.get_mut(&claim.txn) else { return };
-        waits.retain(|&wait| wait != ClaimId { queue, place: place_of(claim) });
-        if waits.is_empty() {
-            self.waits.remove(&claim.txn);
-        }
+        let Some((place, _)) = copy.places.remove(&id) else { return false };
+        self.entries -= copy.size();
+        let claim = copy.claims.remove(&place).expect("every place has its claim");
+        (copy.holders, copy.version) = (copy.holders - usize::from(place < FRONT), self.version);
+        self.entries += copy.size();
+        self.waits.remove(&(claim.txn, ClaimId { queue, place }));
+        true
     }
 }
 
+/// How many entries a queue counts as. Each wait at a pool has an edge to every holder, in the graph and in an
+/// accusation. So the holders count once for each wait, as they do if each wait is reported as a queue of its own.
+fn size_of_queue(pool: bool, claims: usize, holders: usize) -> usize {
+    let further_waits = if pool { (claims - holders).saturating_sub(1) } else { 0 };
+    1 + claims + holders * further_waits
+}
+
 impl QueueCopy {
-    fn with_claims<'a>(&self, id: QueueId, claims: impl Iterator<Item = &'a Claim>) -> Queue {
+    fn size(&self) -> usize {
+        size_of_queue(self.pool, self.claims.len(), self.holders)
+    }
+
+    fn with_claims<'a>(
+        &self,
+        id: QueueId,
+        claims: impl Iterator<Item = &'a Claim> + Clone,
+    ) -> Queue {
+        let mut copies = Vec::with_capacity(claims.clone().count());
+        copies.extend(claims);
         let (server, key) = (self.server.clone(), self.key.clone());
-        Queue { id, server, key, pool: self.pool, claims: claims.copied().collect() }
+        Queue { id, server, key, pool: self.pool, claims: copies }
     }
 }

@@ -315,7 +315,7 @@ impl Branch {
         sequence: u64,
         is_it: impl Fn(&Call) -> bool,
     ) -> Option<Caller> {
-        let call = self.calls.take(|call| call.stamp.sequence == sequence && is_it(call))?;
+        let call = self.calls.take(sequence, is_it)?;
         shared.calls.remove(&sequence);
         self.moved_at = cx.now;
         Some(call.caller)

@@ -384,7 +384,7 @@ impl Branch {
             members: self.participants.describe(&cx.servers),
             subordinates: self.subordinates.iter().map(subordinate).collect(),
             called_servers: self.calls.servers().map(|it| cx.servers[it].name.clone()).collect(),
-            called_hosts: self.calls.hosts().collect(),
+            called_hosts: self.calls.host_of_each().collect(),
             tokens: self.calls.tokens() as u32,
             proving: self.is_proving(),
             unanswered: self.inquiry.unanswered > 1,

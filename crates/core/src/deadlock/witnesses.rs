@@ -1,0 +1,83 @@
+//! Which servers' waits are worth showing.
+//!
+//! A victim is accused of one cycle, the same one each time. If a server of that cycle does not answer, or
+//! denies what it has reported, the victim is never convicted, and its other cycles stand too. So the waits of
+//! such a server are hidden for now. That is safe, since only a confirmation aborts anybody.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::deadlock::QueueId;
+
+use crate::Time;
+
+/// A server that has owed an answer for so long is hidden until it gives one.
+const SILENCE_MAX: Duration = Duration::from_millis(300);
+/// While sweeps come, each server is asked something this often. All that are paused are then found at once,
+/// and not by one failed confirmation after the other.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than the time between two sweeps.
+const DISBELIEF: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    pub now: Time,
+    by_reporter: BTreeMap<u64, Witness>,
+}
+
+#[derive(Default)]
+struct Witness {
+    /// Or when it first reported.
+    asked_at: Time,
+    /// The first check that it was sent after it had caught up, and when.
+    owed: Option<(u64, Time)>,
+    /// The queue of which it last denied edges that it had reported, its version then, and when that was.
+    denial: Option<(QueueId, u64, Time)>,
+}
+
+impl Witnesses {
+    pub fn note_report(&mut self, now: Time, reporter: u64) {
+        self.by_reporter.entry(reporter).or_insert(Witness { asked_at: now, ..Witness::default() });
+    }
+
+    pub fn note_check(&mut self, now: Time, reporter: u64, check: u64) {
+        if let Some(witness) = self.by_reporter.get_mut(&reporter) {
+            witness.asked_at = now;
+            witness.owed.get_or_insert((check, now));
+        }
+    }
+
+    /// A later answer counts too, so that one which is lost hides nobody for ever.
+    pub fn note_answer(&mut self, reporter: u64, check: u64) {
+        if let Some(witness) = self.by_reporter.get_mut(&reporter) {
+            witness.owed.take_if(|(owed, _)| *owed <= check);
+        }
+    }
+
+    /// A server denies edges that it has reported. An honest one is about to change that queue.
+    pub fn note_denial(&mut self, now: Time, queue: QueueId, version: u64) {
+        if let Some(witness) = self.by_reporter.get_mut(&queue.reporter) {
+            witness.denial = Some((queue, version, now));
+        }
+    }
+
+    pub fn forget(&mut self, reporter: u64) {
+        self.by_reporter.remove(&reporter);
+    }
+
+    /// Those that have not been asked anything for long.
+    pub fn unchecked(&self, now: Time) -> Vec<u64> {
+        let due =
+            self.by_reporter.iter().filter(|(_, it)| now.since(it.asked_at) >= CHECK_INTERVAL);
+        due.map(|(&reporter, _)| reporter).collect()
+    }
+
+    pub fn is_credible(&self, reporter: u64, version_of: impl Fn(QueueId) -> Option<u64>) -> bool {
+        let is_over = |(queue, version, since)| {
+            self.now.since(since) >= DISBELIEF || version_of(queue) != Some(version)
+        };
+        self.by_reporter.get(&reporter).is_none_or(|witness| {
+            witness.denial.is_none_or(is_over)
+                && witness.owed.is_none_or(|(_, since)| self.now.since(since) < SILENCE_MAX)
+        })
+    }
+}

@@ -1,0 +1,194 @@
+//! Whose word the detector takes about waits, and what a report may cost it.
+
+use amalgam_wire::{
+    Reason, TxnId,
+    deadlock::{
+        Change, Checked, Claim, Open, Report, Standing, ToDetector, from_detector::Kind::Check,
+        letter::Kind::Sighting,
+    },
+    local::Notice,
+    peer::Message,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+/// An owner, and its transaction.
+type Party = (Process, TxnId);
+
+/// Each is younger than the one before.
+fn parties<const N: usize>(stage: &mut Stage) -> [Party; N] {
+    std::array::from_fn(|at| {
+        stage.pass_ms(50);
+        let owner = stage.owner(at as u32 % 4);
+        (owner, stage.begin(owner))
+    })
+}
+
+fn queue(queue: u64, pool: bool, holders: &[TxnId], waiters: &[TxnId]) -> Vec<Change> {
+    let holds = holders.iter().map(|&txn| (txn, Standing::Holding));
+    let claims = holds.chain(waiters.iter().map(|&txn| (txn, Standing::Queued)));
+    let puts = (0..).zip(claims).map(|(id, (txn, standing))| {
+        let (id, exclusive) = (queue << 32 | id, standing == Standing::Queued);
+        Claim { id, txn, exclusive, standing: standing.into(), ..Claim::default() }.into()
+    });
+    let kinds = [Open { pool, ..Open::default() }.into()].into_iter().chain(puts);
+    kinds.map(|kind| Change { queue, kind: Some(kind) }).collect()
+}
+
+fn report(stage: &mut Stage, by: Process, changes: Vec<Change>) {
+    stage.ask(by, ToDetector { kind: Some(Report { table: 0, changes }.into()) });
+}
+
+/// A new server, at which each of these has a call in hand.
+fn called_by(stage: &mut Stage, (host, name): (u32, &'static str), callers: &[Party]) -> Process {
+    let server = stage.server(host, name);
+    for &(owner, txn) in callers {
+        stage.send_call(owner, None, txn, server);
+        hears!(stage, server, Invoke);
+    }
+    server
+}
+
+/// A new server, at which one waits for the others.
+fn block(stage: &mut Stage, at: (u32, &'static str), waiter: Party, holders: &[Party]) -> Process {
+    let server = called_by(stage, at, &[waiter]);
+    holders.iter().for_each(|&(owner, txn)| stage.call(txn, &[owner, server]));
+    let holders = Vec::from_iter(holders.iter().map(|it| it.1));
+    report(stage, server, queue(1, false, &holders, &[waiter.1]));
+    server
+}
+
+fn answer(stage: &mut Stage, server: Process, stands: bool) {
+    while let Some(notice) = stage.next(server) {
+        if let Notice::Deadlock(notice) = notice
+            && let Some(Check(check)) = notice.kind
+        {
+            stage.ask(server, ToDetector { kind: Some(Checked { id: check.id, stands }.into()) });
+        }
+    }
+}
+
+/// Some servers say yes to every check, and others no. Within the promised time one member is a victim.
+#[track_caller]
+fn assert_broken(stage: &mut Stage, honest: &[Process], liars: &[Process], members: &[Party]) {
+    let heard = (0..300).find_map(|_| {
+        honest.iter().for_each(|&server| answer(stage, server, true));
+        liars.iter().for_each(|&server| answer(stage, server, false));
+        stage.pass_ms(10);
+        members.iter().find_map(|&(owner, _)| stage.next(owner))
+    });
+    assert!(format!("{heard:?}").contains("reason: Deadlock"), "{heard:?}");
+}
+
+fn ring_of_three(stage: &mut Stage, members: [Party; 3]) -> [Process; 3] {
+    [0, 1, 2].map(|at| block(stage, (4 + at as u32, "s"), members[at], &[members[(at + 1) % 3]]))
+}
+
+/// Each would wait for a pool of which it is the only holder, which is the shortest cycle of all.
+fn invent_waits(stage: &mut Stage, by: Process, members: &[Party]) {
+    (0..).zip(members).for_each(|(id, it)| report(stage, by, queue(id, true, &[it.1], &[it.1])));
+}
+
+#[test]
+fn a_wait_is_taken_only_from_a_server_that_its_transaction_has_called() {
+    let mut stage = Stage::new(8);
+    let members = parties(&mut stage);
+    for stranger in [stage.owner(0), stage.server(0, "uncalled")] {
+        invent_waits(&mut stage, stranger, &members);
+    }
+    assert_eq!(stage.host(0).reported_waits(), 6, "more than a server's queues and holders");
+    let servers = ring_of_three(&mut stage, members);
+    assert_broken(&mut stage, &servers, &[], &members);
+}
+
+#[test]
+fn a_server_that_denies_its_own_reports_keeps_no_cycle_of_its_callers_standing() {
+    let mut stage = Stage::new(8);
+    let members = parties(&mut stage);
+    let liar = called_by(&mut stage, (7, "liar"), &members);
+    invent_waits(&mut stage, liar, &members);
+    let servers = ring_of_three(&mut stage, members);
+    assert_broken(&mut stage, &servers, &[liar], &members);
+}
+
+/// `last` waits for many readers. All but one wait for it at servers that answer nothing, and that one closes
+/// a longer cycle, whose servers all do.
+#[test]
+fn paused_servers_keep_no_cycle_of_other_servers_standing() {
+    let mut stage = Stage::new(8);
+    let [middle, readers @ .., last] = parties::<9>(&mut stage);
+    for (&reader, name) in readers[1..].iter().zip(["a", "b", "c", "d", "e", "f"]) {
+        block(&mut stage, (7, name), reader, &[last]);
+    }
+    let servers = [
+        block(&mut stage, (4, "s"), last, &readers),
+        block(&mut stage, (5, "s"), readers[0], &[middle]),
+        block(&mut stage, (6, "s"), middle, &[last]),
+    ];
+    assert_broken(&mut stage, &servers, &[], &[readers[0], middle, last]);
+}
+
+#[test]
+fn a_server_that_has_missed_checks_is_heard_again_once_it_answers_one() {
+    let mut stage = Stage::new(8);
+    let members = parties(&mut stage);
+    let servers = ring_of_three(&mut stage, members);
+    stage.pass_ms(4000);
+    servers.into_iter().for_each(|server| while stage.next(server).is_some() {});
+    assert_broken(&mut stage, &servers, &[], &members);
+}
+
+#[test]
+fn a_pool_counts_its_holders_once_for_each_wait() {
+    let mut stage = Stage::new(8);
+    let [holder, waiter] = parties(&mut stage);
+    let server = called_by(&mut stage, (4, "s"), &[waiter]);
+    stage.host(4).allow_waits(1000);
+    report(&mut stage, server, queue(1, true, &[holder.1; 30], &[waiter.1; 30]));
+    assert_eq!(stage.host(4).reported_waits(), 1 + 30 * 31);
+    assert_eq!(stage.next(waiter.0), None);
+    report(&mut stage, server, queue(1, true, &[holder.1; 30], &[waiter.1; 40]));
+    assert_eq!(stage.returned(waiter.0), Err(Reason::Overload));
+}
+
+#[test]
+fn a_quick_search_is_shown_only_a_few_waits_of_a_wide_transaction() {
+    let mut stage = Stage::new(8);
+    let [old, wide, holder] = parties(&mut stage);
+    let server = called_by(&mut stage, (4, "s"), &[wide]);
+    let queues = (0..1000).flat_map(|id| queue(id, false, &[holder.1], &[wide.1]));
+    report(&mut stage, server, queues.collect());
+    stage.pass_ms(2000);
+    answer(&mut stage, server, true);
+    stage.lose(|from, _, message| from == 4 && matches!(message, Message::Deadlock(_)));
+    block(&mut stage, (5, "s"), old, &[wide]);
+    let letters = stage.lost.iter().flat_map(|(.., message)| match message {
+        Message::Deadlock(message) => &message.letters[..],
+        _ => &[],
+    });
+    let shown = letters.filter_map(|letter| match &letter.kind {
+        Some(Sighting(sighting)) => Some(sighting.excerpts.len()),
+        _ => None,
+    });
+    assert_eq!(shown.max(), Some(32));
+}
+
+/// What this thread takes to report 20,000 waits of so many transactions, and to close their queue.
+fn processor_time(txns: usize) -> std::time::Duration {
+    let clock = || nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap();
+    let mut stage = Stage::new(4);
+    let owner = stage.owner(0);
+    let callers = Vec::from_iter((0..txns).map(|_| (owner, stage.begin(owner))));
+    let server = called_by(&mut stage, (0, "s"), &callers);
+    let waiters = Vec::from_iter(callers.iter().map(|it| it.1).cycle().take(20_000));
+    let changes = queue(1, false, &[], &waiters);
+    let began = clock();
+    report(&mut stage, server, [&changes[..], &changes[..], &changes[..1]].concat());
+    (clock() - began).into()
+}
+
+#[test]
+fn waits_cost_no_more_in_one_transaction_than_in_many() {
+    let (narrow, wide) = (processor_time(200), processor_time(1));
+    assert!(wide < 4 * narrow, "{wide:?}, against {narrow:?}");
+}

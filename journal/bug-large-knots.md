@@ -1,0 +1,18 @@
+# Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits
+
+H9. Fixed.
+
+## How it showed
+With cores to spare, one sweep of such a knot took a daemon ten seconds.
+
+## The cause
+Each suspect needs a search for a cycle among those that are kept. That walked every wait and obstacle on its way, also those of the transactions that had been taken out.
+
+## The fix
+The sieve and the searches now walk an outline of the graph, which has the transactions and one obstacle in 16 (`deadlock/outline.rs`), and they no longer see the edges to those that are out.
+In a test build on a busy machine, choosing all victims of 64,000 waits went from 6.4 s to 0.7 s, or from 6.8 s to 1.5 s with two waits for each member. For 20,000 upgrades it went from 15 s to 0.9 s.
+
+It is still more than linear: 128,000 waits in one knot took 2.1 s. Each host bounds its own waits, but nothing bounds a knot that spans many.
+
+## Tests
+`a_knot_of_64_000_waits_is_undone_in_one_sweep_of_few_steps` and `so_is_a_crowd_of_upgrades`, which count turns. The first reproducer needs six idle cores and a release build, and has not been run that way since.
