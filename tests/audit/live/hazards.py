@@ -244,7 +244,7 @@ def last_pages_are_lost(seed):
             outage.start([0, 1, 3])
             await asyncio.sleep(6)
             await outage.end()
-            await asyncio.sleep(3)
+            await asyncio.sleep(6)
 
     return trace, script
 
