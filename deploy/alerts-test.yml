@@ -49,7 +49,17 @@ tests:
       - { series: 'amalgam_servers_closed{instance="c"}', values: 0 1 1 1 }
       - { series: 'amalgam_awaited_groups{instance="d"}', values: 0x3 }
       - { series: 'amalgam_servers_closed{instance="d"}', values: 0 1 0 1 }
+      - { series: 'amalgam_replica_waits{instance="a", group="0", awaited="host 3"}', values: 1x3 }
+      - { series: 'amalgam_replica_waits{instance="b", group="0", awaited="host 3"}', values: 1x3 }
+      - { series: 'amalgam_replica_waits{instance="c", group="1", awaited="host 2"}', values: _ _ _ 1 }
+      - { series: 'amalgam_replica_waits{instance="d", group="2"}', values: 0x3 }
     alert_rule_test:
+      - alertname: AmalgamGateWaits
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "0", awaited: host 3 }
+            exp_annotations:
+              summary: "The log of host 0 waits for host 3. See `amalgam fleet vouch`."
       - alertname: AmalgamRestartWaits
         eval_time: 3m
         exp_alerts:

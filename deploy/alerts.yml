@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but takes no transactions."
 
+      - alert: AmalgamGateWaits
+        expr: max by (job, group, awaited) (amalgam_replica_waits) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The log of host {{ $labels.group }} waits for {{ $labels.awaited }}. See `amalgam fleet vouch`."
+
       - alert: AmalgamRestartWaits
         expr: amalgam_awaited_groups > 0
         for: 1m

@@ -1,5 +1,8 @@
 # Two bad disks in one group, and a copy that only knocked
 
+Since then the gate's timeout has become a setting that is off: see [two old disks](bug-two-old-disks.md), [an old copy](bug-old-copy-beside-a-bad-disk.md) and
+[three bad disks](bug-three-bad-disks.md).
+
 ## The problem
 An independent check lost a confirmed commit on real daemons. It was on replicas 0, 1 and 2. Then 0 came back with an old disk and 1 with
 an empty one, while 3 was behind and 2 was down. [The gate](gate.md) took any two answers, so 0 and 3 vouched for 1, and then 1 and 3 for 0.

@@ -129,6 +129,11 @@ pub struct Config {
     /// Calls are then served under a lease, which saves each a round trip to the guardians. If the word is
     /// false, a machine that was replaced while it was frozen gives stale replies when it wakes.
     pub machines_never_freeze: bool,
+    /// No host is ever started from a backup, a snapshot or a copy of its directory. A replica at the
+    /// gate then waits only 1.5 s for a silent one, so a group opens by itself after a power loss that
+    /// leaves a member down. If it is not true, an old disk or an old copy beside another bad disk can
+    /// lose commits, and nobody notices.
+    pub disks_are_never_restored: bool,
 }
 
 impl Config {
@@ -150,6 +155,7 @@ impl Config {
             coordinator_log: true,
             trust_idle: Duration::from_secs(900),
             machines_never_freeze: false,
+            disks_are_never_restored: false,
         }
     }
 }

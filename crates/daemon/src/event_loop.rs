@@ -23,6 +23,7 @@ use crate::{
     clock::{self, Clock, Wait},
     disk::{self, Disk, wreck::Wreck},
     links::Links,
+    machine::Machine,
     poller::{Source, Turn},
     privacy,
     sessions::Sessions,
@@ -37,6 +38,16 @@ const DIAL_TIME_MIN: Duration = Duration::from_millis(250);
 const REST_TIME_MAX: Duration = Duration::from_secs(2);
 const FILES_EXPECTED: u64 = 4096;
 const REMOVED: &str = "this host has been removed from the cluster, and stops";
+
+/// In the error of a daemon whose host runs on another machine now. It should not be started again.
+#[derive(Debug)]
+pub struct Superseded;
+
+impl std::fmt::Display for Superseded {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("this copy must stay down")
+    }
+}
 
 /// Is a host's daemon until it is told to stop, is removed, or cannot go on. A kill is safe too.
 pub fn run(config: HostConfig) -> Result<()> {
@@ -102,6 +113,7 @@ struct Daemon {
     links: Links,
     disk: Disk,
     wreck: Wreck,
+    machine: Machine,
     steward: Steward,
     stop: Stop,
 }
@@ -124,9 +136,10 @@ impl Daemon {
         let core = config.settings.core_config(name, config.host, config.cluster.placement());
         let (dial_time, transactions_max) =
             (DIAL_TIME_MIN.max(core.patience / 4), core.transactions_max);
-        let host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
+        let mut host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         disk::name::note_start(&config.log, &mut storage, name)?;
+        let machine = Machine::recall(&config, &mut host)?;
         let mut links = Links::listen(&config, dial_time, tap, &turn.poller)?;
         links.asks_for_maps = true;
         let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
@@ -138,7 +151,7 @@ impl Daemon {
         tracing::info!(host = config.host, address = %config.listen, "started");
         let wreck = Wreck::new(&config.log);
         let steward = Steward::new(config, first_authority);
-        Ok(Self { host, turn, clock, sessions, links, disk, wreck, steward, stop })
+        Ok(Self { host, turn, clock, sessions, links, disk, wreck, machine, steward, stop })
     }
 
     fn turn(&mut self, events: &Events) -> Result<()> {
@@ -157,7 +170,11 @@ impl Daemon {
         }
         self.sessions.serve(&mut self.host, &self.turn);
         self.host.flush(self.turn.now);
-        self.route_outputs()?;
+        self.machine.store(self.host.replicas())?;
+        match self.route_outputs() {
+            stop @ Err(_) if self.host.replicas().is_superseded() => stop.context(Superseded)?,
+            other => other?,
+        }
         let packets = self.links.flush(&mut self.turn);
         if packets > 0 {
             self.host.outbox().add("packets", packets);
@@ -173,7 +190,7 @@ impl Daemon {
             tracing::warn!("{REMOVED}");
             return Ok(true);
         }
-        self.steward.check(&self.links)?;
+        self.steward.check(&self.links).context(Superseded)?;
         let Some(deadline) = self.stop.deadline else { return Ok(false) };
         let is_done = self.host.is_drained() || deadline <= self.turn.now;
         if is_done {

@@ -13,6 +13,7 @@ mod event_loop;
 mod examine;
 mod guard;
 mod links;
+pub mod machine;
 pub mod operator;
 mod poller;
 mod privacy;
@@ -29,7 +30,7 @@ mod telemetry;
 
 pub use config::{Cluster, HostConfig, Member, Settings};
 pub use disk::Files;
-pub use event_loop::{run, run_with};
+pub use event_loop::{Superseded, run, run_with};
 pub use examine::Finding;
 pub use links::Tap;
 pub use probe::{Probe, unexpected};

@@ -163,6 +163,13 @@ impl Steward {
             Some(Action::Reopening(order)) => host.handle_reopening(now, order),
             Some(Action::Discard(it)) => host.discard_copies(it.group).map_err(Error::msg)?,
             Some(Action::Check(_)) => host.check(now),
+            Some(Action::Assurance(word)) => {
+                let replicas = host.assure(now, word);
+                if replicas > 0 {
+                    tracing::warn!(replicas, ?word, "the operator vouches for this host");
+                    return Ok(Some(format!("{replicas} replicas took the word")));
+                }
+            }
             Some(Action::Refound(it)) => {
                 let state = host.replicas().state(it.group);
                 ensure!(

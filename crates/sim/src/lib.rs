@@ -13,6 +13,7 @@ mod cost;
 pub mod deadlock;
 mod dice;
 mod faults;
+mod gates;
 pub mod load;
 mod mix;
 mod progress;
@@ -22,6 +23,6 @@ mod world;
 
 pub use campaign::{Campaign, RARE_PATHS, SEEDS_FOR_RARE_PATHS};
 pub use cost::{Case, Cost, cost};
-pub use run::{Report, run};
+pub use run::{Report, TWIN, run};
 pub use truth::{Judge, Violation};
 pub use world::{Counters, Tracer};

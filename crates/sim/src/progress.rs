@@ -27,6 +27,7 @@ impl World {
             let cleanings = self.cleanings();
             self.run_until(self.now() + LOOK_INTERVAL);
             self.judge_timeliness();
+            self.vouch_if_asked();
             let cleans =
                 (self.cleanings() != cleanings).then(|| "a log is still being cleaned".into());
             let Some(unrest) = self.unrest().or(cleans) else { return };
@@ -182,8 +183,12 @@ impl World {
                 || daemon.is_some_and(|daemon| daemon.host.replicas().has_passed_gates())
         };
         let near = group.iter().copied().filter(|&replica| self.are_in_touch(host, replica));
-        let near = near.filter(may_vote).filter(|&it| !self.awaits_rebuilding(it, ward));
-        let near: Vec<_> = near.collect();
+        let near: Vec<_> = if self.mix.config.disks_are_never_restored {
+            near.filter(may_vote).filter(|&it| !self.awaits_rebuilding(it, ward)).collect()
+        } else {
+            let kept_at_gate = self.kept_at_gate(ward, group);
+            near.filter(|it| !kept_at_gate.contains(it)).collect()
+        };
         (0..1_u32 << near.len()).any(|subset| {
             let some = || (0..).zip(&near).filter(move |(bit, _)| subset >> bit & 1 == 1);
             some().count() > group.len() / 2
@@ -225,7 +230,7 @@ impl World {
         false
     }
 
-    fn are_in_touch(&self, one: HostId, other: HostId) -> bool {
+    pub fn are_in_touch(&self, one: HostId, other: HostId) -> bool {
         self.is_awake(one) && self.is_awake(other) && self.network.joins(self.now(), one, other)
     }
 

@@ -52,6 +52,9 @@ const STEPS_MAX: u64 = 50_000_000;
 /// No workload uses it.
 const AUDIT_KEY: u8 = u8::MAX;
 
+/// One seed in four gives the gate its timeout. With this bit a seed draws the same, but for that setting.
+pub const TWIN: u64 = 1 << 40;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -67,8 +70,9 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 }
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
-    let mut dice = Dice::new(seed);
-    let mix = Mix::draw(&mut dice, hosts);
+    let mut dice = Dice::new(seed & !TWIN);
+    let mut mix = Mix::draw(&mut dice, hosts);
+    mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
     if let Some(tracer) = &mut tracer {
         tracer(format_args!("seed {seed}: {mix:?}"));
     }

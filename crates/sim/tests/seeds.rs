@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use amalgam_sim::{Campaign, Case, Cost, SEEDS_FOR_RARE_PATHS, cost, run};
+use amalgam_sim::{Campaign, Case, Cost, SEEDS_FOR_RARE_PATHS, TWIN, cost, run};
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
 /// a host also has a story among the tests of the core.
@@ -20,10 +20,19 @@ const ONCE_FAILED: &[u64] = &[
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
+    run_two_thousand_seeds(0);
+}
+
+/// So each seed runs once with the gate's timeout, and once without.
+#[test]
+fn nor_do_their_twins() {
+    run_two_thousand_seeds(TWIN);
+}
+
+fn run_two_thousand_seeds(first: u64) {
+    let seeds = first..first + 2 * SEEDS_FOR_RARE_PATHS;
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::run(0..2 * SEEDS_FOR_RARE_PATHS, None, threads, |_, report| {
-        report.violation.is_none()
-    });
+    let campaign = Campaign::run(seeds, None, threads, |_, report| report.violation.is_none());
     if let Some((seed, violation)) = campaign.violations.first_key_value() {
         panic!("seed {seed}: {violation}");
     }
@@ -32,7 +41,7 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
 
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for &seed in ONCE_FAILED {
+    for seed in ONCE_FAILED.iter().flat_map(|&seed| [seed, seed | TWIN]) {
         assert_eq!(run(seed, None, None).violation, None, "seed {seed}");
     }
 }

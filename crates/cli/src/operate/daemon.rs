@@ -2,9 +2,12 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use amalgam_daemon::{HostConfig, LogFormat, Logs};
+use amalgam_daemon::{HostConfig, LogFormat, Logs, Superseded};
 use anyhow::Result;
 use tracing::Level;
+
+/// The packaged unit does not start a daemon again that has exited with this.
+const SUPERSEDED: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +36,7 @@ impl Args {
         let _logs = Logs::start(self.log_level, format)?;
         Ok(run().map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
             tracing::error!("{error:#}");
-            ExitCode::FAILURE
+            if error.is::<Superseded>() { SUPERSEDED.into() } else { ExitCode::FAILURE }
         }))
     }
 }

@@ -10,6 +10,7 @@ mod faults;
 mod fixture;
 mod fleet;
 mod floods;
+mod gate;
 mod greed;
 mod last_resort;
 mod oversize;

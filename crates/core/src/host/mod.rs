@@ -4,7 +4,12 @@ mod route;
 mod status;
 mod view;
 
-use amalgam_wire::{Abort, HostId, TxnId, local::Call, replica::ReopeningOrder};
+use amalgam_wire::{
+    Abort, HostId, TxnId,
+    fleet::Assurance,
+    local::Call,
+    replica::{Marker, ReopeningOrder},
+};
 use rustc_hash::FxHashSet;
 
 pub use self::route::Input;
@@ -91,6 +96,16 @@ impl Host {
                 config,
             },
         })
+    }
+
+    /// Takes what the machine knows of earlier runs: see [`Replicas::recall`].
+    pub fn recall(&mut self, marker: Option<&Marker>, is_replacement: bool) -> Result<(), Fatal> {
+        self.cx.replicas.recall(self.cx.now, marker, is_replacement, &mut self.cx.out)
+    }
+
+    /// Takes the operator's word: see [`Replicas::assure`].
+    pub fn assure(&mut self, now: Time, word: Assurance) -> usize {
+        self.cx.replicas.assure(now, word, &mut self.cx.out)
     }
 
     /// Refuses the session's oldest request to begin, if it has one that has waited long.

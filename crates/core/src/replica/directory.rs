@@ -23,6 +23,7 @@ pub struct Directory {
     pub host: HostId,
     pub map: Placement,
     pub grace: Duration,
+    pub disks_are_never_restored: bool,
     /// The latest roster of each group that has left its first, which is in the map.
     changed: BTreeMap<HostId, Roster>,
     /// The segment that holds each of them.
@@ -52,7 +53,15 @@ pub fn first_roster(map: &Placement, group: HostId) -> Option<Roster> {
 impl Directory {
     pub fn new(config: &Config) -> Self {
         let (host, map, grace) = (config.host, config.placement.clone(), config.grace);
-        Self { host, map, grace, changed: BTreeMap::new(), written_in: BTreeMap::new(), bytes: 0 }
+        Self {
+            host,
+            map,
+            grace,
+            disks_are_never_restored: config.disks_are_never_restored,
+            changed: BTreeMap::new(),
+            written_in: BTreeMap::new(),
+            bytes: 0,
+        }
     }
 
     pub fn roster(&self, group: HostId) -> Option<Roster> {

@@ -121,6 +121,11 @@ impl Disk {
         frame <= self.synced
     }
 
+    /// The last frame that is durable.
+    pub fn durable_end(&self) -> Location {
+        self.synced.unwrap_or_default()
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.log.backlog_bytes() > self.limits.backlog_bytes
     }

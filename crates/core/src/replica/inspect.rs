@@ -63,7 +63,7 @@ impl Replicas {
         summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;
         summary.live_bytes = self.groups.iter().map(|group| group.store.live_bytes()).sum();
         let seated = self.groups.iter().filter(|group| !group.is_apprentice());
-        report.replicas = seated.map(|group| group.inspect(disk)).collect();
+        report.replicas = seated.map(|group| group.inspect(disk, &self.shared.directory)).collect();
         if question.streams {
             report.streams = streams(&self.groups[OWN].store.ledger);
         }

@@ -18,6 +18,7 @@ mod event;
 mod group;
 mod inspect;
 mod lease;
+mod marker;
 mod operator;
 mod parts;
 pub mod reopening;
@@ -87,6 +88,8 @@ pub struct Replicas {
     refounded: Vec<(Option<Location>, Roster)>,
     /// The frame with which an operator last tried the disk.
     checked_with: Option<Location>,
+    /// The log was found behind its marker.
+    was_behind: bool,
     /// The last force and the last confirmation that the host has been told of.
     forced: Ticket,
     confirmed: Ticket,
@@ -127,6 +130,7 @@ impl Replicas {
             indexer: disk.log.is_reading_back().then(|| Indexer::new(config)),
             refounded: Vec::new(),
             checked_with: None,
+            was_behind: false,
             forced: Ticket::default(),
             confirmed: Ticket::default(),
             kept_bytes: 0,

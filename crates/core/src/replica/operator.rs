@@ -4,6 +4,7 @@ use std::{fmt::Write, time::Duration};
 
 use amalgam_wire::{
     HostId,
+    fleet::Assurance,
     replica::{Position, ReopeningOrder, ReplicaState, Roster},
 };
 
@@ -21,6 +22,10 @@ pub struct Report {
     pub is_apprentice: bool,
     /// It has passed the gate, and its disk is as good as any.
     pub caught_up: bool,
+    /// It is at the gate, and must be heard by all, since another copy of its host may run.
+    pub is_replacement: bool,
+    /// It has heard of another copy of its host, and waits for the host's own group to rule that out.
+    pub has_rival: bool,
     /// Its ledger names records that it has yet to fetch.
     pub lacks_records: bool,
     /// How many.
@@ -45,6 +50,8 @@ impl Replicas {
             standing: group.standing(),
             is_apprentice: group.is_apprentice(),
             caught_up: group.is_caught_up(&self.shared.disk),
+            is_replacement: group.is_replacement(),
+            has_rival: group.rival_heard_at().is_some(),
             lacks_records: group.store.lacks_records(),
             records_lacking: group.store.records_lacking(),
             incomplete_servers: group.store.incomplete_servers().into_keys().collect(),
@@ -104,6 +111,23 @@ impl Replicas {
         let group =
             find(&mut self.groups, group).ok_or("this host has no replica of that group")?;
         group.move_seat(from, to, &mut self.shared.turn(now, out))
+    }
+
+    /// Why the replica of this group is at the gate, once that is taking long.
+    pub fn stall(&self, group: HostId) -> Option<String> {
+        self.groups.iter().find(|it| it.store.group == group)?.stall(&self.shared.directory)
+    }
+
+    /// Whether some replica can pass its gate only on the operator's word.
+    pub fn awaits_operator(&self) -> bool {
+        self.groups.iter().any(|group| group.awaits_operator(&self.shared.directory))
+    }
+
+    /// Takes the operator's word, and returns for how many replicas that was news.
+    pub fn assure(&mut self, now: Time, word: Assurance, out: &mut Outbox) -> usize {
+        let turn = &mut self.shared.turn(now, out);
+        let members = self.groups.iter_mut().filter(|group| !group.is_halted);
+        members.map(|group| usize::from(group.assure(word, turn))).sum()
     }
 
     /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.

@@ -244,6 +244,9 @@ impl Replicas {
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
             group.begin_with(incarnation, turn);
         }
+        if self.groups.iter().any(Group::is_replacement) {
+            group.begin_as_replacement(turn);
+        }
         turn.out.count(if is_member { "replicas_made_late" } else { "apprentices" });
         self.groups.push(group);
     }

@@ -120,7 +120,7 @@ impl Replicas {
 
     /// The same in plain words, with the reason if it has been at the gate for long.
     pub fn standing_in_words(&self) -> String {
-        match self.groups[OWN].stall() {
+        match self.groups[OWN].stall(&self.shared.directory) {
             Some(stall) => format!("{}: {stall}", self.standing()),
             None => self.standing().to_string(),
         }

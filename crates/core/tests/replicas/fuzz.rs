@@ -1,6 +1,8 @@
 //! Random work under random faults, within the fault model. [`crate::ward`] checks safety all the
 //! time; at the end the faults stop, and every group must finish its work, agree and fall silent.
 //!
+//! Each seed runs with the gate's timeout. Its twin has the defaults, and half of its crashes spare the machine.
+//!
 //! `AMALGAM_SEEDS=100..5000` chooses other seeds.
 
 use std::{
@@ -11,16 +13,19 @@ use std::{
 };
 
 use amalgam_core::{
-    Outbox, Output, Time,
+    Outbox, Output, Placement, Time,
     log::MemoryStorage,
     replica::{Replicas, Standing},
 };
 use amalgam_wire::{HostId, Outcome};
 use rand::{Rng, seq::IteratorRandom};
 
-use crate::world::{Process, Run, SEGMENT_BYTES, Weather, World, ms};
+use crate::world::{NO_DISK_WAS_RESTORED, Process, Run, SEGMENT_BYTES, Weather, World, ms};
 
 const STEPS: u32 = 3000;
+
+/// The bit that makes a seed a twin.
+const TWIN: u64 = 1 << 40;
 
 const RARE_PATHS: [&str; 14] = [
     "appends_shed",
@@ -69,7 +74,7 @@ impl Fuzzer {
             Spoiling::OneAtATime => shapes[seed as usize % shapes.len()],
             Spoiling::TwoWipedAtOnce => (4, 4),
         };
-        Self::run_in(World::new(seed, hosts, replicas), seed, spoiling, fetch_delay)
+        Self::run_in(world_of(seed, hosts, replicas), seed, spoiling, fetch_delay)
     }
 
     fn run_in(world: World, seed: u64, spoiling: Spoiling, fetch_delay: Duration) -> World {
@@ -156,6 +161,9 @@ impl Fuzzer {
 
     fn crash(&mut self, host: HostId) {
         let world = &mut self.world;
+        if !world.disks_are_never_restored && world.rng.random() {
+            world.kill_daemon(world.runs[host as usize]);
+        }
         world.kill(world.runs[host as usize]);
         self.restarts.push((world.now + ms(1 << world.rng.random_range(0..11)), host));
     }
@@ -235,11 +243,22 @@ impl Fuzzer {
         let hosts = 0..world.placement.hosts();
         (world.weather, world.fetch_delay, world.readback_delay) = Default::default();
         hosts.clone().for_each(|host| world.start(host));
-        world.pass(ms(5000));
+        world.pass(ms(2000));
+        if world.processes.values().any(|it| it.replicas.awaits_operator()) {
+            world.assure(
+                hosts.clone().filter(|it| !self.victims.contains(it)),
+                NO_DISK_WAS_RESTORED,
+            );
+        }
+        world.pass(ms(3000));
         for host in hosts.clone() {
             let Process { replicas, ward, .. } = world.process(host);
             assert_eq!(replicas.standing(), Standing::Open, "host {host}");
-            assert!(replicas.is_caught_up(), "host {host}");
+            assert!(
+                replicas.is_caught_up(),
+                "host {host}: {:?}",
+                (0..6).find_map(|it| replicas.stall(it))
+            );
             assert!(!ward.is_waiting() && replicas.backlog_bytes() == 0, "host {host}");
             world.turn(world.runs[host as usize], |process, _| {
                 process.ward.audit(&mut process.replicas);
@@ -273,10 +292,15 @@ fn work_alone(replicas: &mut Replicas, storage: &mut MemoryStorage, now: Time) {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(seeds) = std::env::var("AMALGAM_SEEDS") else { return 0..120 };
+fn world_of(seed: u64, hosts: u32, replicas: u32) -> World {
+    World::with_setting(seed, Placement::ring(hosts, replicas), seed & TWIN == 0)
+}
+
+fn seeds() -> impl Iterator<Item = u64> {
+    let seeds = std::env::var("AMALGAM_SEEDS").unwrap_or("0..120".into());
     let (first, end) = seeds.split_once("..").expect("a range, such as 100..5000");
-    first.parse().unwrap()..end.parse().unwrap()
+    let seeds: Range<u64> = first.parse().unwrap()..end.parse().unwrap();
+    seeds.clone().chain(seeds.map(|seed| seed | TWIN))
 }
 
 #[test]
@@ -320,7 +344,7 @@ fn what_a_learner_could_commit_is_committed() {
             true => Spoiling::TwoWipedAtOnce,
             false => Spoiling::OneAtATime,
         };
-        let mut world = World::new(seed, replicas, replicas);
+        let mut world = world_of(seed, replicas, replicas);
         world.truth.learners = vec![0];
         let world = Fuzzer::run_in(world, seed, spoiling, Duration::ZERO);
         for &txn in &world.truth.learnt {

@@ -1,6 +1,6 @@
 //! Restarts, and disks that forget. The races here are too narrow for the fuzzer to find.
 
-use amalgam_core::{log::MemoryStorage, replica::Standing};
+use amalgam_core::{Placement, log::MemoryStorage, replica::Standing};
 use amalgam_wire::{
     HostId, Outcome,
     replica::{Ballot, Body, Canvass, GroupMessage, Position},
@@ -10,6 +10,13 @@ use crate::{
     stories::open,
     world::{World, ms},
 };
+
+/// For the stories that need the gate's timeout. Their twins with the defaults are in [`crate::waits`].
+fn open_where_no_disk_is_restored() -> World {
+    let mut world = World::with_setting(0, Placement::ring(4, 4), true);
+    world.pass(ms(500));
+    world
+}
 
 impl World {
     /// Host 1 goes back to a backup, and passes the gate on the word of hosts 2 and 3 alone.
@@ -190,7 +197,7 @@ fn a_start_with_a_clock_that_is_centuries_ahead_spoils_nothing() {
 }
 
 /// Hosts 0, 1 and 2 hold 100 records that host 3 has missed. Returns the disks from before that.
-fn commit_without_host_3(world: &mut World) -> Vec<MemoryStorage> {
+pub fn commit_without_host_3(world: &mut World) -> Vec<MemoryStorage> {
     let backups = (0..4).map(|host| world.process(host).storage.clone()).collect();
     world.cut_off(3);
     world.force(100);
@@ -200,7 +207,7 @@ fn commit_without_host_3(world: &mut World) -> Vec<MemoryStorage> {
     backups
 }
 
-fn assert_nothing_lost(world: &mut World) {
+pub fn assert_nothing_lost(world: &mut World) {
     world.reopen().unwrap();
     world.pass(ms(2000));
     for host in 0..4 {
@@ -213,7 +220,7 @@ fn assert_nothing_lost(world: &mut World) {
 #[test]
 fn an_old_disk_and_an_empty_one_wait_for_the_replica_that_knows_better() {
     for (old, empty) in [(0, 1), (1, 0)] {
-        let mut world = open(0, 4);
+        let mut world = open_where_no_disk_is_restored();
         let backups = commit_without_host_3(&mut world);
         world.start_from(old, backups[old as usize].clone());
         world.start_from(empty, MemoryStorage::new());
@@ -228,7 +235,7 @@ fn an_old_disk_and_an_empty_one_wait_for_the_replica_that_knows_better() {
 
 #[test]
 fn two_old_disks_lose_nothing_if_the_replica_that_knows_better_answers_last() {
-    let mut world = open(0, 4);
+    let mut world = open_where_no_disk_is_restored();
     let backups = commit_without_host_3(&mut world);
     (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
     world.pass(ms(1000));
@@ -238,7 +245,7 @@ fn two_old_disks_lose_nothing_if_the_replica_that_knows_better_answers_last() {
 
 #[test]
 fn a_replica_that_was_paused_at_the_gate_has_not_waited_meanwhile() {
-    let mut world = open(0, 4);
+    let mut world = open_where_no_disk_is_restored();
     let backups = commit_without_host_3(&mut world);
     (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
     world.pass(ms(100));
@@ -255,7 +262,7 @@ fn an_answer_from_the_gate_is_void_once_another_replica_has_restarted() {
 }
 
 fn meet_three_bad_disks(answer_is_late: bool) {
-    let mut world = open(0, 4);
+    let mut world = open_where_no_disk_is_restored();
     let backups = commit_without_host_3(&mut world);
     if answer_is_late {
         world.weather.withholds =
@@ -285,7 +292,7 @@ fn meet_three_bad_disks(answer_is_late: bool) {
 #[test]
 fn a_fleet_that_lost_power_opens_within_two_seconds_although_one_host_stays_down() {
     for down in 1..4 {
-        let mut world = open(0, 4);
+        let mut world = open_where_no_disk_is_restored();
         world.force(5);
         world.runs.clone().into_iter().for_each(|run| world.kill(run));
         (0..4).filter(|&host| host != down).for_each(|host| world.start(host));
@@ -304,7 +311,7 @@ fn an_empty_disk_is_rebuilt_at_once_from_two_replicas_that_have_passed() {
 
 impl World {
     /// A copy of `host` starts and dies, and only its knock for host 0's group gets out, to `hearer`.
-    fn haunt(&mut self, host: HostId, hearer: HostId) {
+    pub fn haunt(&mut self, host: HostId, hearer: HostId) {
         let (healthy, cuts) = (self.runs[host as usize], self.weather.cuts.clone());
         let mut storage = self.process(host).storage.clone();
         storage.power_loss(0);
@@ -343,7 +350,7 @@ fn the_late_knock_of_a_dead_copy_does_not_stop_its_host() {
 #[test]
 fn a_dead_copy_beside_a_dead_guardian_costs_a_restart() {
     for leads in [true, false] {
-        let mut world = open(0, 4);
+        let mut world = open_where_no_disk_is_restored();
         let txn = world.start_force(5);
         world.finish_force().unwrap();
         world.kill(world.runs[3]);
@@ -387,7 +394,7 @@ fn a_pause_does_not_use_up_the_time_in_which_a_rival_can_be_outbid() {
 /// The old copy finds its majority, and is paused. Its successor opens before it can go on.
 #[test]
 fn an_old_copy_does_not_pass_the_gate_again_once_its_successor_has_led() {
-    let mut world = open(0, 4);
+    let mut world = open_where_no_disk_is_restored();
     world.force(5);
     world.haunt(0, 1);
     world.pass_until(ms(1000), |world| world.count("rivals_outbid") == 1).unwrap();

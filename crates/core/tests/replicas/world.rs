@@ -12,14 +12,20 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     HostId,
+    fleet::Assurance,
     peer::Message,
-    replica::{Body, GroupMessage},
+    replica::{Body, GroupMessage, Marker},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::ward::{Truth, Ward};
 
 pub const SEGMENT_BYTES: u32 = 8 << 10;
+
+pub const NO_DISK_WAS_RESTORED: Assurance =
+    Assurance { no_disk_was_restored: true, old_machines_are_off: false };
+pub const OLD_MACHINES_ARE_OFF: Assurance =
+    Assurance { no_disk_was_restored: false, old_machines_are_off: true };
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -65,6 +71,7 @@ pub struct World {
     pub placement: Placement,
     /// For the runs that start from now on, instead of the default.
     pub restart_segments: Option<u64>,
+    pub disks_are_never_restored: bool,
     pub weather: Weather,
     /// How much longer fetched records take than other messages, as if there were far more of them.
     pub fetch_delay: Duration,
@@ -77,6 +84,10 @@ pub struct World {
     pub runs: Vec<Run>,
     /// The disks of hosts that are down.
     pub shelf: BTreeMap<HostId, MemoryStorage>,
+    /// What the machines of those hosts have in memory.
+    pub markers: BTreeMap<HostId, Marker>,
+    /// Those among them whose next start is a replacement.
+    pub newcomers: BTreeSet<HostId>,
     pub truth: Truth,
     pub messages_sent: u64,
     pub withheld: Vec<GroupMessage>,
@@ -94,12 +105,17 @@ impl World {
     }
 
     pub fn placed(seed: u64, placement: Placement) -> Self {
+        Self::with_setting(seed, placement, false)
+    }
+
+    pub fn with_setting(seed: u64, placement: Placement, disks_are_never_restored: bool) -> Self {
         let hosts = placement.hosts();
         let mut world = Self {
             now: Time(1_800_000_000_000_000),
             rng: SmallRng::seed_from_u64(seed),
             placement,
             restart_segments: None,
+            disks_are_never_restored,
             weather: Weather::default(),
             fetch_delay: Duration::ZERO,
             readback_delay: Duration::ZERO,
@@ -107,6 +123,8 @@ impl World {
             processes: BTreeMap::new(),
             runs: vec![0; hosts as usize],
             shelf: BTreeMap::new(),
+            markers: BTreeMap::new(),
+            newcomers: (0..hosts).collect(),
             truth: Truth::default(),
             messages_sent: 0,
             withheld: Vec::new(),
@@ -130,6 +148,7 @@ impl World {
             segment_bytes: SEGMENT_BYTES,
             restart_segments: self.restart_segments.unwrap_or(default.restart_segments),
             force_pace: Duration::ZERO,
+            disks_are_never_restored: self.disks_are_never_restored,
             ..default
         }
     }
@@ -151,12 +170,17 @@ impl World {
         }
     }
 
-    /// A run that is still there becomes an old copy.
+    /// A run that is still there becomes an old copy, and this one is on another machine.
     pub fn start_from(&mut self, host: HostId, mut storage: MemoryStorage) {
         let seed = self.rng.random();
-        let replicas = Replicas::recover(&self.config(host), &mut storage, self.now, seed).unwrap();
+        let mut replicas =
+            Replicas::recover(&self.config(host), &mut storage, self.now, seed).unwrap();
+        let is_replacement =
+            self.newcomers.remove(&host) || self.processes.contains_key(&self.runs[host as usize]);
+        let (marker, mut out) = (self.markers.remove(&host), Outbox::default());
+        replicas.recall(self.now, marker.as_ref(), is_replacement, &mut out).unwrap();
         self.last_run += 1;
-        let (run, out, paused_until) = (self.last_run, Outbox::default(), self.now);
+        let (run, paused_until) = (self.last_run, self.now);
         let ward = Ward::new(host, run);
         self.processes.insert(run, Process { host, replicas, ward, storage, out, paused_until });
         self.runs[host as usize] = run;
@@ -165,15 +189,34 @@ impl World {
 
     /// With a loss of power.
     pub fn kill(&mut self, run: Run) {
-        let Some(Process { host, mut storage, out, .. }) = self.processes.remove(&run) else {
-            return;
-        };
+        if let Some(host) = self.kill_daemon(run) {
+            self.shelf.get_mut(&host).unwrap().power_loss(self.rng.random());
+            self.markers.remove(&host);
+        }
+    }
+
+    /// The machine stays up. Returns the host, unless the run was an old copy or had ended.
+    pub fn kill_daemon(&mut self, run: Run) -> Option<HostId> {
+        let Process { host, storage, out, replicas, .. } = self.processes.remove(&run)?;
         for (name, count) in out.counters() {
             *self.past_counts.entry(name).or_default() += count;
         }
-        if self.runs[host as usize] == run {
-            storage.power_loss(self.rng.random());
-            self.shelf.insert(host, storage);
+        if self.runs[host as usize] != run {
+            return None;
+        }
+        self.shelf.insert(host, storage);
+        self.markers.insert(host, replicas.marker());
+        self.newcomers.extend(replicas.is_replacement().then_some(host));
+        Some(host)
+    }
+
+    /// The operator's word, to those of these hosts that run.
+    pub fn assure(&mut self, hosts: impl IntoIterator<Item = HostId>, word: Assurance) {
+        for host in hosts {
+            let (run, now) = (self.runs[host as usize], self.now);
+            if self.processes.contains_key(&run) {
+                self.turn(run, |it, _| it.replicas.assure(now, word, &mut it.out));
+            }
         }
     }
 

@@ -55,12 +55,22 @@ fn unless_its_successor_keeps_the_store_closed_and_then_collects_the_commit() {
 
 #[test]
 fn the_one_guardian_that_missed_the_successor_is_not_enough() {
+    miss_the_successor(true);
+}
+
+/// With the defaults the successor opens only on the operator's word, which is false here.
+#[test]
+fn nor_is_it_if_the_operator_let_the_successor_in() {
+    miss_the_successor(false);
+}
+
+fn miss_the_successor(has_timeout: bool) {
     for (name, ignorant) in SERVERS.into_iter().flat_map(|name| (5..=7).map(move |it| (name, it))) {
-        let mut stage = Stage::new(8);
+        let mut stage = Stage::with(8, |config| config.disks_are_never_restored = has_timeout);
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         let txn = stage.work(owner, &[server], Vote::ReadOnly);
         stage.lose(move |_, to, _| to == ignorant);
-        stage.supplant(4, |_| {});
+        stage.supplant_with(4, !has_timeout, |_| {});
         stage.lose(move |from, to, _| from == 4 && to > 4 && to != ignorant);
         stage.commit(owner, txn);
         stage.pass_ms(3100);

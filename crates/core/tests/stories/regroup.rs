@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Host, Output, Placement, Site, State, log::MemoryStorage};
+use amalgam_core::{Config, Host, Output, Placement, Site, State, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
     local::{AskOutcome, Force, Write},
@@ -31,6 +31,26 @@ fn move_guardian(stage: &mut Stage, from: HostId, to: HostId) {
     let now = stage.now;
     stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
     stage.pass_ms(200);
+}
+
+/// Tells a story with the gate's timeout, and again with the defaults.
+fn with_and_without_timeout(hosts: u32, adjust: fn(&mut Config), story: fn(Stage)) {
+    for has_timeout in [true, false] {
+        story(Stage::with(hosts, |config| {
+            config.disks_are_never_restored = has_timeout;
+            adjust(config);
+        }));
+    }
+}
+
+/// Without the timeout, a replica on this host must be waiting, and say so. The operator then vouches.
+fn end_the_wait(stage: &mut Stage, host: HostId, group: HostId, awaited: &str) {
+    if !stage.has_timeout() {
+        let stall = stage.host(host).replicas().stall(group).expect("it waits");
+        assert!(stall.contains(awaited) && stall.contains("fleet vouch"), "{stall}");
+        stage.vouch();
+        stage.pass_ms(1000);
+    }
 }
 
 /// It has committed, but host 5 is cut off and has not heard.
@@ -172,51 +192,64 @@ fn seat_a_sleeper(stage: &mut Stage) {
 
 #[test]
 fn a_newcomer_that_sleeps_through_the_next_move_is_no_lost_disk() {
-    let mut stage = Stage::new(8);
-    seat_a_sleeper(&mut stage);
-    move_guardian(&mut stage, 2, 7);
-    assert_eq!(members(&mut stage, 0), [0, 6, 7, 3]);
-    let (txn, _) = leave_in_doubt(&mut stage);
+    with_and_without_timeout(
+        8,
+        |_| {},
+        |mut stage| {
+            seat_a_sleeper(&mut stage);
+            move_guardian(&mut stage, 2, 7);
+            assert_eq!(members(&mut stage, 0), [0, 6, 7, 3]);
+            let (txn, _) = leave_in_doubt(&mut stage);
 
-    // One host is dead and the others restart, so each needs the word of both others.
-    stage.crash(0);
-    [3, 7].into_iter().for_each(|host| stage.crash(host));
-    [3, 7, 6].into_iter().for_each(|host| stage.restart(host));
-    stage.heal();
-    stage.pass_ms(5000);
-    assert!(stage.host(6).replicas().is_caught_up());
-    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+            // One host is dead and the others restart, so each needs the word of both others.
+            stage.crash(0);
+            [3, 7].into_iter().for_each(|host| stage.crash(host));
+            [3, 7, 6].into_iter().for_each(|host| stage.restart(host));
+            stage.heal();
+            stage.pass_ms(5000);
+            end_the_wait(&mut stage, 6, 0, "waits for host 0");
+            assert!(stage.host(6).replicas().is_caught_up());
+            assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+        },
+    );
 }
 
 #[test]
 fn a_newcomer_that_lost_its_copy_vouches_for_nobody_in_any_later_epoch() {
-    let mut stage = Stage::new(8);
-    let before = stage.backup(6);
-    seat_a_sleeper(&mut stage);
-    move_guardian(&mut stage, 2, 7);
-    let (txn, _) = leave_in_doubt(&mut stage);
+    with_and_without_timeout(
+        8,
+        |_| {},
+        |mut stage| {
+            let before = stage.backup(6);
+            seat_a_sleeper(&mut stage);
+            move_guardian(&mut stage, 2, 7);
+            let (txn, _) = leave_in_doubt(&mut stage);
 
-    // It is an apprentice again, with another ticket, by an invitation that was long on its way.
-    stage.lose(|_, to, message| {
-        to == 6 && matches!(message, Message::Replica(GroupMessage { epoch: Some(1..), .. }))
-    });
-    stage.swap_disk(6, before);
-    stage.pass_ms(100);
-    let roster = stage.host(6).replicas().roster(0).unwrap();
-    let body = Some(Invite { roster, ..Default::default() }.into());
-    let invite = GroupMessage { incarnations: vec![0; 4], body, ..GroupMessage::default() };
-    stage.input(6, amalgam_core::Input::Message(0, invite.into()));
-    assert!(stage.host(6).replicas().reports().iter().any(|it| it.is_apprentice));
+            // It is an apprentice again, with another ticket, by an invitation that was long on its way.
+            stage.lose(|_, to, message| {
+                to == 6
+                    && matches!(message, Message::Replica(GroupMessage { epoch: Some(1..), .. }))
+            });
+            stage.swap_disk(6, before);
+            stage.pass_ms(100);
+            let roster = stage.host(6).replicas().roster(0).unwrap();
+            let body = Some(Invite { roster, ..Default::default() }.into());
+            let invite = GroupMessage { incarnations: vec![0; 4], body, ..GroupMessage::default() };
+            stage.input(6, amalgam_core::Input::Message(0, invite.into()));
+            assert!(stage.host(6).replicas().reports().iter().any(|it| it.is_apprentice));
 
-    stage.crash(0);
-    stage.swap_disk(3, MemoryStorage::new());
-    stage.heal();
-    stage.pass_ms(5000);
-    assert_eq!(members(&mut stage, 6), [0, 6, 7, 3]);
-    assert!([3, 6].iter().all(|&host| !stage.host(host).replicas().is_caught_up()));
-    stage.restart(0);
-    stage.pass_ms(3000);
-    assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+            stage.crash(0);
+            stage.swap_disk(3, MemoryStorage::new());
+            stage.heal();
+            stage.pass_ms(5000);
+            assert_eq!(members(&mut stage, 6), [0, 6, 7, 3]);
+            assert!([3, 6].iter().all(|&host| !stage.host(host).replicas().is_caught_up()));
+            stage.restart(0);
+            stage.pass_ms(3000);
+            end_the_wait(&mut stage, 6, 0, "waits for an operator");
+            assert_eq!(stage.outcome(4, txn), Outcome::Committed);
+        },
+    );
 }
 
 #[test]
@@ -329,32 +362,50 @@ fn a_question_is_answered_by_the_news_that_its_group_is_dissolved() {
 
 #[test]
 fn an_added_host_waits_for_a_late_guardian_which_would_count_as_a_lost_disk() {
-    let mut stage = Stage::new(4);
-    stage.crash(0);
-    stage.change_map(|sites| sites.push(site(4)), |config, disk| Host::join(config, disk).unwrap());
-    stage.pass_ms(2000);
+    with_and_without_timeout(
+        4,
+        |_| {},
+        |mut stage| {
+            stage.crash(0);
+            stage.change_map(
+                |sites| sites.push(site(4)),
+                |config, disk| Host::join(config, disk).unwrap(),
+            );
+            stage.pass_ms(2000);
 
-    stage.crash(2);
-    stage.swap_disk(1, MemoryStorage::new());
-    stage.restart(0);
-    stage.pass_ms(2000);
-    assert!(stage.status(4).open);
-    let owner = stage.owner(4);
-    let server = stage.server(4, "stock");
-    let txn = stage.begin(owner);
-    stage.call(txn, &[owner, server]);
-    stage.commit(owner, txn);
-    stage.vote(server, Vote::Recoverable);
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+            stage.crash(2);
+            stage.swap_disk(1, MemoryStorage::new());
+            stage.restart(0);
+            stage.pass_ms(2000);
+            end_the_wait(&mut stage, 4, 4, "waits for host 2");
+            assert!(stage.status(4).open);
+            let owner = stage.owner(4);
+            let server = stage.server(4, "stock");
+            let txn = stage.begin(owner);
+            stage.call(txn, &[owner, server]);
+            stage.commit(owner, txn);
+            stage.vote(server, Vote::Recoverable);
+            assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        },
+    );
 }
 
 #[test]
 fn an_added_host_does_without_a_dead_guardian_after_the_grace() {
-    let mut stage = Stage::with(5, |config| config.grace = Duration::from_secs(10));
-    stage.crash(0);
-    stage.change_map(|sites| sites.push(site(5)), |config, disk| Host::join(config, disk).unwrap());
-    stage.pass_ms(11_000);
-    assert!(stage.status(5).open);
+    with_and_without_timeout(
+        5,
+        |config| config.grace = Duration::from_secs(10),
+        |mut stage| {
+            stage.crash(0);
+            stage.change_map(
+                |sites| sites.push(site(5)),
+                |config, disk| Host::join(config, disk).unwrap(),
+            );
+            stage.pass_ms(11_000);
+            end_the_wait(&mut stage, 5, 5, "waits for host 0");
+            assert!(stage.status(5).open);
+        },
+    );
 }
 
 #[test]

@@ -10,6 +10,7 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     Answer, HostId, Outcome, Reason, Style, TxnId, VERSION, Vote,
+    fleet::Assurance,
     local::{self, Notice, Request},
     peer::Message,
     replica::Roster,
@@ -111,6 +112,13 @@ impl Stage {
         self.hosts[at] = Some(recovered.unwrap());
     }
 
+    /// The operator tells every host that is up that no disk was restored.
+    pub fn vouch(&mut self) {
+        let word = Assurance { no_disk_was_restored: true, old_machines_are_off: false };
+        self.hosts.iter_mut().flatten().for_each(|host| _ = host.assure(self.now, word));
+        self.settle();
+    }
+
     /// The host loses power, and nobody is told.
     pub fn crash(&mut self, host: HostId) {
         self.hosts[host as usize] = None;
@@ -135,10 +143,23 @@ impl Stage {
     /// While the host is paused, a successor starts from an empty disk and `lives`. Then the old
     /// copy wakes up, and is the one that everybody reaches.
     pub fn supplant(&mut self, host: HostId, lives: impl FnOnce(&mut Self)) {
+        self.supplant_with(host, false, lives);
+    }
+
+    /// The same. If the successor `must_wait`, it does so until the operator calls the old machine off.
+    pub fn supplant_with(&mut self, host: HostId, must_wait: bool, lives: impl FnOnce(&mut Self)) {
         let at = host as usize;
         let old = (self.hosts[at].take(), std::mem::take(&mut self.disks[at]));
         self.boot(host);
+        self.host(host).recall(None, true).unwrap();
         self.pass_ms(30);
+        if must_wait {
+            assert!(!self.status(host).open);
+            let (now, word) =
+                (self.now, Assurance { old_machines_are_off: true, ..Assurance::default() });
+            self.host(host).assure(now, word);
+            self.pass_ms(30);
+        }
         assert!(self.status(host).open);
         lives(self);
         (self.hosts[at], self.disks[at]) = old;
@@ -196,6 +217,10 @@ impl Stage {
 
     pub fn config(&self, host: HostId) -> &Config {
         &self.configs[host as usize]
+    }
+
+    pub fn has_timeout(&self) -> bool {
+        self.configs[0].disks_are_never_restored
     }
 
     pub fn is_up(&self, host: HostId) -> bool {

@@ -4,6 +4,7 @@
 //! command is a decree or two, and then a wait until the hosts' answers show that it has taken
 //! effect. All progress is in the map, so a command that was interrupted can simply be run again.
 
+mod assurance;
 mod certificates;
 mod checkup;
 mod groups;

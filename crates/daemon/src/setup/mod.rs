@@ -78,6 +78,7 @@ pub fn init(
     ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
     let cluster = plan(sites, replicas.unwrap_or(REPLICAS_DEFAULT.min(sites.len() as u32)))?;
     let (authority, certificate) = Authority::found()?;
+    crate::machine::sweep();
     fs::create_dir_all(directory)
         .with_context(|| format!("cannot make {}", directory.display()))?;
     write(&layout.cluster_file(), &cluster.to_toml()?, PUBLIC)?;
@@ -109,8 +110,8 @@ pub fn what_replicas_buy(replicas: u32) -> &'static str {
         }
         2 => "commits survive a lost disk, but a host commits only while its guardian is up",
         3 => {
-            "commits survive a lost disk and go on past a dead host, but a host that restarts \
-             waits for both of its guardians"
+            "commits survive a lost disk and go on past a dead host and a restart, but a machine \
+             that reboots waits for both of its guardians"
         }
         4 | 5 => "commits survive a lost disk, and go on past a dead host and a restart",
         _ => "commits survive a lost disk, and go on past two dead hosts and a restart",

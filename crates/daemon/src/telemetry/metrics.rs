@@ -107,6 +107,18 @@ impl Page<'_> {
         let help = "Whether the replica on this host has passed the gate";
         self.gauges("replica_caught_up", help, each(|it| it.caught_up.into()))?;
         self.gauges("replica_leads", "Whether it leads its group", each(|it| it.leads.into()))?;
+        let awaited = replicas.iter().map(|replica| {
+            let hosts = replica.awaited.iter().map(|host| format!("host {host}"));
+            let awaited = hosts.chain(replica.awaits_operator().then(|| "an operator".into()));
+            let awaited = Vec::from_iter(awaited).join(" and ");
+            let waits = !awaited.is_empty();
+            ([("group", replica.group.to_string()), ("awaited", awaited)], waits.into())
+        });
+        self.gauges(
+            "replica_waits",
+            "Whether it has waited long at the gate, and for whom",
+            awaited,
+        )?;
 
         let followers = replicas.iter().flat_map(|replica| {
             replica.followers.iter().map(|it| {

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_daemon::{Cluster, Probe, SocketPath, setup, setup::Layout};
+use amalgam_daemon::{Cluster, Probe, SocketPath, machine, setup, setup::Layout};
 use amalgam_wire::{HostId, local::Status};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -123,6 +123,17 @@ impl LocalCluster {
         Layout(self.sockets.as_path().to_owned()).socket(host)
     }
 
+    /// Where a host's marker is.
+    pub fn marker(&self, host: HostId) -> Result<PathBuf> {
+        let authority = self.layout.host(host).join("authority.pem");
+        machine::marker_path(&authority, host, &self.layout.log(host))
+    }
+
+    /// Makes the next start of a host that is down one after a reboot.
+    pub fn lose_marker(&self, host: HostId) -> Result<()> {
+        Ok(machine::lose_marker(&self.marker(host)?)?)
+    }
+
     /// The running processes of a host, its daemon first.
     pub fn pids(&self, host: HostId) -> Vec<u32> {
         let local = self.hosts.iter().filter(|local| local.id == host);
@@ -179,6 +190,7 @@ impl Drop for LocalCluster {
         let processes = || self.hosts.iter().flat_map(LocalHost::all);
         processes().for_each(|mut process| process.kill());
         processes().for_each(|mut process| process.wait_until_dead());
+        self.hosts.iter().for_each(|host| drop(self.lose_marker(host.id)));
     }
 }
 

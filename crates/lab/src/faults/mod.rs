@@ -46,12 +46,14 @@ pub enum Fault {
     },
     /// Packets between these two hosts vanish.
     CutLink,
-    /// A kill that also loses whatever was not synced.
+    /// A kill that also loses whatever was not synced, and the marker. So do the next three.
     PowerLoss,
     /// A kill that leaves an empty disk.
     Wipe,
     /// A kill that leaves an earlier disk.
     Rollback(Snapshot),
+    /// The same, and the marker of that time, as after a snapshot of the whole machine.
+    Revert(Snapshot),
     /// Each fsync takes this much longer.
     SlowDisk(Duration),
     /// Each fsync fails.
@@ -99,7 +101,7 @@ impl LocalCluster {
             }
         }?;
         let landed_at = Instant::now();
-        if matches!(fault, Fault::PowerLoss | Fault::Wipe | Fault::Rollback(_)) {
+        if matches!(fault, Fault::PowerLoss | Fault::Wipe | Fault::Rollback(_) | Fault::Revert(_)) {
             self.each(hosts, |host| self.harm_disk(host, &fault))?;
         }
         Ok(Applied { landed_at, hosts: hosts.to_vec(), effect })
@@ -134,9 +136,11 @@ impl LocalCluster {
     fn effect(&self, fault: &Fault, hosts: &[HostId]) -> Result<Effect> {
         let processes = self.hosts.first().map_or(0, |host| host.processes.len());
         Ok(match *fault {
-            Fault::Kill | Fault::PowerLoss | Fault::Wipe | Fault::Rollback(_) => {
-                Effect::Killed(0..processes)
-            }
+            Fault::Kill
+            | Fault::PowerLoss
+            | Fault::Wipe
+            | Fault::Rollback(_)
+            | Fault::Revert(_) => Effect::Killed(0..processes),
             Fault::KillManager => Effect::Killed(0..1),
             Fault::KillService(index) => {
                 ensure!(index + 1 < processes, "there is no service {index}");
@@ -204,6 +208,7 @@ impl LocalCluster {
         daemon.wait_until_dead();
         let log = self.layout.log(host.id);
         disk::lose_unsynced(&log).context("cannot undo unsynced writes")?;
+        self.lose_marker(host.id)?;
         if matches!(fault, Fault::PowerLoss) {
             return Ok(());
         }
@@ -211,6 +216,10 @@ impl LocalCluster {
         fs::rename(&log, &lost)?;
         match fault {
             Fault::Rollback(snapshot) => fs::rename(snapshot.copy_of(host.id)?, &log)?,
+            Fault::Revert(snapshot) => {
+                fs::rename(snapshot.copy_of(host.id)?, &log)?;
+                snapshot.restore_marker(host.id, &self.marker(host.id)?)?;
+            }
             _ => fs::create_dir(&log)?,
         }
         // Deleting a large log takes longer than a fault may.

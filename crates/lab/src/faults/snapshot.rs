@@ -24,7 +24,7 @@ const HEAD_START: Duration = Duration::from_millis(300);
 /// A file's time is coarse, and is set as a write begins.
 const CLOCK_SLACK: Duration = Duration::from_millis(100);
 
-/// Copies of some hosts' disks, for [`super::Fault::Rollback`].
+/// Copies of some hosts' disks and markers, for [`super::Fault::Rollback`] and [`super::Fault::Revert`].
 #[derive(Debug)]
 pub struct Snapshot(BTreeMap<HostId, PathBuf>);
 
@@ -32,12 +32,17 @@ impl Snapshot {
     pub(super) fn copy_of(&self, host: HostId) -> Result<&PathBuf> {
         self.0.get(&host).with_context(|| format!("the snapshot is not of host {host}"))
     }
+
+    pub(super) fn restore_marker(&self, host: HostId, marker: &Path) -> Result<()> {
+        Ok(fs::copy(marker_beside(self.copy_of(host)?), marker).map(drop)?)
+    }
 }
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
         for unused in self.0.values() {
             let _ = fs::remove_dir_all(unused);
+            let _ = fs::remove_file(marker_beside(unused));
         }
     }
 }
@@ -64,15 +69,21 @@ impl LocalCluster {
 
         thread::sleep(remaining());
         self.each(hosts, |host| {
-            let mut daemon = host.daemon();
+            let (marker, mut daemon) = (self.marker(host.id)?, host.daemon());
             daemon.pause();
             daemon.wait_until_still();
             let mirrored = mirror(&self.layout.log(host.id), &copy_of(host.id), begun);
+            // A host that has just lost power has none.
+            let _ = fs::copy(&marker, marker_beside(&copy_of(host.id)));
             daemon.resume();
             Ok(mirrored?)
         })?;
         Ok(snapshot)
     }
+}
+
+fn marker_beside(copy: &Path) -> PathBuf {
+    copy.with_added_extension("marker")
 }
 
 /// Makes `copy` like `original`, trusting what it has of files that are unchanged since `since`.

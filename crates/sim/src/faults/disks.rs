@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use amalgam_core::{Time, log::MemoryStorage};
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, replica::Marker};
 
 use super::{Action, Kind};
 use crate::world::{Event, MachineId, Soundness, World, trace};
@@ -34,7 +34,9 @@ impl World {
     pub(super) fn back_up_a_disk(&mut self) {
         if self.mix.weather.kinds.contains(&Kind::Rollback) {
             let machine = &self.machines[self.dice.pick(&self.current)];
-            self.nemesis.backups.push((machine.host, machine.disk.clone()));
+            let running = machine.daemon.as_ref().map(|it| it.host.replicas().marker());
+            let marker = running.or_else(|| machine.marker.clone());
+            self.nemesis.backups.push((machine.host, machine.disk.clone(), marker));
         }
     }
 
@@ -55,18 +57,32 @@ impl World {
         }
         self.nemesis.is_reckless |= !bearable;
         self.count("sim_disks_spoilt_in_pairs", is_paired.into());
-        self.machines[id].was_wiped = false;
+        (self.machines[id].was_wiped, self.machines[id].is_unshaken) = (false, false);
         self.note_spoilt(host);
-        let disk = match kind {
+        let (disk, old_marker) = match kind {
             Kind::FlipBit => return self.flip_bit(id, until),
             Kind::Replace => return self.replace(id, until),
             Kind::Rollback => self.backup_of(id),
-            _ => MemoryStorage::new(),
+            _ => (MemoryStorage::new(), None),
         };
         if self.machines[id].soundness == Soundness::Rebuilding {
             self.count("sim_disks_spoilt_while_rebuilding", 1);
         }
+        let machine = &mut self.machines[id];
+        let running = machine.daemon.as_ref().map(|it| it.host.replicas().marker());
+        let marker = running.or(machine.marker.take());
         self.swap_disk(id, disk, until);
+        // A marker that goes back with its disk hides that, which only an even group bears, and alone.
+        let may_revert = old_marker.is_some()
+            && !is_paired
+            && self.members(host).len().is_multiple_of(2)
+            && !self.mix.weather.changes_fleet;
+        let machine = &mut self.machines[id];
+        match self.dice.below(3) {
+            0 => machine.marker = marker,
+            1 if may_revert => (machine.marker, machine.was_reverted) = (old_marker, true),
+            _ => {}
+        }
     }
 
     pub fn wipe(&mut self, id: MachineId) {
@@ -90,6 +106,7 @@ impl World {
             && self.members(host).len() >= 4
             && !self.mix.weather.changes_fleet
             && !self.mix.weather.reckless
+            && !self.machine_of(other).was_reverted
             && !self.has_other_copy(host)
             && !self.has_other_copy(other)
     }
@@ -115,22 +132,24 @@ impl World {
         Vec::from_iter(BTreeSet::from_iter(partners.filter(is_unsound)))
     }
 
-    fn has_other_copy(&self, host: HostId) -> bool {
+    pub fn has_other_copy(&self, host: HostId) -> bool {
         let earlier = &self.machines[..self.current[host as usize]];
         self.nemesis.contested.contains(&host)
             || earlier.iter().any(|old| old.host == host && old.daemon.is_some())
     }
 
-    fn backup_of(&mut self, id: MachineId) -> MemoryStorage {
+    /// With the marker of that time, which only a snapshot of the whole machine would hold.
+    fn backup_of(&mut self, id: MachineId) -> (MemoryStorage, Option<Marker>) {
         let machine = &self.machines[id];
-        let backups = self.nemesis.backups.iter().filter(|(host, _)| *host == machine.host);
-        let backups: Vec<_> = backups.map(|(_, disk)| disk).collect();
-        let mut disk = match backups[..] {
-            [] => machine.disk.clone(),
-            _ => self.dice.pick(&backups).clone(),
+        let backups = self.nemesis.backups.iter().filter(|(host, ..)| *host == machine.host);
+        let backups: Vec<_> = backups.map(|(_, disk, marker)| (disk, marker)).collect();
+        let (disk, marker) = match backups[..] {
+            [] => (&machine.disk, &None),
+            _ => self.dice.pick(&backups),
         };
+        let mut disk = disk.clone();
         disk.power_loss(self.dice.any());
-        disk
+        (disk, marker.clone())
     }
 
     /// The daemon runs on, and may stumble on the damage before it is restarted.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use amalgam_core::{Intake, State, Time, log::MemoryStorage};
-use amalgam_wire::{HostId, peer::Message};
+use amalgam_wire::{HostId, peer::Message, replica::Marker};
 
 use self::{aim::Trap, fleet::Fleet};
 use crate::{
@@ -124,7 +124,7 @@ pub struct Nemesis {
     standing: bool,
     traps: Vec<Trap>,
     fleet: Fleet,
-    backups: Vec<(HostId, MemoryStorage)>,
+    backups: Vec<(HostId, MemoryStorage, Option<Marker>)>,
     /// The last answer to a fence that each host was sent, and by whom.
     fence_answers: BTreeMap<HostId, (MachineId, Message)>,
 }
@@ -201,6 +201,9 @@ impl World {
             Action::Draw if self.nemesis.standing => {}
             Action::Draw => {
                 self.back_up_a_disk();
+                if self.dice.chance(30) {
+                    self.vouch();
+                }
                 let kind = self.dice.pick(&self.mix.weather.kinds);
                 self.launch(kind, self.mix.weather.aimed);
                 let gap = self.mix.weather.gap * self.dice.below(2000) / 1000;
@@ -311,7 +314,7 @@ impl World {
         let machine = &mut self.machines[id];
         machine.dark_until = until.max(machine.dark_until);
         self.crash(id, until);
-        self.machines[id].disk.power_loss(self.dice.any());
+        self.machines[id].lose_power(self.dice.any());
         for process in self.machines[id].processes.clone() {
             self.kill_process(process, until);
         }

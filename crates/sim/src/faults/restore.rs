@@ -11,7 +11,7 @@ use crate::{
 
 impl World {
     /// One disk goes back to a backup. If the other is emptied, the replica that knows better stays
-    /// away for seconds. If it is old too, that replica is only late.
+    /// away for seconds. So it does if that is old too, unless the gate has its timeout.
     pub fn stage_restore(&mut self) {
         let ward = self.dice.below(self.mix.workload.hosts_called);
         let mut members = self.members(ward);
@@ -40,6 +40,8 @@ impl World {
         if self.dice.chance(500) {
             disks[1] = MemoryStorage::new();
             absence = self.dice.span(ms(500), ms(5000));
+        } else if !self.mix.config.disks_are_never_restored {
+            absence *= 5;
         }
         for (id, disk) in [old, other].into_iter().zip(disks) {
             let back_at = until + self.dice.span(ms(1), ms(100));

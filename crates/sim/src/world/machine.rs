@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam_core::{
     Config, Fatal, Host, Input, Placement, Time, log::MemoryStorage, replica::Standing,
 };
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, replica::Marker};
 
 use super::{Event, MachineId, ProcessId, RunId, World, clock::Clock, daemon::Daemon};
 use crate::{actors::Role, dice::ms, faults::Action, truth::require, world::trace};
@@ -16,6 +16,16 @@ const EPOCH: Time = Time(1 << 50);
 pub struct Machine {
     pub host: HostId,
     pub disk: MemoryStorage,
+    /// What the last run left in its memory.
+    pub marker: Option<Marker>,
+    /// What its disk says of the next start.
+    is_replacement: bool,
+    /// Since all its replicas last passed their gates, nothing has befallen it but kills of its daemon.
+    pub is_unshaken: bool,
+    /// It has started from a spoilt disk that was not empty, and has not caught up since.
+    pub is_restored: bool,
+    /// It has once been set back together with its marker.
+    pub was_reverted: bool,
     /// The version of the cluster's map that has reached it.
     pub map: Placement,
     pub soundness: Soundness,
@@ -52,6 +62,13 @@ pub enum Soundness {
     Rebuilding,
 }
 
+impl Machine {
+    pub fn lose_power(&mut self, seed: u64) {
+        self.disk.power_loss(seed);
+        (self.marker, self.is_unshaken) = (None, false);
+    }
+}
+
 impl World {
     pub fn found_host(&mut self, host: HostId, is_late: bool) {
         let mut disk = MemoryStorage::new();
@@ -70,6 +87,11 @@ impl World {
         self.machines.push(Machine {
             host,
             disk,
+            marker: None,
+            is_replacement: true,
+            is_unshaken: false,
+            is_restored: false,
+            was_reverted: false,
             map: self.mix.config.placement.clone(),
             soundness: Soundness::Sound,
             was_wiped: false,
@@ -110,8 +132,12 @@ impl World {
         }
         if machine.soundness == Soundness::Spoilt {
             (machine.soundness, machine.has_forgotten) = (Soundness::Rebuilding, true);
+            machine.is_restored = machine.disk.used_bytes() > 0;
         }
-        match Host::recover(config, &mut machine.disk, machine.clock.read(now), self.dice.any()) {
+        let host =
+            Host::recover(config, &mut machine.disk, machine.clock.read(now), self.dice.any());
+        let (marker, is_replacement) = (machine.marker.as_ref(), machine.is_replacement);
+        match host.and_then(|mut host| host.recall(marker, is_replacement).map(|()| host)) {
             Ok(host) => {
                 machine.daemon = Some(Daemon::new(host, run));
                 trace!(self, id, "starts");
@@ -137,6 +163,7 @@ impl World {
             }
             Fatal::Replaced if is_old => (true, "sim_stops_of_old_copies"),
             Fatal::Overruled => (self.was_left_out(id), "sim_stops_of_wards_left_out"),
+            Fatal::Replaced if machine.was_reverted => (true, "sim_stops_after_reverts"),
             // A forgotten run with a faster clock told one peer its incarnation, and died at the
             // gate. Nothing tells that from a newer copy which is at the gate now.
             Fatal::Replaced => (
@@ -154,8 +181,9 @@ impl World {
         }
         self.nemesis.struck_at = self.now();
         self.kill_daemon(id);
+        self.machines[id].is_unshaken &= matches!(fatal, Fatal::Disk(_));
         if self.dice.chance(300) {
-            self.machines[id].disk.power_loss(self.dice.any());
+            self.machines[id].lose_power(self.dice.any());
         }
         let delay = self.dice.span(ms(5), ms(100));
         self.agenda.after(delay, Event::Fault(Action::StartDaemon(id)));
@@ -170,6 +198,9 @@ impl World {
             machine.down_until = Time(u64::MAX);
         }
         let Some(mut daemon) = machine.daemon.take() else { return };
+        // The real daemon stores these at the end of each turn, and no fault here falls within one.
+        machine.marker = Some(daemon.host.replicas().marker());
+        machine.is_replacement = daemon.host.replicas().is_replacement();
         for request in std::mem::take(&mut daemon.disk_work).into_values() {
             if self.dice.chance(700) {
                 machine.disk.fail_after(Some(self.dice.below(3).into()));
@@ -199,8 +230,15 @@ impl World {
         let (host, run, replicas) = (machine.host, daemon.run, daemon.host.replicas());
         let term = replicas.ledger(host).map_or(0, |ledger| ledger.term());
         let has_opened = term > machine.opened_in && replicas.standing() == Standing::Open;
-        if machine.soundness == Soundness::Rebuilding && self.is_up_to_date(id) {
-            self.machines[id].soundness = Soundness::Sound;
+        // Only where its host has no other past, which could send it back to the gate.
+        let is_unshaken = machine.soundness == Soundness::Sound
+            && !machine.has_forgotten
+            && (machine.is_unshaken || replicas.has_passed_gates())
+            && self.current[host as usize] == id;
+        self.machines[id].is_unshaken = is_unshaken;
+        if self.machines[id].soundness == Soundness::Rebuilding && self.is_up_to_date(id) {
+            (self.machines[id].soundness, self.machines[id].is_restored) =
+                (Soundness::Sound, false);
             self.count("sim_disks_rebuilt", 1);
         }
         if has_opened {

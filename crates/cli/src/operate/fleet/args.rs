@@ -96,6 +96,16 @@ pub(super) enum Command {
         #[arg(long, default_value_t = VALID_DAYS_DEFAULT, value_parser = clap::value_parser!(u32).range(1..=36_500))]
         days: u32,
     },
+    /// End the waits of replicas that cannot rule out a lost commit. If your word is false, commits may be lost
+    #[group(required = true)]
+    Vouch {
+        /// No host that runs now was started from a backup or a snapshot, unless it has caught up since
+        #[arg(long)]
+        no_disk_was_restored: bool,
+        /// Every machine whose host was moved to another is off, and will not run that host again
+        #[arg(long)]
+        old_machines_are_off: bool,
+    },
     /// Give logs that have half of their replicas a majority again, or refuse if a commit might be lost
     Reopen {
         /// The hosts whose logs they are [default: all that have no majority]

@@ -10,7 +10,7 @@ use amalgam_daemon::{
     operator::{Fleet, Refounding, Removal, Survey},
     setup::{Layout, Site},
 };
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, fleet::Assurance};
 use anyhow::Result;
 use serde::Serialize;
 
@@ -132,6 +132,9 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             done(format!("Moved {moved}. The hosts guard each other in copysets."))
         }
         Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
+        Command::Vouch { no_disk_was_restored, old_machines_are_off } => {
+            vouch(fleet, Assurance { no_disk_was_restored, old_machines_are_off })
+        }
         Command::Reopen { hosts, no_disk_was_restored } => {
             reopen(fleet, hosts, no_disk_was_restored)?
         }
@@ -139,6 +142,18 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             refound(fleet, host, from, accept_data_loss)?
         }
     })
+}
+
+fn vouch(fleet: &Fleet, word: Assurance) -> Effect {
+    let (told, missed) = fleet.vouch(word);
+    let mut message = match told[..] {
+        [] => "No replica was waiting for that word.".to_owned(),
+        _ => format!("The replicas that waited on hosts {} have your word.", list(&told)),
+    };
+    if !missed.is_empty() {
+        message += &format!(" It does not cover hosts {}, which do not answer.", list(&missed));
+    }
+    done(message)
 }
 
 fn done(message: String) -> Effect {

@@ -9,12 +9,17 @@
 //! way can only be completed by one of them, whose message then carries the new incarnation, and
 //! makes the leader or candidate forget the promise too.
 //!
-//! Replicas that have passed the gate hold all that they promised, so their word is enough. One that
-//! has not, since it started, may have an old disk itself. To rely on it, a replica must hear everybody and
-//! match the best log, and so finds a commit as long as one disk has it. If somebody stays silent:
-//! - A replica that has lost its disk waits, since one old disk more could lose a commit.
-//! - Any other goes on after a while. This is a loss of power after which a host stays down, and
-//!   nothing tells that from two old disks.
+//! A replica that is *current* holds all that it promised, so its word is enough. It has passed the
+//! gate, or has [proof](super::proof) that its disk has forgotten nothing. Any other may have an old
+//! disk itself. To rely on it, a replica must hear everybody and match the best log, and so finds a
+//! commit as long as one disk has it. If somebody stays silent it waits, since nothing tells a loss of
+//! power after which a host stays down from two old disks.
+//!
+//! So many disks may be lost that one more would make a majority. A single old disk would then go
+//! unnoticed although everybody is heard, so the lost ones are rebuilt only from current replicas.
+//!
+//! A *replacement* must hear everybody in any case. Its old copy may be current in its own eyes, and
+//! would vouch together with any member that has not heard of the replacement.
 
 use std::time::Duration;
 
@@ -26,11 +31,11 @@ use amalgam_wire::{
 use super::{Group, backoff};
 use crate::{
     State, Time,
-    replica::{Seat, Turn},
+    replica::{Seat, Turn, directory::Directory},
 };
 
-/// How long a replica that has enough answers knocks for the rest. It is many times what a slow host
-/// takes to answer, and leaves most of the 5 s in which a decision is due.
+/// Where no disk is ever restored, a replica that has enough answers knocks for the rest this long. It
+/// is many times what a slow host takes to answer, and leaves most of the 5 s in which a decision is due.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// After so many rounds of knocks, 750 ms, it says what it waits for.
@@ -72,6 +77,8 @@ enum Occasion {
     First,
     /// This run has been in service, so a later incarnation is a rival's.
     Again,
+    /// The same goes for a run that has found its marker.
+    Resumed,
 }
 
 pub struct Gate {
@@ -84,6 +91,8 @@ pub struct Gate {
     waited: Duration,
     /// Some replica's disk says that the group is new.
     has_met_founder: bool,
+    /// Its disk has forgotten nothing, so it counts towards its own majority.
+    is_intact: bool,
 }
 
 impl Gate {
@@ -95,6 +104,7 @@ impl Gate {
             knocks: 0,
             waited: Duration::ZERO,
             has_met_founder: false,
+            is_intact: false,
         }
     }
 
@@ -108,12 +118,26 @@ impl Gate {
         Self { occasion: Occasion::Again, ..Self::new(seats) }
     }
 
+    /// For a run that goes on from a forerunner which was current.
+    pub fn resumed(seats: usize) -> Self {
+        Self { occasion: Occasion::Resumed, is_intact: true, ..Self::new(seats) }
+    }
+
     pub fn needs_incarnation(&self) -> bool {
         self.occasion == Occasion::Start
     }
 
     pub fn is_again(&self) -> bool {
-        self.occasion == Occasion::Again
+        matches!(self.occasion, Occasion::Again | Occasion::Resumed)
+    }
+
+    pub fn is_resumed(&self) -> bool {
+        self.occasion == Occasion::Resumed
+    }
+
+    /// True if it is news.
+    pub fn note_intact(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_intact, true)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -129,12 +153,12 @@ impl Gate {
     }
 
     /// It may have handed a commit to one whose answer may have been old, and then lost its own
-    /// disk. So those are asked again too.
-    pub fn note_restart(&mut self, seat: Seat, now: Time) {
+    /// disk. So those are asked again too. A replacement asks everybody again: the replica that
+    /// restarted may have forgotten it, and then passed on the word of the old copy.
+    pub fn note_restart(&mut self, seat: Seat, is_replacement: bool, now: Time) {
         self.ask_again(seat, now);
-        self.answers
-            .iter_mut()
-            .for_each(|it| *it = it.filter(|it| matches!(it, Answer::Current(_))));
+        let stands = |it: &Answer| matches!(it, Answer::Current(_)) && !is_replacement;
+        self.answers.iter_mut().for_each(|it| *it = it.filter(stands));
     }
 
     fn is_current(&self, seat: Seat) -> bool {
@@ -153,7 +177,9 @@ impl Gate {
 impl Group {
     pub(super) fn tick_gate(&mut self, turn: &mut Turn) {
         self.incarnate_once(turn);
-        self.is_current = self.is_current || self.gate.is_none() && !self.store.has_handover();
+        if self.gate.is_none() && !self.store.has_handover() {
+            self.note_current();
+        }
         let (others, needed) = (self.others(), self.answers_needed());
         let Some(gate) = &mut self.gate else { return };
         if gate.knock_at.is_some_and(|due| due <= turn.now) {
@@ -165,7 +191,7 @@ impl Group {
             gate.knocks = gate.knocks.saturating_add(1);
             gate.knock_at = (!asked.is_empty()).then(|| turn.now + backoff(gate.knocks));
             if gate.knocks == KNOCKS_UNTIL_STALLED
-                && let Some(stall) = self.stall()
+                && let Some(stall) = self.stall(turn.directory)
             {
                 tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
             }
@@ -227,25 +253,67 @@ impl Group {
         (self.seats() - self.majority() + 1).min(self.seats() - 1)
     }
 
-    /// Why it has not passed, once that is taking long and is not for want of a pull.
-    pub fn stall(&self) -> Option<String> {
-        let gate = self.gate.as_ref().filter(|gate| gate.knocks >= KNOCKS_UNTIL_STALLED)?;
-        let hosts = |answer| {
-            let seats = self.others().filter(|&seat| gate.answers[seat] == answer);
-            in_words(seats.map(|seat| self.roster().members[seat]).collect())
-        };
-        Some(match (hosts(None), hosts(Some(Answer::Empty))) {
-            _ if self.pull.is_some() => return None,
-            (None, None) => return None,
-            (None, Some(empty)) => format!("too few copies are left, with none on {empty}"),
-            (Some(silent), Some(empty)) => {
-                format!("it waits for {silent}, since there is no copy on {empty}")
-            }
-            (Some(silent), None) if self.store.promises.rebuilding => format!(
-                "it waits for {silent}, since its own copy is lost and the others' may be old"
-            ),
-            (Some(silent), None) => format!("it waits for {silent}"),
+    /// Its gate, once that is taking long and is not for want of a pull.
+    fn stalled_gate(&self) -> Option<&Gate> {
+        self.gate.as_ref().filter(|gate| gate.knocks >= KNOCKS_UNTIL_STALLED && self.pull.is_none())
+    }
+
+    /// The hosts for which it has waited long.
+    pub fn awaited(&self, directory: &Directory) -> Vec<HostId> {
+        self.stalled_gate().map_or(Vec::new(), |gate| self.silent(gate, directory))
+    }
+
+    /// Whether nothing but the operator's word can end its wait.
+    pub fn awaits_operator(&self, directory: &Directory) -> bool {
+        self.stalled_gate().is_some_and(|gate| {
+            self.silent(gate, directory).is_empty() && self.rests_on_one_disk(gate, directory)
         })
+    }
+
+    /// Why it has not passed, and what can be done about that.
+    pub fn stall(&self, directory: &Directory) -> Option<String> {
+        const VOUCH: &str = "run `amalgam fleet vouch --no-disk-was-restored`";
+        let gate = self.stalled_gate()?;
+        let hosts = |is_meant| in_words(self.hosts_that_said(gate, is_meant));
+        let (silent, empty) = (hosts(|it| it.is_none()), hosts(|it| it == Some(Answer::Empty)));
+        let unproven = hosts(|it| matches!(it, Some(Answer::MayBeOld(_))));
+        if self.awaits_operator(directory) {
+            return Some(format!(
+                "it waits for an operator, since so many copies are lost that a commit may be only \
+                 on {}, and that may be old. If no disk was restored, {VOUCH}",
+                unproven?
+            ));
+        }
+        let why = match (silent, empty) {
+            (None, None) => return None,
+            (None, Some(empty)) => {
+                return Some(format!("too few copies are left, with none on {empty}"));
+            }
+            (Some(silent), Some(empty)) => format!("{silent}, since there is no copy on {empty}"),
+            (Some(silent), None) if self.store.promises.rebuilding && unproven.is_some() => {
+                format!("{silent}, since its own copy is lost and the others' may be old")
+            }
+            (Some(silent), None) if unproven.is_some() => {
+                format!("{silent}, since the disks that answer may be old")
+            }
+            (Some(silent), None) => silent,
+        };
+        let answers = 1 + gate.answers.iter().flatten().count();
+        Some(if answers < self.majority() {
+            format!("it waits for {why}")
+        } else if self.is_replacement && self.node.last().index > 0 {
+            format!(
+                "it waits for {why}. This host is on a new machine, which all must hear of. If the \
+                 old one is off for good, run `amalgam fleet vouch --old-machines-are-off`"
+            )
+        } else {
+            format!("it waits for {why}. If that takes too long and no disk was restored, {VOUCH}")
+        })
+    }
+
+    /// An intact replica need only be part of a majority, which matters with an odd number of seats.
+    fn others_needed(&self, gate: &Gate) -> usize {
+        if gate.is_intact { self.majority() - 1 } else { self.answers_needed() }
     }
 
     /// Passes if it may, and otherwise pulls the best log that it has heard of.
@@ -254,40 +322,68 @@ impl Group {
             return;
         }
         let Some(gate) = &self.gate else { return };
-        let (own, needed) = (Some(self.node.last()), self.answers_needed());
+        let (own, needed) = (Some(self.node.last()), self.others_needed(gate));
         let vouchers = self.others().filter(|&it| gate.is_current(it) && gate.last_of(it) <= own);
         let best = self.others().max_by_key(|&seat| gate.last_of(seat));
-        if vouchers.count() >= needed && !self.is_founder() {
+        let is_vouched_for = vouchers.count() >= needed;
+        if is_vouched_for && !self.is_replacement && (gate.is_intact || !self.is_founder()) {
             self.pass_gate(turn);
         } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own) {
             self.start_pull(holder, turn);
-        } else if gate.logs_shown() >= needed && !self.awaits_the_rest(gate, turn) {
+        } else if gate.logs_shown() >= self.answers_needed() && !self.awaits_the_rest(gate, turn) {
             self.pass_gate(turn);
         }
     }
 
     fn awaits_the_rest(&self, gate: &Gate, turn: &Turn) -> bool {
-        if self.is_founder() {
+        let is_any_silent = !self.silent(gate, turn.directory).is_empty();
+        let may_give_up = turn.directory.disks_are_never_restored && !self.knows_of_bad_disk();
+        if is_any_silent && !may_give_up || self.rests_on_one_disk(gate, turn.directory) {
+            true
+        } else if self.is_founder() {
             // A guardian that has not heard the founder counts as a lost disk, and a new host should
             // not open with its slack used up. One that stays silent is left to be replaced.
-            return gate.logs_shown() < self.seats() - 1 && gate.waited < turn.directory.grace;
+            gate.logs_shown() < self.seats() - 1 && gate.waited < turn.directory.grace
+        } else {
+            is_any_silent && gate.waited < SILENCE_TIMEOUT
         }
-        // By removing a host, the operator has declared its disk lost.
-        let is_removed = |host| turn.directory.map.state(host) == Some(State::Removed);
-        let is_silent = |seat: Seat| {
-            let host = self.roster().members[seat];
-            gate.answers[seat].is_none() && !is_removed(host) && !self.has_just_left_out(host)
-        };
-        // A founder of a group that has entries is an old disk, and may have misled an empty one.
-        let has_false_founder = (self.store.promises.founding || gate.has_met_founder)
+    }
+
+    /// The members that it must hear and has not. By removing a host, the operator has declared its
+    /// disk lost.
+    pub(super) fn silent(&self, gate: &Gate, directory: &Directory) -> Vec<HostId> {
+        let is_removed = |host| directory.map.state(host) == Some(State::Removed);
+        let mut hosts = self.hosts_that_said(gate, |answer| answer.is_none());
+        hosts.retain(|&host| !is_removed(host) && !self.has_just_left_out(host));
+        hosts
+    }
+
+    fn hosts_that_said(&self, gate: &Gate, is_meant: fn(Option<Answer>) -> bool) -> Vec<HostId> {
+        let seats = self.others().filter(|&seat| is_meant(gate.answers[seat]));
+        seats.map(|seat| self.roster().members[seat]).collect()
+    }
+
+    /// Whether a commit may be on only one of the logs that it has heard of, and that one be old. For
+    /// the survivors of a reopening the operator has vouched already.
+    fn rests_on_one_disk(&self, gate: &Gate, directory: &Directory) -> bool {
+        self.store.promises.rebuilding
+            && gate.logs_shown() == self.answers_needed()
+            && gate.answers.iter().any(|it| matches!(it, Some(Answer::MayBeOld(_))))
+            && !self.is_just_reopened()
+            && !directory.disks_are_never_restored
+    }
+
+    /// A founder of a group that has entries is an old disk, and may have misled an empty one.
+    pub(super) fn knows_of_bad_disk(&self) -> bool {
+        let has_met_founder = self.gate.as_ref().is_some_and(|gate| gate.has_met_founder);
+        let has_false_founder = (self.store.promises.founding || has_met_founder)
             && self.roster().epoch == 0
             && self.node.last().index > 0;
-        let knows_of_bad_disk = self.store.promises.rebuilding || has_false_founder;
-        self.others().any(is_silent) && (knows_of_bad_disk || gate.waited < SILENCE_TIMEOUT)
+        self.store.promises.rebuilding || has_false_founder
     }
 
     /// If it has pulled any entry, the group has been in service and this is an old disk.
-    fn is_founder(&self) -> bool {
+    pub(super) fn is_founder(&self) -> bool {
         self.store.promises.founding && self.roster().epoch == 0 && self.node.last().index == 0
     }
 
@@ -302,6 +398,9 @@ impl Group {
         }
         turn.out.add("rebuilds", was_rebuilding.into());
         self.passed_with = self.store.written;
+        if !self.store.has_handover() {
+            self.note_current();
+        }
         turn.out.count("gates_passed");
         self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
     }

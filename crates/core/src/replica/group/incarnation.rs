@@ -15,6 +15,10 @@
 //! The live rival is then the successor, and must not take that bid for a successor of its own. So the
 //! number shows what it is: a start takes an even count, and a bid the odd one just above its rival's.
 //! A run that finds a bid against itself answers it at once, with an even count.
+//!
+//! A start that finds its [marker](crate::replica::marker) *resumes*: it keeps its forerunner's count,
+//! and only raises the random bits. So an old copy that restarts still ranks below its successor. If it
+//! hears of one in a later term it stops for good, and otherwise it starts over, as a replacement.
 
 use std::time::Duration;
 
@@ -33,6 +37,10 @@ use crate::{
 /// An incarnation is a count of milliseconds and this many random bits, which tell apart two runs
 /// that started from the same disk.
 const RANDOM_BITS: u32 = 20;
+
+/// A run that resumes adds up to this much, at random, since a machine's snapshot may hold a marker
+/// that has been used before. Any other start leaves room for thousands of such steps.
+const RESUMPTION_STEP_MAX: u64 = 255;
 
 /// A later clock counts as this one, in the year 2109, so that there is always a higher incarnation.
 const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
@@ -92,10 +100,15 @@ impl Group {
         if told[self.seat] > own {
             let (higher, count) = (told[self.seat], start_above(told[self.seat], turn.now));
             match self.established_incarnation() {
-                None => self.incarnate(count, Gate::first(self.seats()), turn),
+                None => self.start_over(count, turn),
                 Some(_) if self.is_outbid_by_forerunner(higher, term) => {
                     turn.out.count("bids_answered");
                     self.return_to_gate(count, turn);
+                }
+                Some(_) if self.is_own() && self.is_resuming() && term <= self.node.term() => {
+                    turn.out.count("resumptions_given_up");
+                    self.note_other_copy(turn);
+                    self.start_over(count, turn);
                 }
                 Some(_) => self.note_rival(from, term, higher, turn),
             }
@@ -107,10 +120,23 @@ impl Group {
         }
         // Such an answer counts only if it was made after every start that is known here.
         let is_unproven = match body {
-            Body::Holding(holding) => holding.may_be_old(),
+            Body::Holding(holding) => holding.may_be_old() || self.is_replacement,
             _ => matches!(body, Body::Rebuilding(_)),
         };
         !is_unproven || told == self.store.promises.incarnations
+    }
+
+    /// Goes on from the run that left this incarnation in the marker, if the log is that run's. The
+    /// marker may have been stored just before or after that run's own step reached the disk.
+    pub fn resume(&mut self, marked: u64, turn: &mut Turn) {
+        let Some(&known) = self.store.promises.incarnations.get(self.seat) else { return };
+        let next = known + turn.rng.random_range(1..=RESUMPTION_STEP_MAX);
+        let is_same_log = known.abs_diff(marked) <= RESUMPTION_STEP_MAX;
+        if is_same_log && count_of(next) == count_of(known) && !self.store.promises.rebuilding {
+            self.is_current = true;
+            self.take_incarnation(next, Gate::resumed(self.seats()), turn);
+            turn.out.count("resumptions");
+        }
     }
 
     pub fn rival_heard_at(&self) -> Option<Time> {
@@ -158,6 +184,16 @@ impl Group {
         self.store.group == self.store.promises.host
     }
 
+    fn is_resuming(&self) -> bool {
+        self.gate.as_ref().is_some_and(Gate::is_resumed)
+    }
+
+    /// A run that it does not know of has held its seat, and may have made promises there.
+    fn start_over(&mut self, count: u64, turn: &mut Turn) {
+        self.is_current = false;
+        self.incarnate(count, Gate::first(self.seats()), turn);
+    }
+
     /// If a term has begun since this run last led, it cannot show that nobody has succeeded it.
     fn is_outbid_by_forerunner(&self, higher: u64, term: u64) -> bool {
         let own = self.store.promises.incarnations[self.seat];
@@ -169,6 +205,7 @@ impl Group {
     fn return_to_gate(&mut self, count: u64, turn: &mut Turn) {
         self.outbid_in = self.led_in.filter(|_| self.is_own());
         (self.rival, self.is_current) = (None, false);
+        self.note_other_copy(turn);
         self.node.stand_down(self.node.term());
         self.incarnate(count, Gate::again(self.seats()), turn);
         self.settle(turn);
@@ -191,18 +228,24 @@ impl Group {
             || term > self.node.term()
             || self.gate.is_some();
         if self.is_own() && is_replaced {
+            self.is_superseded |= term > self.node.term();
             self.stop_as_replaced(turn);
         }
     }
 
     /// The next start can outbid a forgotten run, if it finds this replica on the disk.
     fn stop_as_replaced(&mut self, turn: &mut Turn) {
+        self.note_other_copy(turn);
         let frame = self.post.promises_frame.filter(|_| self.gate.is_some());
         self.post.hold(frame, Word::Stop(Fatal::Replaced), turn);
     }
 
     fn incarnate(&mut self, count: u64, gate: Gate, turn: &mut Turn) {
-        let incarnation = count << RANDOM_BITS | turn.rng.random_range(0..1 << RANDOM_BITS);
+        let random = turn.rng.random_range(0..1 << (RANDOM_BITS - 1));
+        self.take_incarnation(count << RANDOM_BITS | random, gate, turn);
+    }
+
+    fn take_incarnation(&mut self, incarnation: u64, gate: Gate, turn: &mut Turn) {
         self.store.promises.incarnations[self.seat] = incarnation;
         self.write_promises(turn);
         (self.gate, self.pull) = (Some(gate), None);
@@ -225,7 +268,7 @@ impl Group {
     /// Voids all that an earlier incarnation in this seat has said.
     fn forget(&mut self, seat: Seat, now: Time) {
         if let Some(gate) = &mut self.gate {
-            gate.note_restart(seat, now);
+            gate.note_restart(seat, self.is_replacement, now);
         }
         if let Some(leader) = &mut self.leader {
             leader.forget(seat);

@@ -3,9 +3,10 @@
 use amalgam_wire::inspect::{Follower, Replica};
 
 use super::{Disk, Group};
+use crate::replica::directory::Directory;
 
 impl Group {
-    pub fn inspect(&self, disk: &Disk) -> Replica {
+    pub fn inspect(&self, disk: &Disk, directory: &Directory) -> Replica {
         let (members, last) = (&self.roster().members, self.node.last().index);
         let follower = |seat: usize| Follower {
             host: members[seat],
@@ -19,7 +20,9 @@ impl Group {
             term: self.node.term(),
             last,
             caught_up: self.is_caught_up(disk),
-            stall: self.stall(),
+            stall: self.stall(directory),
+            awaited: self.awaited(directory),
+            awaits_operator: Some(self.awaits_operator(directory)),
             backfilling: Some(self.has_passed_gate(disk) && !self.is_caught_up(disk)),
             rebuilding: Some(self.store.promises.rebuilding),
             leads: self.leader.is_some(),

@@ -3,6 +3,7 @@
 //!
 //! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
 //! - [`incarnation`]: telling its runs apart, and what it does when it hears of a rival;
+//! - [`proof`]: what the machine or the operator can tell it of its disk and its forerunner;
 //! - [`election`]: when it campaigns, and whom it hears out;
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
 //! - [`lease`]: when it was last answered, and when it last followed;
@@ -23,6 +24,7 @@ mod leader;
 mod lease;
 mod mover;
 mod post;
+mod proof;
 mod pull;
 mod route;
 mod succession;
@@ -67,13 +69,19 @@ pub struct Group {
     gate: Option<Gate>,
     /// The last frame that it had written when it passed.
     passed_with: Option<Location>,
-    /// This run has been past the gate of an epoch that had not ended. So it holds all that it has
-    /// promised, even while it is at the gate of a later one.
+    /// This run has been past the gate of an epoch that had not ended, or has its marker's or the
+    /// operator's word for its disk. So it holds all that it has promised, even while it is at a gate.
     is_current: bool,
     /// The group has committed something else in the place of entries that this replica has applied.
     pub is_overruled: bool,
     /// It does nothing: it is set aside, or the host is about to stop.
     pub is_halted: bool,
+    /// The frame from which on that is true of its disk too.
+    current_with: Option<Location>,
+    /// Another copy of this host may run, and some member may not have heard of this one.
+    is_replacement: bool,
+    /// It stops since a newer copy holds its seat in a later term.
+    is_superseded: bool,
     rival: Option<Rival>,
     /// The last term in which this run led.
     led_in: Option<u64>,
@@ -119,6 +127,9 @@ impl Group {
             is_current: false,
             is_overruled: false,
             is_halted: store.promises.aside.is_some(),
+            current_with: None,
+            is_replacement: false,
+            is_superseded: false,
             rival: None,
             led_in: None,
             outbid_in: None,

@@ -118,6 +118,9 @@ impl Group {
         *self = Self {
             forerunner_at: self.forerunner_at,
             is_current: self.is_current,
+            current_with: self.current_with,
+            is_replacement: self.is_replacement,
+            is_superseded: self.is_superseded,
             led_in: self.led_in,
             outbid_in: self.outbid_in,
             ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.now)

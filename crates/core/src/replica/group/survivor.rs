@@ -53,9 +53,12 @@ impl Group {
     /// Whether the group was reopened without this member, and has logged nothing since. Its disk
     /// then counts as lost, so the gate need not wait to hear it.
     pub(super) fn has_just_left_out(&self, host: HostId) -> bool {
+        self.is_just_reopened() && !self.roster().survivors.contains(&host)
+    }
+
+    pub(super) fn is_just_reopened(&self) -> bool {
         let Roster { epoch, founded, after, survivors, .. } = self.roster();
-        let is_just_reopened = epoch == founded && !survivors.is_empty() && self.last() == *after;
-        is_just_reopened && !survivors.contains(&host)
+        epoch == founded && !survivors.is_empty() && self.last() == *after
     }
 
     fn append_handover(

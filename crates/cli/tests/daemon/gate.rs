@@ -1,0 +1,179 @@
+//! What a start knows of its disk and its forerunner, and what it waits for if that is too little.
+
+use std::{
+    fs,
+    net::TcpListener,
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use amalgam_lab::{
+    cluster::{Hosts, Reaper, Spec},
+    faults::{Fault, Snapshot},
+};
+use amalgam_wire::HostId;
+use anyhow::{Context, ensure};
+
+use crate::fixture::*;
+
+fn wait_until_it_says(cluster: &Fixture, host: HostId, words: &str) {
+    eventually(|| {
+        let standing = cluster.status(host)?.standing;
+        ensure!(standing.contains(words), "{standing}");
+        Ok(())
+    });
+}
+
+fn wait_until_caught_up(cluster: &Fixture) {
+    for host in cluster.hosts() {
+        eventually(|| cluster.status(host)?.caught_up().then_some(()).context("not caught up"));
+    }
+}
+
+fn snapshot(cluster: &Fixture, hosts: &[HostId]) -> Snapshot {
+    wait_until_caught_up(cluster);
+    cluster.snapshot(hosts, Instant::now()).unwrap()
+}
+
+#[test]
+fn beside_a_dead_host_the_other_daemons_restart_without_an_operator() {
+    for (count, replicas) in [(4, 4), (3, 3)] {
+        let hosts = Hosts::New { count, replicas: Some(replicas) };
+        let cluster = Fixture::start(count, |spec| Spec { hosts, ..spec });
+        cluster.deposit(1, &[1, 2]);
+        wait_until_caught_up(&cluster);
+        let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+        cluster.during(Fault::Kill, &Vec::from_iter(1..count), || ());
+        cluster.deposit(1, &[1, 2]);
+        assert_eq!(cluster.balance(2), 2);
+    }
+}
+
+#[test]
+fn a_power_loss_that_leaves_a_host_down_waits_and_says_so_until_the_operator_vouches() {
+    let cluster = Fixture::rigged(4);
+    cluster.deposit(0, &[0, 1]);
+    let _dead = cluster.apply(Fault::PowerLoss, &[3]).unwrap();
+    cluster.heal(cluster.apply(Fault::PowerLoss, &[0, 1, 2]).unwrap()).unwrap();
+    (0..3).for_each(|host| wait_until_it_says(&cluster, host, "waits for host 3, since the disks"));
+    let (_, status) = amalgam(cluster.directory(), &["status", "--dir", "."]);
+    assert_says(&status, "waits for host 3");
+    assert_says(&status, "amalgam fleet vouch --no-disk-was-restored");
+    eventually(|| {
+        let log = fs::read_to_string(cluster.layout().host(0).join("daemon.out"))?;
+        ensure!(log.contains("waits for host 3, since the disks"), "{log}");
+        Ok(())
+    });
+
+    let vouch = |flags: &[&str]| {
+        amalgam(cluster.directory(), &[&["fleet", "--dir", ".", "vouch"], flags].concat())
+    };
+    assert!(!vouch(&[]).0, "the operator must say what the word is");
+    let (is_done, said) = vouch(&["--no-disk-was-restored"]);
+    assert!(is_done, "{said}");
+    assert_says(said, "do not answer");
+    cluster.wait_ready(Duration::from_secs(5)).unwrap();
+    assert_eq!([0, 1].map(|host| cluster.balance(host)), [1, 1]);
+}
+
+#[test]
+fn where_no_disk_is_ever_restored_it_does_not_wait() {
+    let cluster = Fixture::start(4, |mut spec| {
+        spec.settings.disks_are_never_restored = Some(true);
+        Spec { rigged: true, ..spec }
+    });
+    cluster.deposit(0, &[0, 1]);
+    let _dead = cluster.apply(Fault::PowerLoss, &[3]).unwrap();
+    cluster.during(Fault::PowerLoss, &[0, 1, 2], || ());
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn two_old_disks_wait_for_the_host_that_has_the_commit() {
+    let cluster = Fixture::plain(4);
+    let backups = snapshot(&cluster, &[0, 1]);
+    let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.deposit(0, &[0]);
+    let keeper = cluster.apply(Fault::Kill, &[2]).unwrap();
+    cluster.heal(cluster.apply(Fault::Rollback(backups), &[0, 1]).unwrap()).unwrap();
+    cluster.heal(laggard).unwrap();
+    wait_until_it_says(&cluster, 0, "waits for host 2");
+    assert!(cluster.wait_ready(Duration::from_secs(3)).is_err());
+    cluster.heal(keeper).unwrap();
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn a_machine_that_goes_back_together_with_its_marker_catches_up() {
+    let cluster = Fixture::plain(4);
+    let earlier = snapshot(&cluster, &[0]);
+    cluster.deposit(0, &[0]);
+    cluster.during(Fault::Revert(earlier), &[0], || ());
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn an_only_log_that_is_behind_its_marker_is_refused_until_the_marker_is_deleted() {
+    let cluster = Fixture::plain(1);
+    let backup = snapshot(&cluster, &[0]);
+    cluster.deposit(0, &[0]);
+    let marker = fs::read(cluster.marker(0).unwrap()).unwrap();
+    let restored = cluster.apply(Fault::Rollback(backup), &[0]).unwrap();
+    fs::write(cluster.marker(0).unwrap(), marker).unwrap();
+    cluster.heal(restored).unwrap();
+    assert_says(cluster.wait_for_exit(), "lacks what the last run wrote");
+
+    cluster.lose_marker(0).unwrap();
+    cluster.heal(cluster.apply(Fault::Kill, &[0]).unwrap()).unwrap();
+    assert_eq!(cluster.balance(0), 0);
+}
+
+/// Each copy is started again for as long as the packaged unit would do that.
+#[test]
+fn of_two_copies_of_a_host_one_stays_down() {
+    let unit = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/amalgam.service");
+    assert_says(fs::read_to_string(unit).unwrap(), "\nRestartPreventExitStatus=3\n");
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[0]);
+    let _moved = cluster.apply(Fault::Kill, &[0]).unwrap();
+    eventually(|| cluster.status(0).is_err().then_some(()).context("it still answers"));
+    let directories = [cluster.layout().host(0), cluster.directory().join("copy")];
+    assert!(Command::new("cp").arg("-R").args(&directories).status().unwrap().success());
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let config = directories[1].join("amalgam.toml");
+    let text = format!("listen = \"{port}\"\n{}", fs::read_to_string(&config).unwrap());
+    fs::write(config, text).unwrap();
+
+    let reaper = Reaper::start().unwrap();
+    let start = |copy: usize| {
+        let mut command = Command::new(BINARY);
+        command.arg("daemon").arg(directories[copy].join("amalgam.toml")).stderr(Stdio::null());
+        reaper.adopt(&mut command);
+        command.spawn().unwrap()
+    };
+    let mut copies = [0, 1].map(start);
+    let loser = eventually(|| {
+        for (copy, daemon) in copies.iter_mut().enumerate() {
+            match daemon.try_wait()?.map(|status| status.code()) {
+                Some(Some(3)) => return Ok(copy),
+                Some(_) => {
+                    std::thread::sleep(Duration::from_secs(1));
+                    *daemon = start(copy);
+                }
+                None => {}
+            }
+        }
+        anyhow::bail!("both copies go on")
+    });
+    let winner = &mut copies[1 - loser];
+    eventually(|| {
+        if let Some(status) = winner.try_wait()? {
+            assert_ne!(status.code(), Some(3), "both copies stay down");
+            *winner = start(1 - loser);
+        }
+        let socket = directories[1 - loser].join("socket");
+        ensure!(amalgam_daemon::Probe::connect(&socket, LIMIT)?.status()?.open, "it is not open");
+        Ok(())
+    });
+    winner.kill().and_then(|()| winner.wait()).unwrap();
+}

@@ -1,0 +1,73 @@
+//! What a replica at the [gate](super::gate) can be told of its disk and its forerunner: by the
+//! [marker](crate::replica::marker), or by the operator.
+
+use amalgam_wire::{fleet::Assurance, replica::Mark};
+
+use super::{Disk, Group};
+use crate::replica::Turn;
+
+impl Group {
+    /// What the next run may rely on. A replica that has pulled must have that on its disk first.
+    pub fn mark(&self, disk: &Disk) -> Option<Mark> {
+        let incarnation = *self.store.promises.incarnations.get(self.seat)?;
+        let is_void = self.is_halted || self.is_overruled;
+        let is_proven = !is_void
+            && self.is_current
+            && !self.store.promises.rebuilding
+            && disk.is_durable(self.current_with);
+        is_proven.then_some(Mark { group: self.store.group, incarnation })
+    }
+
+    /// The log is known to be old. It stays, in case that all better ones are gone, but is not shown.
+    pub fn give_up_disk(&mut self, turn: &mut Turn) {
+        (self.store.promises.rebuilding, self.store.promises.founding) = (true, false);
+        self.write_promises(turn);
+    }
+
+    /// One that has resumed had been heard by all already.
+    pub fn begin_as_replacement(&mut self, turn: &Turn) {
+        if !self.is_current && !self.is_apprentice() {
+            self.note_other_copy(turn);
+        }
+    }
+
+    /// To copy a host's directory is one way to restore it.
+    pub(super) fn note_other_copy(&mut self, turn: &Turn) {
+        self.is_replacement = !turn.directory.disks_are_never_restored;
+    }
+
+    pub fn is_replacement(&self) -> bool {
+        self.is_replacement
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
+    }
+
+    /// Takes the operator's word, and says whether it was news. It covers no disk that is known to
+    /// be bad. Nor does it cover a replacement's, while its forerunner may still be making promises.
+    pub fn assure(&mut self, word: Assurance, turn: &mut Turn) -> bool {
+        let knows_of_bad_disk = self.knows_of_bad_disk();
+        let is_heard_by_all =
+            self.gate.as_ref().is_some_and(|gate| self.silent(gate, turn.directory).is_empty());
+        let Some(gate) = &mut self.gate else { return false };
+        let is_unused = self.node.last().index == 0 && !knows_of_bad_disk;
+        let is_alone = word.old_machines_are_off
+            || word.no_disk_was_restored && (is_unused || is_heard_by_all);
+        let was_replacement = is_alone && std::mem::take(&mut self.is_replacement);
+        let is_vouched_for = word.no_disk_was_restored
+            && !(knows_of_bad_disk || self.store.promises.amnesic || self.is_replacement)
+            && gate.note_intact();
+        if is_vouched_for {
+            self.note_current();
+        }
+        turn.out.add("assurances_taken", (was_replacement || is_vouched_for).into());
+        was_replacement || is_vouched_for
+    }
+
+    pub(super) fn note_current(&mut self) {
+        if !std::mem::replace(&mut self.is_current, true) {
+            (self.current_with, self.is_replacement) = (self.store.written, false);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What a machine knows of its host's earlier runs, besides what the log says.
+//!
+//! The *marker* is kept in the machine's memory, so it outlives a daemon, but not a reboot, and no
+//! backup carries it. It says how far the log was durable, and which replicas held all that they had
+//! promised. The driver stores it after each turn, before it carries out any of that turn's outputs.
+//! So nobody has been promised anything beyond that end, and a start compares its log with it:
+//!
+//! | the log | verdict |
+//! | --- | --- |
+//! | reaches the end, and has the same incarnations | those replicas have forgotten nothing |
+//! | ends sooner | it is an old disk, and is rebuilt like a lost one |
+//! | is another, or there is no marker | it may be old |
+//!
+//! The driver also remembers, on its disk, the machine on which the host last passed its gates. A start
+//! on any other is a *replacement*, whose forerunner may still run.
+
+use amalgam_wire::replica::Marker;
+
+use super::{OWN, Replicas, group::Group};
+use crate::{Fatal, Outbox, Time, log::Location};
+
+impl Replicas {
+    /// Takes what the machine knows, before any other input. Without it, a start is like a reboot.
+    pub fn recall(
+        &mut self,
+        now: Time,
+        marker: Option<&Marker>,
+        is_replacement: bool,
+        out: &mut Outbox,
+    ) -> Result<(), Fatal> {
+        let end = self.shared.disk.durable_end();
+        // A run without a current replica has promised nothing, and may have had a log that was erased.
+        let is_short = |it: &Marker| (end.segment, end.offset) < (it.segment, it.offset);
+        let is_behind =
+            marker.is_some_and(|it| it.behind || !it.current.is_empty() && is_short(it));
+        let is_shown = |it: &Group| !it.store.promises.rebuilding && !it.is_halted;
+        let is_news = is_behind && self.groups.iter().any(is_shown);
+        self.was_behind = is_news || marker.is_some_and(|it| it.behind);
+        let turn = &mut self.shared.turn(now, out);
+        if is_news {
+            if self.groups[OWN].roster().members.len() == 1 {
+                return Err(Fatal::Unusable(
+                    "its log lacks what the last run wrote, and no guardian has a copy. To go on \
+                     without that, delete the marker"
+                        .into(),
+                ));
+            }
+            tracing::warn!("the log lacks what the last run wrote, and will be rebuilt");
+            turn.out.count("old_logs_noticed");
+        }
+        for group in self.groups.iter_mut().filter(|it| !it.is_halted) {
+            let mut marks = marker.iter().flat_map(|it| &it.current);
+            if is_news {
+                group.give_up_disk(turn);
+            } else if let Some(mark) = marks.find(|it| it.group == group.store.group) {
+                group.resume(mark.incarnation, turn);
+            }
+            if is_replacement {
+                group.begin_as_replacement(turn);
+            }
+        }
+        Ok(())
+    }
+
+    /// What the driver must store before it carries out this turn's outputs.
+    pub fn marker(&self) -> Marker {
+        let disk = &self.shared.disk;
+        let Location { segment, offset, .. } = disk.durable_end();
+        let marks = self.groups.iter().filter_map(|group| group.mark(disk));
+        let current = Vec::from_iter(marks.filter(|_| !self.is_superseded()));
+        Marker { segment, offset, behind: self.was_behind && current.is_empty(), current }
+    }
+
+    /// Whether another copy of this host may run, and some replica has not heard of this one. The
+    /// driver stores that too, so that the next start is a replacement as well.
+    pub fn is_replacement(&self) -> bool {
+        self.groups.iter().any(Group::is_replacement)
+    }
+
+    /// It stops since a newer copy holds its seat in a later term. A new start would only push that
+    /// one out, so no supervisor should make one.
+    pub fn is_superseded(&self) -> bool {
+        self.groups[OWN].is_superseded()
+    }
+}

@@ -1,0 +1,142 @@
+//! Daemons that restart on a machine which has stayed up, and so find their markers.
+
+use amalgam_core::{log::MemoryStorage, replica::Standing};
+use amalgam_wire::{HostId, Outcome};
+
+use crate::{
+    gate::assert_nothing_lost,
+    stories::open,
+    world::{World, ms},
+};
+
+impl World {
+    fn restart_daemon(&mut self, host: HostId) {
+        self.kill_daemon(self.runs[host as usize]);
+        self.start(host);
+    }
+}
+
+#[test]
+fn beside_a_dead_host_all_other_daemons_may_restart_at_once() {
+    for replicas in 3..=6 {
+        let mut world = open(0, replicas);
+        let txn = world.start_force(1);
+        world.finish_force().unwrap();
+        // As many are dead as a majority allows.
+        let living = Vec::from_iter((replicas - 1) / 2..replicas);
+        (0..living[0]).for_each(|host| world.kill(world.runs[host as usize]));
+        living.iter().for_each(|&host| world.restart_daemon(host));
+        let (outcome, took) = world.resolve(&living, txn);
+        assert!(outcome == Outcome::Committed && took < ms(300), "{replicas}: {took:?}");
+    }
+}
+
+#[test]
+fn one_machine_may_reboot_or_lose_its_log_meanwhile() {
+    for loses_log in [false, true] {
+        let mut world = open(0, 4);
+        world.force(100);
+        world.kill(world.runs[3]);
+        world.kill(world.runs[0]);
+        (1..3).for_each(|host| world.restart_daemon(host));
+        match loses_log {
+            true => world.start_from(0, MemoryStorage::new()),
+            false => world.start(0),
+        }
+        assert!(world.reopen().unwrap() < ms(300));
+        world.start(3);
+        assert_nothing_lost(&mut world);
+    }
+}
+
+#[test]
+fn daemons_that_are_killed_again_and_again_as_they_start_keep_their_proof() {
+    let mut world = open(0, 4);
+    world.force(5);
+    world.kill(world.runs[3]);
+    for lifetime_us in (0..6000).step_by(20) {
+        (0..3).for_each(|host| world.restart_daemon(host));
+        world.pass(std::time::Duration::from_micros(lifetime_us));
+    }
+    assert!(world.reopen().unwrap() < ms(1000));
+}
+
+#[test]
+fn a_start_that_has_not_passed_the_gate_leaves_no_proof() {
+    let mut world = open(0, 4);
+    let backups = crate::gate::commit_without_host_3(&mut world);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pass(ms(100));
+    (0..2).for_each(|host| world.restart_daemon(host));
+    world.assert_waits(0, &["waits for host 2"]);
+    world.start(2);
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn logs_that_are_behind_their_markers_count_as_lost_however_often_they_are_restored() {
+    let mut world = open(0, 4);
+    let backups = [0, 1, 2].map(|host| world.process(host).storage.clone());
+    world.cut_off(3);
+    world.force(100);
+    for _ in 0..2 {
+        (0..3).for_each(|host| _ = world.kill_daemon(world.runs[host]));
+        world.weather.cuts.clear();
+        (0..3).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+        world.assert_waits(0, &["too few copies"]);
+        assert_eq!(world.process(0).replicas.standing(), Standing::Rebuilding);
+    }
+}
+
+#[test]
+fn a_machine_that_goes_back_together_with_its_marker_catches_up() {
+    for host in 0..2 {
+        let mut world = open(0, 4);
+        let process = world.process(host);
+        let (disk, marker) = (process.storage.clone(), process.replicas.marker());
+        world.cut_off(3);
+        world.force(100);
+        world.kill(world.runs[host as usize]);
+        world.weather.cuts.clear();
+        world.markers.insert(host, marker);
+        world.start_from(host, disk);
+        assert_nothing_lost(&mut world);
+    }
+}
+
+#[test]
+fn an_old_copy_whose_daemon_restarts_does_not_push_out_its_successor() {
+    let mut world = open(0, 4);
+    world.force(100);
+    let old = world.runs[0];
+    let (disk, marker) = (world.process(0).storage.clone(), world.process(0).replicas.marker());
+    world.kill(old);
+    world.newcomers.insert(0);
+    world.start_from(0, MemoryStorage::new());
+    world.reopen().unwrap();
+
+    let successor = world.runs[0];
+    world.markers.insert(0, marker);
+    world.start_from(0, disk);
+    let old = std::mem::replace(&mut world.runs[0], successor);
+    world.pass(ms(10_000));
+    assert!(!world.processes.contains_key(&old));
+    assert_nothing_lost(&mut world);
+    assert_eq!(world.runs[0], successor);
+}
+
+// Known issue: journal/bug-cloned-machine-beside-a-bad-disk.md
+#[test]
+#[should_panic(expected = "the empty disk was rebuilt without the commit")]
+fn a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk() {
+    let mut world = open(0, 4);
+    let marker = world.process(1).replicas.marker();
+    let backups = crate::gate::commit_without_host_3(&mut world);
+    world.markers.insert(1, marker);
+    world.start_from(1, backups[1].clone());
+    world.start_from(2, MemoryStorage::new());
+    world.pass(ms(5000));
+    let mut reports = world.process(2).replicas.reports().into_iter();
+    let is_rebuilt = reports.any(|it| it.roster.group == 0 && it.caught_up);
+    assert!(!is_rebuilt, "the empty disk was rebuilt without the commit");
+}

@@ -1,0 +1,249 @@
+//! Where a group cannot tell a harmless fault from one that loses a commit, it waits and says why.
+
+use amalgam_core::{log::MemoryStorage, replica::Standing};
+use amalgam_wire::{HostId, Outcome, replica::Body};
+
+use crate::{
+    gate::{assert_nothing_lost, commit_without_host_3},
+    stories::open,
+    world::{NO_DISK_WAS_RESTORED, OLD_MACHINES_ARE_OFF, World, ms},
+};
+
+impl World {
+    /// After a minute, this host's replica of host 0's log is still at the gate, and says these things.
+    #[track_caller]
+    pub fn assert_waits(&mut self, host: HostId, words: &[&str]) {
+        self.pass(ms(60_000));
+        let stall = self.process(host).replicas.stall(0).expect("it waits");
+        assert!(words.iter().all(|it| stall.contains(it)), "{stall}");
+    }
+
+    /// Every host loses power, and all but one come back.
+    fn black_out(&mut self, down: HostId) {
+        self.runs.clone().into_iter().for_each(|run| self.kill(run));
+        (0..self.placement.hosts()).filter(|&host| host != down).for_each(|host| self.start(host));
+    }
+}
+
+#[test]
+fn two_old_disks_wait_for_the_replica_that_knows_better() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    (0..2).for_each(|host| world.assert_waits(host, &["waits for host 2", "may be old"]));
+    world.start(2);
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_wait_as_well() {
+    for (old, empty) in [(0, 1), (1, 0)] {
+        let mut world = open(0, 4);
+        let backups = commit_without_host_3(&mut world);
+        world.start_from(old, backups[old as usize].clone());
+        world.start_from(empty, MemoryStorage::new());
+        world.assert_waits(0, &["waits for host 2"]);
+        world.start(2);
+        assert_nothing_lost(&mut world);
+    }
+}
+
+#[test]
+fn an_old_disk_that_has_heard_of_a_better_log_does_not_go_on_without_it() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    world.weather.withholds = Some(|from, _, body| from == 2 && matches!(body, Body::Pulled(_)));
+    world.start(2);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pass(ms(20));
+    assert!(world.withheld.len() >= 2, "both have begun to pull from host 2");
+    world.pause(world.runs[2], ms(4000));
+    world.pass(ms(4000));
+    world.weather.withholds = None;
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn an_old_disk_does_not_catch_up_while_another_that_may_be_old_is_paused() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pause(world.runs[0], ms(61_000));
+    world.start(2);
+    world.assert_waits(1, &["waits for host 0"]);
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator() {
+    for (replicas, is_vouched_for) in [(3, false), (3, true), (4, false), (4, true), (6, true)] {
+        for down in 1..replicas {
+            let mut world = open(0, replicas);
+            let txn = world.start_force(5);
+            world.finish_force().unwrap();
+            world.black_out(down);
+            world.assert_waits(0, &[&format!("waits for host {down}"), "--no-disk-was-restored"]);
+            match is_vouched_for {
+                true => world.assure(0..replicas, NO_DISK_WAS_RESTORED),
+                false => world.start(down),
+            }
+            assert!(world.reopen().unwrap() < ms(1000));
+            assert_eq!(world.process(0).replicas.own_ledger().outcome(txn), Outcome::Committed);
+            world.force(5);
+        }
+    }
+}
+
+// Known issue: journal/bug-power-loss-with-a-host-down.md
+#[test]
+#[should_panic(expected = "is undecided after 5 s")]
+fn a_majority_that_is_back_from_a_power_loss_decides_without_an_operator() {
+    let mut world = open(0, 4);
+    let txn = world.start_force(5);
+    world.black_out(0);
+    world.resolve(&[1, 2, 3], txn);
+}
+
+#[test]
+fn the_operators_word_does_not_cover_a_disk_that_is_restored_later() {
+    let mut world = open(0, 4);
+    world.black_out(2);
+    world.assure(0..4, NO_DISK_WAS_RESTORED);
+    world.start(2);
+    world.pass(ms(2000));
+    let backups = commit_without_host_3(&mut world);
+    (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.assert_waits(0, &["waits for host 2"]);
+    world.start(2);
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn the_operators_word_ends_the_wait_of_an_empty_disk_beside_reboots_and_a_dead_host() {
+    let mut world = open(0, 4);
+    world.force(100);
+    world.black_out(3);
+    world.kill(world.runs[0]);
+    world.start_from(0, MemoryStorage::new());
+    world.assert_waits(0, &["waits for host 3", "--no-disk-was-restored"]);
+    world.assure(0..4, NO_DISK_WAS_RESTORED);
+    assert!(world.reopen().unwrap() < ms(1000));
+    world.start(3);
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn two_empty_disks_are_not_rebuilt_from_one_that_may_be_old() {
+    for is_old in [true, false] {
+        let mut world = open(0, 4);
+        let backups = commit_without_host_3(&mut world);
+        match is_old {
+            true => world.start_from(0, backups[0].clone()),
+            false => world.start(0),
+        }
+        (1..3).for_each(|host| world.start_from(host, MemoryStorage::new()));
+        world.assert_waits(1, &["waits for an operator", "only on host 0"]);
+        assert_eq!(world.process(0).replicas.standing(), Standing::AtGate);
+        if !is_old {
+            world.assure(0..4, NO_DISK_WAS_RESTORED);
+            assert_nothing_lost(&mut world);
+        }
+    }
+}
+
+// Known issue: journal/bug-three-bad-disks-across-reboots.md
+#[test]
+#[should_panic(expected = "the group has opened without the commit")]
+fn a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    (0..3).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    let is_open = |it: &World| it.process(0).replicas.standing() == Standing::Open;
+    // The ward of these stories would notice the loss by itself, and in other words.
+    let pass = std::panic::AssertUnwindSafe(|| world.pass_until(ms(5000), is_open));
+    let took = std::panic::catch_unwind(pass);
+    assert!(matches!(took, Ok(None)), "the group has opened without the commit");
+}
+
+/// Host 0 and host 3 are paused, and a successor of host 0 starts, which cannot reach host 3.
+fn replace_beside_a_silent_host(world: &mut World) -> usize {
+    let old = world.runs[0];
+    world.pause(old, ms(100_000));
+    world.cut_off(3);
+    world.start_from(0, MemoryStorage::new());
+    old
+}
+
+/// Host 3 would not know of the successor, and would vouch for an empty disk together with the old copy.
+#[test]
+fn a_replacement_waits_until_every_member_has_heard_of_it() {
+    let mut world = open(0, 4);
+    world.force(100);
+    let old = replace_beside_a_silent_host(&mut world);
+    world.assert_waits(0, &["waits for host 3", "--old-machines-are-off"]);
+
+    // Neither a reboot nor the wrong word ends that.
+    world.kill(world.runs[0]);
+    world.start(0);
+    world.assure(0..4, NO_DISK_WAS_RESTORED);
+    world.pass(ms(10_000));
+    assert_eq!(world.process(0).replicas.standing(), Standing::Rebuilding);
+
+    world.kill(old);
+    world.weather.cuts.clear();
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn a_replacement_goes_on_beside_a_dead_host_once_the_old_machine_is_said_to_be_off() {
+    let mut world = open(0, 4);
+    world.force(100);
+    let old = replace_beside_a_silent_host(&mut world);
+    world.kill(old);
+    world.assert_waits(0, &["waits for host 3"]);
+    world.assure(0..4, OLD_MACHINES_ARE_OFF);
+    assert!(world.reopen().unwrap() < ms(100));
+    world.weather.cuts.clear();
+    assert_nothing_lost(&mut world);
+}
+
+#[test]
+fn a_host_that_a_dead_copy_has_stopped_waits_for_its_dead_guardian_or_the_operator() {
+    let mut world = open(0, 4);
+    let txn = world.start_force(5);
+    world.finish_force().unwrap();
+    world.kill(world.runs[3]);
+    world.haunt(0, 1);
+    world.start_force(5);
+    let ward = world.runs[0];
+    world.doomed = Some(ward);
+    world.pass_until(ms(2000), |world| !world.processes.contains_key(&ward)).expect("it stops");
+
+    world.start(0);
+    world.assert_waits(0, &["waits for host 3", "--old-machines-are-off"]);
+    world.assure(0..4, OLD_MACHINES_ARE_OFF);
+    assert!(world.reopen().unwrap() < ms(100));
+    assert_eq!(world.process(0).replicas.own_ledger().outcome(txn), Outcome::Committed);
+    world.force(5);
+}
+
+/// The old copy finds its majority, and is paused. Its successor cannot open without hearing of the bid.
+#[test]
+fn an_old_copy_that_has_bid_stops_once_its_successor_has_led() {
+    let mut world = open(0, 4);
+    world.force(5);
+    world.haunt(0, 1);
+    world.pass_until(ms(1000), |world| world.count("rivals_outbid") == 1).unwrap();
+    let old = world.runs[0];
+    world.pause(old, ms(70_000));
+
+    world.now.0 -= 100_000;
+    world.weather.cuts.extend([(0, 1), (1, 0)]);
+    world.start_from(0, MemoryStorage::new());
+    world.assert_waits(0, &["waits for host 1"]);
+    world.weather.cuts.clear();
+    world.reopen().unwrap();
+    world.kill(world.runs[0]);
+    world.pass(ms(20_000));
+    assert!(!world.processes.contains_key(&old));
+}

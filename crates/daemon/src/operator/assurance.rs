@@ -1,0 +1,18 @@
+//! Gives the operator's word to the replicas that wait at their gates.
+
+use amalgam_wire::{HostId, fleet::Assurance};
+
+use super::Fleet;
+
+impl Fleet {
+    /// Returns the hosts for which the word was news, and those that it did not reach. No host stores
+    /// it, since it would then cover a disk that is restored later.
+    pub fn vouch(&self, word: Assurance) -> (Vec<HostId>, Vec<HostId>) {
+        let replies = self.tell(self.answering().map(|host| (host, Some(word.into()))));
+        let reply = |host: &HostId| replies.get(host).and_then(|it| it.as_ref().ok());
+        let hosts = || self.replies.keys();
+        let is_news = |host: &&HostId| reply(host).is_some_and(|it| it.answer.remark.is_some());
+        let missed = hosts().filter(|host| reply(host).is_none());
+        (hosts().filter(is_news).copied().collect(), missed.copied().collect())
+    }
+}

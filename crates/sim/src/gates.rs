@@ -1,0 +1,96 @@
+//! Which replicas owe it to pass their gates, and the operator who vouches for those that cannot.
+
+use amalgam_core::replica::Standing;
+use amalgam_wire::{HostId, fleet::Assurance};
+
+use crate::{progress::gate_quorum, world::World};
+
+#[derive(Clone, Copy)]
+struct Member {
+    host: HostId,
+    has_passed: bool,
+    is_lost: bool,
+    /// It vouches, although it may be at the gate.
+    is_proven: bool,
+    /// It has had proof since its start, and so needs only a majority.
+    is_intact: bool,
+    is_replacement: bool,
+    /// The others refuse it, and its own group cannot yet show that it is no old copy.
+    is_outranked: bool,
+}
+
+impl World {
+    /// The members that cannot pass the gate with those in reach, unless they risk a commit.
+    pub fn kept_at_gate(&self, ward: HostId, group: &[HostId]) -> Vec<HostId> {
+        let mut members = Vec::from_iter(group.iter().map(|&host| self.member(host, ward)));
+        while let Some(at) =
+            members.iter().position(|it| !it.has_passed && self.may_pass(it, &members))
+        {
+            let passed = Member { has_passed: true, is_proven: true, ..members[at] };
+            members[at] = Member { is_lost: false, ..passed };
+        }
+        members.iter().filter(|it| !it.has_passed).map(|it| it.host).collect()
+    }
+
+    fn member(&self, host: HostId, ward: HostId) -> Member {
+        let machine = self.machine_of(host);
+        let replicas = machine.daemon.as_ref().map(|it| it.host.replicas());
+        let mut reports = replicas.into_iter().flat_map(|it| it.reports());
+        let report = reports.find(|it| it.roster.group == ward);
+        let standing = report.as_ref().map_or(Standing::Rebuilding, |it| it.standing.clone());
+        let is_lost = standing == Standing::Rebuilding;
+        let has_passed = !is_lost && standing != Standing::AtGate;
+        let mut marks = replicas.into_iter().flat_map(|it| it.marker().current);
+        // The judge knows which machines have only had their daemons killed, whatever those say.
+        let is_intact = machine.is_unshaken && !is_lost && !self.mix.weather.changes_fleet;
+        let is_outranked = report.as_ref().is_some_and(|it| it.has_rival)
+            && replicas.is_some_and(|it| it.standing() != Standing::Open);
+        Member {
+            host,
+            is_outranked,
+            has_passed,
+            is_lost,
+            is_proven: has_passed || is_intact || marks.any(|it| it.group == ward),
+            is_intact,
+            is_replacement: !is_intact && report.is_some_and(|it| it.is_replacement),
+        }
+    }
+
+    fn may_pass(&self, member: &Member, group: &[Member]) -> bool {
+        let others = || group.iter().filter(|it| it.host != member.host);
+        let is_heard = |it: &&Member| {
+            self.are_in_touch(member.host, it.host) && !member.is_outranked && !it.is_outranked
+        };
+        let hears_all = others().all(|it| is_heard(&it) || self.is_removed(it.host));
+        let logs = || others().filter(is_heard).filter(|it| !it.is_lost);
+        let (shown, vouchers) = (logs().count(), logs().filter(|it| it.is_proven).count());
+        let needed = gate_quorum(group.len()).min(group.len() - 1);
+        let is_vouched_for = vouchers >= if member.is_intact { group.len() / 2 } else { needed };
+        let rests_on_one_disk = member.is_lost && shown == needed && vouchers < needed;
+        is_vouched_for && !member.is_replacement
+            || hears_all && shown >= needed && !rests_on_one_disk
+    }
+
+    /// The operator answers the alert of a replica that waits for nobody else.
+    pub fn vouch_if_asked(&mut self) {
+        let daemons = self.current.iter().filter_map(|&id| self.machines[id].daemon.as_ref());
+        if daemons.into_iter().any(|it| it.host.replicas().awaits_operator()) {
+            self.count("sim_words_asked_for", 1);
+            self.vouch();
+        }
+    }
+
+    /// The operator's word, to each machine of which it is true.
+    pub fn vouch(&mut self) {
+        for id in self.current.clone() {
+            let machine = &self.machines[id];
+            let word = Assurance {
+                no_disk_was_restored: !machine.is_restored,
+                old_machines_are_off: !self.has_other_copy(machine.host),
+            };
+            if word.old_machines_are_off {
+                self.command(id, |host, now| host.assure(now, word));
+            }
+        }
+    }
+}

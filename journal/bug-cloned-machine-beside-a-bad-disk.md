@@ -1,0 +1,18 @@
+# A whole machine that is cloned or set back can lose a commit beside another bad disk
+
+New. Open.
+
+## How it showed
+A commit can vanish if a group has a bad disk and, at the same time, a machine that was set back to a snapshot with its memory, or a clone with the same machine id and paths that runs beside its original.
+So far only the gate's model and a story in memory have shown it.
+
+## The cause
+Such a machine has all the proof that a healthy one has: it has passed the gate, or finds a marker that its log reaches. Together with a replica that missed the commit it vouches for the bad disk, and the three go on without
+the fourth.
+
+## The fix
+The three cannot tell this from one bad disk beside a dead host, where promise 2 demands that they go on: every bit that they hold is the same. So it needs proof from outside the machine's image, such as the generation
+id that some hypervisors show to a guest. That was not tried. `amalgam fleet replace` rules out the clone, since it voids the old certificate.
+
+## Tests
+`a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.

@@ -1,0 +1,21 @@
+# An old copy of a host vouched for an empty disk, and a confirmed commit was lost
+
+G4. Fixed.
+
+## How it showed
+Host 0 was set up again on a new machine while the old one and guardian 3 were cut off. The new one committed. Then guardian 1 lost its disk, and was rebuilt from the old copy and guardian 3, neither of which had the commit.
+
+## The cause
+The successor passed the gate on two answers. The third member never heard of it, and so did not refuse the old copy.
+
+## The fix
+A start on another machine, or from another directory, is a *replacement*, and passes only when every member has noted it. Any restart of a member voids all of its answers. It stays a replacement, over restarts too, until
+it has passed: only then is the machine named in the file `machine`. A run that outbids a rival, or is stopped by one, becomes a replacement as well.
+
+[A clone of a whole machine](bug-cloned-machine-beside-a-bad-disk.md) cannot be told from a reboot.
+
+## What it costs
+A replacement beside a dead guardian waits for it, or for `amalgam fleet vouch --old-machines-are-off`. The first start after an upgrade counts as one. `disks_are_never_restored` waives the rule, since a copy of a host's directory is a restored disk.
+
+## Tests
+`a_replacement_waits_until_every_member_has_heard_of_it`, `a_replacement_goes_on_beside_a_dead_host_once_the_old_machine_is_said_to_be_off` and `an_old_copy_whose_daemon_restarts_does_not_push_out_its_successor`.
