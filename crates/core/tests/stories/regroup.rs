@@ -115,6 +115,71 @@ fn a_copy_for_a_move_that_never_happens_is_dropped() {
     assert_eq!(members(&mut stage, 0), [0, 1, 2, 3]);
 }
 
+/// Host 0 holds 200 kB.
+fn with_records(stage: &mut Stage) {
+    let server = stage.server(0, "s");
+    for lsn in 0..400 {
+        stage.ask(server, Write { lsn, txn: None, data: vec![0; 500].into() });
+        stage.ask(server, Force { tag: lsn });
+    }
+}
+
+#[test]
+fn a_newcomer_whose_disk_fills_gives_its_copy_up_and_another_takes_the_seat() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    stage.change_map(|sites| (sites[4].edge, sites[7].edge) = (true, true), |_, _| {});
+    with_records(&mut stage);
+    let mut small = stage.backup(6);
+    small.set_capacity(Some(100_000));
+    stage.swap_disk(6, small);
+    stage.pass_ms(3000);
+    move_guardian(&mut stage, 1, 6);
+    stage.pass_ms(1000);
+    assert!(stage.host(6).replicas().is_short_of_space());
+    set_state(&mut stage, 1, State::Draining);
+    stage.pass_ms(30_000);
+    assert_eq!(members(&mut stage, 0), [0, 5, 2, 3]);
+    let (owner, server) = (stage.owner(6), stage.server(6, "own"));
+    stage.transact(owner, &[server]);
+}
+
+#[test]
+fn a_copy_that_does_not_grow_keeps_no_other_group_from_its_newcomer() {
+    let mut stage = Stage::with(12, |config| config.segment_bytes = 4 << 10);
+    with_records(&mut stage);
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { group: 0, body: Some(Body::Fetched(_)), .. }))
+    });
+    move_guardian(&mut stage, 1, 11);
+    stage.pass_ms(15_000);
+    let now = stage.now;
+    stage.host(4).move_guardian(now, 4, 5, Some(11)).unwrap();
+    stage.pass_ms(1000);
+    assert_eq!(stage.host(4).replicas().guardians(4), [11, 6, 7]);
+}
+
+#[test]
+fn nor_does_a_group_that_has_lost_its_majority_in_the_middle_of_a_move() {
+    let mut stage = Stage::with(12, |config| config.segment_bytes = 4 << 10);
+    with_records(&mut stage);
+    stage.crash(3);
+    stage.lose(|_, to, it| {
+        to == 2 && matches!(it, Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }))
+    });
+    stage.swap_disk(2, MemoryStorage::new());
+    stage.pass_ms(3000);
+    let server = stage.server(0, "t");
+    stage.ask(server, Write { lsn: 0, txn: None, data: vec![0; 5].into() });
+    stage.ask(server, Force { tag: 0 });
+    move_guardian(&mut stage, 3, 11);
+    stage.crash(2);
+    stage.pass_ms(15_000);
+    let now = stage.now;
+    stage.host(4).move_guardian(now, 4, 5, Some(11)).unwrap();
+    stage.pass_ms(1000);
+    assert_eq!(stage.host(4).replicas().guardians(4), [11, 6, 7]);
+}
+
 /// Seed 7389748.
 #[test]
 fn half_a_copy_is_dropped_too() {

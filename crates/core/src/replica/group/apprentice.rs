@@ -51,6 +51,8 @@ impl Group {
             self.node.stand_down(term);
         }
         match body {
+            // The leader then tries another host, and this half of a copy is soon dismissed.
+            Body::Invite(_) if turn.disk.log.is_short_of_space() && self.store.lacks_records() => {}
             Body::Invite(invite) => {
                 self.invited_at = turn.now;
                 // A tail among those entries may close a gap that nobody could fill any more.

@@ -66,7 +66,12 @@ impl Group {
         if let Some(holder) = self.holder_after(self.seat) {
             self.start_backfill(holder, turn);
         }
+        // The log's reserve is for winning space back, and the host has work of its own to do.
+        let gives_way = self.is_apprentice() && turn.disk.log.is_short_of_space();
         let Some(backfill) = &mut self.backfill else { return };
+        if gives_way {
+            (backfill.holder, backfill.is_waiting) = (None, false);
+        }
         if backfill.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
             return;
         }

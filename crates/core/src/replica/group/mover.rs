@@ -12,8 +12,8 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    HostId,
-    replica::{Invite, Position, Ready, Roster},
+    HostId, Lsn,
+    replica::{Body, Invite, Position, Ready, Roster},
 };
 use rand::Rng;
 
@@ -32,6 +32,10 @@ const INVITE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// After so many invitations without an answer, another host is tried.
 const UNANSWERED_MAX: u32 = 6;
+
+/// After so many without progress, ten seconds, the invitations end. The newcomer copies one log at a time,
+/// so other groups may be waiting for it.
+const FRUITLESS_MAX: u32 = 40;
 
 /// How long entries are first held back for the newcomer. This doubles, a few times.
 const HOLD: Duration = Duration::from_millis(50);
@@ -52,6 +56,13 @@ pub struct Move {
     pub newcomer: HostId,
     invite_at: Time,
     unanswered: u32,
+    /// Invitations since the newcomer last asked for something new, or was ready when we were.
+    fruitless: u32,
+    /// It invites nobody while too few members have all records.
+    is_paused: bool,
+    /// The furthest part of a pull that it has asked for, and the last record.
+    pulled_to: u64,
+    fetched_from: (String, Lsn),
     pulls: u32,
     holds: u32,
     held_until: Option<Time>,
@@ -141,7 +152,7 @@ impl Group {
         if !is_held {
             return self.ask_who_holds(turn);
         }
-        moving.ready = Some((ready.ticket, last));
+        (moving.ready, moving.fruitless) = (Some((ready.ticket, last)), 0);
         moving.pulls += 1;
         if moving.pulls == PULLS_BEFORE_HOLD {
             moving.held_until = Some(turn.now + HOLD * (1 << moving.holds));
@@ -150,6 +161,21 @@ impl Group {
         if moving.pulls <= PULLS_BEFORE_HOLD {
             moving.invite_at = turn.now;
         }
+    }
+
+    /// A newcomer that asks for something new has stored what came before.
+    pub(super) fn note_request(&mut self, request: &Body) {
+        let Some(moving) = self.moving_mut() else { return };
+        match request {
+            Body::Pull(it) if it.offset > moving.pulled_to => moving.pulled_to = it.offset,
+            Body::Fetch(it)
+                if (&it.server, it.from) != (&moving.fetched_from.0, moving.fetched_from.1) =>
+            {
+                moving.fetched_from = (it.server.clone(), it.from);
+            }
+            _ => return,
+        }
+        moving.fruitless = 0;
     }
 
     /// The newcomer is copying another log. It is not passed over, because the other groups of this
@@ -231,6 +257,10 @@ impl Group {
             newcomer,
             invite_at: turn.now,
             unanswered: 0,
+            fruitless: 0,
+            is_paused: false,
+            pulled_to: 0,
+            fetched_from: Default::default(),
             pulls: 0,
             holds: 0,
             held_until: None,
@@ -249,6 +279,7 @@ impl Group {
         {
             return self.hand_over(ticket, turn);
         }
+        let is_held = self.moving().is_some() && self.is_held_by_majority();
         let Some(moving) = self.moving_mut() else { return };
         if moving.held_until.take_if(|until| *until <= now).is_some() {
             (moving.pulls, moving.invite_at) = (0, now + LOOK_SOON);
@@ -261,6 +292,17 @@ impl Group {
         if is_hopeless && moving.held_until.is_none() {
             return self.abandon_move(turn);
         }
+        if moving.fruitless >= FRUITLESS_MAX && !is_held {
+            // Another newcomer would fare no better. This one is left to others until the members are ready.
+            (moving.ready, moving.is_paused, moving.invite_at) = (None, true, now + LOOK_SOON);
+            return self.ask_who_holds(turn);
+        }
+        if std::mem::take(&mut moving.is_paused) {
+            moving.fruitless = 0;
+        } else if moving.fruitless >= FRUITLESS_MAX {
+            return self.abandon_move(turn);
+        }
+        moving.fruitless += 1;
         (moving.unanswered, moving.invite_at) = (moving.unanswered + 1, now + INVITE_INTERVAL);
         let invite = Invite { roster: self.roster().clone(), last, applied: Some(applied) };
         self.send(self.seats(), invite, turn);

@@ -42,8 +42,11 @@ impl Group {
 
     fn hear_newcomer(&mut self, from: HostId, body: Body, turn: &mut Turn) {
         let seat = self.seats();
+        if self.host_in(seat) != Some(from) {
+            return;
+        }
+        self.note_request(&body);
         match body {
-            _ if self.host_in(seat) != Some(from) => {}
             Body::Pull(request) => self.serve_pull(seat, request, turn),
             Body::Fetch(request) => self.serve_fetch(seat, request, turn),
             Body::Ready(ready) => self.handle_ready(ready, turn),
