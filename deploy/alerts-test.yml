@@ -13,6 +13,8 @@ tests:
       - { series: 'amalgam_open{instance="starting"}', values: 1 0 1 0 }
       - { series: 'amalgam_disk_full{instance="full"}', values: 0 0 0 1 }
       - { series: 'amalgam_disk_full{instance="cleaned"}', values: 1 1 1 0 }
+      - { series: 'amalgam_disk_wait_seconds{instance="hung"}', values: 0 0 0 40 }
+      - { series: 'amalgam_disk_wait_seconds{instance="slow"}', values: 1 1 1 1 }
       - { series: 'amalgam_certificate_expiry_timestamp_seconds{instance="old"}', values: 2500000x3 }
       - { series: 'amalgam_certificate_expiry_timestamp_seconds{instance="rotated"}', values: 2500000x2 2700000 }
     alert_rule_test:
@@ -31,6 +33,12 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: closed }
             exp_annotations: { summary: "closed runs, but takes no transactions." }
+      - alertname: AmalgamDiskHangs
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: hung }
+            exp_annotations:
+              summary: "The disk at hung does not finish a write, so its replicas do not count."
       - alertname: AmalgamDiskFull
         eval_time: 3m
         exp_alerts:

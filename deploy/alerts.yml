@@ -110,6 +110,12 @@ groups:
         annotations:
           summary: "The log at {{ $labels.instance }} lives on its reserve, and the host refuses new work."
 
+      - alert: AmalgamDiskHangs
+        expr: amalgam_disk_wait_seconds > 5
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk at {{ $labels.instance }} does not finish a write, so its replicas do not count."
+
       - alert: AmalgamLogPinned
         expr: amalgam_server_log_bytes > 4 * amalgam_server_checkpoint_bytes + 64e6
         for: 15m

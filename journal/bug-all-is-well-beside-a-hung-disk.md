@@ -10,7 +10,7 @@ Both went by `caught_up`, which stays true once it has been reached. Polls need 
 
 ## The fix
 Before `show` says that all is well, it has every host write to its disk and every leader hear from each follower, which must also have stored all entries. It gives them 3 s. It also reports a full disk, and stores that wait for another log.
-For `status`, a host says how long its oldest force has been under way. From 2 s on its replicas do not count, and the command exits with 1. Nor do those on a full disk count.
+For `status`, a host says how long its oldest force has been under way. From 2 s on its replicas do not count, and the command exits with 1. Nor do those on a full disk count. `AmalgamDiskHangs` fires from 5 s on.
 
 ## What it costs
 Each `show` costs every host one force and one poll. `Summary` has a new field.

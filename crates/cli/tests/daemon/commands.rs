@@ -136,3 +136,11 @@ fn two_owners_can_each_run_a_share_of_one_cluster() {
     assert_eq!((first.pids(0).len(), first.pids(2).len(), second.pids(2).len()), (1, 0, 1));
     assert!(amalgam(directory.path(), &["status", "--dir", "."]).0);
 }
+
+#[test]
+fn init_overwrites_no_key_of_an_authority() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("authority.key"), "the only copy").unwrap();
+    let (_, said) = amalgam(directory.path(), &["init", "--hosts", "1", "--dir", "."]);
+    assert_says(said, "may be the only key of another cluster");
+}

@@ -76,6 +76,8 @@ pub fn init(
     let directory = &layout.0;
     ensure!(!sites.is_empty(), "a cluster needs a host");
     ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
+    let key = layout.authority_key();
+    ensure!(!key.exists(), "{} may be the only key of another cluster", key.display());
     let cluster = plan(sites, replicas.unwrap_or(REPLICAS_DEFAULT.min(sites.len() as u32)))?;
     let (authority, certificate) = Authority::found()?;
     crate::machine::sweep();

@@ -57,6 +57,7 @@ impl Collector for Scrape {
             ("open", "Whether this host takes transactions", flag(host.open)),
             ("draining", "Whether this host is being drained", flag(host.draining)),
             ("disk_full", "Whether the disk has refused the log more room", flag(host.disk_full)),
+            ("disk_wait_seconds", "Of the oldest force that is not done", seconds(host.disk_wait_ms())),
             ("kept_bytes", "What it keeps of a damaged log", host.kept_bytes() as f64),
             ("strained", "Whether the event loop is short of processor time", flag(host.strained)),
             ("uptime_seconds", "Since the daemon started", seconds(host.uptime_ms)),

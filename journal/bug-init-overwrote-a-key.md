@@ -1,0 +1,15 @@
+# `amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file
+
+New. Fixed.
+
+## How it showed
+It was found by going through every command that writes or deletes. A cluster whose only key is gone can never be changed again.
+
+## The cause
+Only `cluster.toml` was taken for a sign of another cluster.
+
+## The fix
+It refuses that too.
+
+## Tests
+`init_overwrites_no_key_of_an_authority`.
