@@ -10,7 +10,7 @@ The check ran within `PREPARE`, which did not wait for what had been voted for.
 
 ## The fix
 Deferred constraints are checked in a savepoint before `PREPARE`. If one fails while a promise is open, the vote waits for that and checks again. Two votes may be waiting for each other on
-different hosts, so after 500 ms it is a `conflict`. Every locking statement treats its errors in the same way, without that limit.
+different hosts, so [the detector sees that wait](bug-cycle-through-a-deferred-constraint.md). Every locking statement treats its errors in the same way.
 
 ## Tests
 `a_deferred_constraint_sees_an_acknowledged_commit`, the first reproducer, and `no_constraint_fails_for_want_of_what_may_have_been_acknowledged`.

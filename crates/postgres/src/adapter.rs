@@ -10,6 +10,7 @@ use std::{
 
 use amalgam::{
     Bytes, Caller, Result, TxnId, Vote,
+    locks::Blockers,
     server::{Server, Visit},
 };
 use futures::future::BoxFuture;
@@ -43,6 +44,17 @@ pub struct Adapter {
 }
 
 impl Adapter {
+    /// Waits for all that has been voted for. Any of those may still be voting elsewhere, and wait
+    /// for `txn` there. One that has been finished is no longer active, and so closes no cycle.
+    pub async fn catch_up(&self, txn: &Caller) -> Result<(), Trouble> {
+        let open = self.promises.open_transactions();
+        if open.is_empty() {
+            return Ok(());
+        }
+        let _waiting = self.watch.waits().begin(txn, "an earlier outcome", Blockers::All(open));
+        self.promises.catch_up().await
+    }
+
     /// PostgreSQL may have restarted, and an idle connection not have noticed. The daemon must hear of
     /// the locks that were lost before any reply that comes of this new connection.
     pub async fn quit_orphans(&self, new: &Connection) -> Result<(), Trouble> {

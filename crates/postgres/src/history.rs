@@ -16,6 +16,7 @@ use tokio_postgres::Client;
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
+    names::txn_of,
     promises::Promise,
     reasons::describe,
 };
@@ -121,7 +122,7 @@ impl History {
             "the database lacks the commit of {}, and perhaps earlier ones. It may be on an old \
              disk, or be a standby that lagged. Bring back the right one, or give those commits up \
              with Database::restored_without",
-            txn_of(gid)
+            txn_of(gid).map_or(gid.clone(), |txn| txn.to_string())
         )))
     }
 
@@ -172,15 +173,11 @@ pub async fn write_off(adapter: &Adapter, named: TxnId) -> Result<(), Trouble> {
     let voted = adapter.promises.voted();
     let history = History::read(adapter, &*adapter.control.connection().await?).await?;
     let lost = history.lost(&voted);
-    if lost.iter().any(|(gid, _)| txn_of(gid) == named.to_string()) {
+    if lost.iter().any(|(gid, _)| txn_of(gid) == Some(named)) {
         for (gid, _) in lost {
-            tracing::error!(txn = txn_of(gid), "giving up a commit that the database has lost");
+            tracing::error!(gid, "giving up a commit that the database has lost");
             adapter.promises.forget(gid);
         }
     }
     Ok(())
-}
-
-fn txn_of(gid: &str) -> &str {
-    gid.rsplit(':').next().unwrap_or(gid)
 }

@@ -13,27 +13,25 @@ use std::{
     collections::{BTreeMap, HashSet},
     pin::pin,
     sync::Mutex,
-    time::Duration,
 };
 
-use amalgam::Reason;
+use amalgam::{Caller, Reason};
 use futures::TryStreamExt;
 use tokio_postgres::Row;
 
 use crate::{
+    adapter::Adapter,
     connection::{Connection, Parameters, Trouble},
     keyed::{Key, Shape, Verb},
     lock,
-    promises::Promises,
     reasons::reason,
     scans::Scans,
+    sql::first_word,
     tokens,
 };
 
 /// These read no table, and some would not work in a savepoint.
 const SETTINGS: [&str; 6] = ["lock", "release", "reset", "savepoint", "set", "show"];
-/// How long a vote waits for earlier ones, which may in turn be waiting for it on another host.
-const VOTE_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub struct Query<'a> {
@@ -83,8 +81,9 @@ impl Query<'_> {
 
 /// Runs statements for one part.
 pub struct Locking<'a> {
+    pub adapter: &'a Adapter,
+    pub txn: &'a Caller,
     pub connection: &'a Connection,
-    pub promises: &'a Promises,
     pub rows: &'a Rows,
 }
 
@@ -111,7 +110,7 @@ impl Locking<'_> {
             return Ok(Done { may_have_written: false, ..query.run(self.connection).await? });
         }
         let Some(shape) = Shape::of(&tokens) else {
-            return self.persist(query, Way::Scanning, Duration::MAX).await;
+            return self.persist(query, Way::Scanning).await;
         };
         let key = shape.find_key(self.connection).await?;
         let text = match shape.verb {
@@ -119,24 +118,19 @@ impl Locking<'_> {
             _ => query.text,
         };
         let way = key.as_ref().map_or(Way::Scanning, |key| Way::Keyed(&shape, key, text));
-        self.persist(query, way, Duration::MAX).await
+        self.persist(query, way).await
     }
 
     /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
     pub async fn check_deferred(&self, locks_tables: bool) -> Result<(), Trouble> {
         let query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
         let way = if locks_tables { Way::Scanning } else { Way::Own };
-        self.persist(query, way, VOTE_PATIENCE).await.map(drop)
+        self.persist(query, way).await.map(drop)
     }
 
     /// Each round but one locks another table, so they come to an end.
-    async fn persist(
-        &self,
-        query: Query<'_>,
-        mut way: Way<'_>,
-        patience: Duration,
-    ) -> Result<Done, Trouble> {
-        let mut is_caught_up = self.promises.is_caught_up();
+    async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
+        let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             self.command("SAVEPOINT amalgam").await?;
             let (done, unlocked) = match way {
@@ -159,11 +153,8 @@ impl Locking<'_> {
                 way = Way::Scanning;
             }
             self.command(&again).await?;
-            if let (Err(trouble), true) = (done, unlocked.is_empty()) {
-                let unsure = |_| Trouble::Refused(Reason::Conflict, trouble.to_string());
-                tokio::time::timeout(patience, self.promises.catch_up())
-                    .await
-                    .map_err(unsure)??;
+            if unlocked.is_empty() {
+                self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
             }
         }
@@ -201,7 +192,15 @@ impl Locking<'_> {
         let after = Scans::look(self.connection).await?;
         let done =
             done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
-        Ok((done, after.unlocked_since(&before)?))
+        let (unlocked, verb) = (after.unlocked_since(&before)?, first_word(query.text));
+        // A cursor does not go back with its savepoint, so a second run would skip rows.
+        if let Some(table) = unlocked.keys().next()
+            && ["fetch", "move"].iter().any(|it| it.eq_ignore_ascii_case(verb))
+        {
+            let why = format!("a cursor read {table}, which was not locked when it was declared");
+            return Err(Trouble::Refused(Reason::Vetoed, why));
+        }
+        Ok((done, unlocked))
     }
 
     /// It may wait for a lock, so only the transaction's end cuts it short.

@@ -52,6 +52,11 @@ impl Names {
     }
 }
 
+/// The transaction in one of our gids.
+pub fn txn_of(gid: &str) -> Option<TxnId> {
+    gid.rsplit(':').next()?.parse().ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

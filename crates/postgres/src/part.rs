@@ -21,10 +21,10 @@ const EFFECTS: &str = "
            EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
                SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
                WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock')),
-           (SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable)";
-/// The detector does not follow a transaction that is voting, so a deferred constraint's wait for a
-/// lock is cut short, as a conflict.
-const VOTE_PATIENCE: &str = "SET LOCAL lock_timeout = '50ms'";
+           (SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable),
+           EXISTS (SELECT FROM pg_class WHERE oid < 16384 AND relkind = 'r' AND 0 <
+               pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
+               + pg_stat_get_xact_tuples_deleted(oid))";
 /// Only the role that prepares a transaction may finish it.
 const OWN_ROLE: &str = "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE";
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
@@ -76,6 +76,7 @@ struct Effects {
     has_any: bool,
     /// Nothing if no check can be deferred here. True if that may be a trigger of the user's.
     deferred: Option<bool>,
+    may_change_catalog: bool,
 }
 
 impl Part {
@@ -124,7 +125,8 @@ impl Part {
         query: Query<'_>,
         locks_reads: bool,
     ) -> Result<Done, Abort> {
-        let caught_up = if locks_reads { Ok(()) } else { adapter.promises.catch_up().await };
+        let locks_will_do = locks_reads && !adapter.promises.may_change_catalog();
+        let caught_up = if locks_will_do { Ok(()) } else { adapter.catch_up(call).await };
         let mut loan = self.loan.lock().await;
         if lock(&self.state).is_closed {
             return Err(
@@ -178,7 +180,8 @@ impl Part {
         };
         // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
         // would roll back without an error.
-        let Effects { has_any, deferred } = self.attempt(adapter, self.effects(connection)).await?;
+        let Effects { has_any, deferred, may_change_catalog } =
+            self.attempt(adapter, self.effects(connection)).await?;
         if !has_any {
             self.attempt(adapter, connection.script(LET_GO)).await?;
             lock(&self.state).activity.has_seat = false;
@@ -186,19 +189,16 @@ impl Part {
             return Ok(Vote::ReadOnly);
         }
         if let Some(has_triggers) = deferred {
-            self.attempt(adapter, async {
-                connection.script(VOTE_PATIENCE).await?;
-                let locking = self.locking(adapter, connection);
-                locking.check_deferred(has_triggers && adapter.locks_reads).await
-            })
-            .await?;
+            let locking = self.locking(adapter, connection);
+            let locks_tables = has_triggers && adapter.locks_reads;
+            self.attempt(adapter, locking.check_deferred(locks_tables)).await?;
         }
         let gid = adapter.names.gid(self.serial, self.txn.id());
         let row = history::row(&gid, adapter.promises.reserve(&gid));
         lock(&self.state).gid = Some(gid.clone());
         let prepare = format!("{OWN_ROLE}; {row}; PREPARE TRANSACTION '{gid}'");
         self.attempt(adapter, connection.script(&prepare)).await?;
-        adapter.promises.make(&gid, self.txn.id());
+        adapter.promises.make(&gid, self.txn.id(), may_change_catalog);
         lock(&self.state).is_prepared = true;
         Ok(Vote::Recoverable)
     }
@@ -259,7 +259,7 @@ impl Part {
     }
 
     fn locking<'a>(&'a self, adapter: &'a Adapter, connection: &'a Connection) -> Locking<'a> {
-        Locking { connection, promises: &adapter.promises, rows: &self.rows }
+        Locking { adapter, txn: &self.txn, connection, rows: &self.rows }
     }
 
     async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {
@@ -270,7 +270,7 @@ impl Part {
         }
         let state = lock(&self.state);
         let has_any = state.may_have_written && row.get(0) || state.may_notify;
-        Ok(Effects { has_any, deferred: row.get(2) })
+        Ok(Effects { has_any, deferred: row.get(2), may_change_catalog: row.get(3) })
     }
 
     /// Does `work` on the connection. Unless it runs to its end and succeeds, the transaction aborts.

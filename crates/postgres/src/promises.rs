@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
 use tokio::sync::{Notify, watch};
 
-use crate::connection::Trouble;
+use crate::{connection::Trouble, names::txn_of};
 
 /// Follows the gid in a record. Earlier versions wrote the gid alone, and no row.
 const HAS_ROW: &str = " row";
@@ -45,6 +45,8 @@ pub struct Promise {
     pub lsn: Lsn,
     pub keeper: Keeper,
     pub has_row: bool,
+    /// No lock makes a reader wait for a new function, say. The log does not keep this.
+    may_change_catalog: bool,
 }
 
 /// Who sees to a promise.
@@ -71,7 +73,10 @@ impl Promise {
             }
         };
         let gid = text.strip_suffix(HAS_ROW);
-        Some((gid.unwrap_or(text).to_owned(), Self { lsn, keeper, has_row: gid.is_some() }))
+        Some((
+            gid.unwrap_or(text).to_owned(),
+            Self { lsn, keeper, has_row: gid.is_some(), may_change_catalog: true },
+        ))
     }
 
     pub fn is_committed(&self) -> bool {
@@ -99,11 +104,12 @@ impl Promises {
     }
 
     /// Writes the record of a transaction that PostgreSQL has prepared.
-    pub fn make(&self, gid: &str, txn: TxnId) {
+    pub fn make(&self, gid: &str, txn: TxnId, may_change_catalog: bool) {
         self.state.send_modify(|state| {
             let lsn = self.log.write(Some(txn), format!("{gid}{HAS_ROW}")).expect("a gid is short");
             state.reserved.remove(gid);
-            state.open.insert(gid.to_owned(), Promise { lsn, keeper: Keeper::Part, has_row: true });
+            let promise = Promise { lsn, keeper: Keeper::Part, has_row: true, may_change_catalog };
+            state.open.insert(gid.to_owned(), promise);
         });
     }
 
@@ -175,6 +181,14 @@ impl Promises {
     /// Whether PostgreSQL has finished all that has been voted for.
     pub fn is_caught_up(&self) -> bool {
         self.state.borrow().open.is_empty()
+    }
+
+    pub fn may_change_catalog(&self) -> bool {
+        self.state.borrow().open.values().any(|promise| promise.may_change_catalog)
+    }
+
+    pub fn open_transactions(&self) -> Vec<TxnId> {
+        self.state.borrow().open.keys().filter_map(|gid| txn_of(gid)).collect()
     }
 
     /// Waits until PostgreSQL has finished all that has been voted for so far. Any of those owners

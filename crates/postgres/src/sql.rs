@@ -108,7 +108,7 @@ impl Deref for Sql {
 }
 
 /// Skips what PostgreSQL does: spaces, empty statements, and comments, which nest.
-fn first_word(mut text: &str) -> &str {
+pub(crate) fn first_word(mut text: &str) -> &str {
     let mut depth = 0;
     while let Some(next) = text.chars().next() {
         let skipped = match text.get(..2) {

@@ -6,7 +6,7 @@
 //! only if it began at the same time. Otherwise it is reported as a new one. Whoever blocked it at
 //! both looks blocked it in between: had it let go, it would have had to queue behind the waiter.
 //!
-//! Waits for prepared transactions are left out. Those wait for no lock, so they close no cycle.
+//! A prepared transaction blocks too, since its vote in another database may be waiting for a lock.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -31,6 +31,7 @@ use crate::{
     adapter::Adapter,
     connection::{Backend, Trouble},
     lock,
+    names::txn_of,
     part::{Activity, Part},
 };
 
@@ -45,7 +46,23 @@ const AWAITED: &str = "
                relation::regclass, page, tuple, virtualxid, classid, objid, mode)
     FROM pg_stat_get_activity(NULL) a LEFT JOIN pg_locks l ON l.pid = a.pid AND NOT granted
     WHERE a.pid = ANY($1) AND backend_start IS NOT NULL";
-const BLOCKERS: &str = "SELECT pid, pg_blocking_pids(pid) FROM unnest($1::int[]) pid";
+/// All prepared transactions have the pid 0 there, so those are matched by their locks. With the modes
+/// numbered from the weakest, two conflict if they add up to over 8, but for three exceptions.
+const BLOCKERS: &str = "
+    WITH locks AS MATERIALIZED (
+        SELECT pid, granted, virtualtransaction AS holder, transactionid,
+               (locktype, database, relation, page, tuple, transactionid, classid, objid, objsubid)::text AS lock,
+               array_position('{AccessShareLock, RowShareLock, RowExclusiveLock, ShareUpdateExclusiveLock,
+                   ShareLock, ShareRowExclusiveLock, ExclusiveLock, AccessExclusiveLock}', mode) AS mode
+        FROM pg_locks WHERE pid IS NULL OR NOT granted)
+    SELECT waiter, pids, CASE WHEN 0 = ANY(pids) THEN ARRAY(
+        SELECT gid FROM locks wanted
+        JOIN locks held ON held.lock = wanted.lock AND held.pid IS NULL
+        JOIN locks id ON id.holder = held.holder AND id.pid IS NULL
+        JOIN pg_prepared_xacts ON transaction = id.transactionid
+        WHERE wanted.pid = waiter AND (wanted.mode + held.mode > 8)
+              <> ((wanted.mode, held.mode) IN ((5, 5), (4, 4), (3, 5), (5, 3)))) ELSE '{}' END
+    FROM unnest($1::int[]) waiter, pg_blocking_pids(waiter) pids";
 
 pub struct Watch {
     waits: Waits,
@@ -210,7 +227,9 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<(Sighted, Vec<TxnId>)>, T
             let others = before.keys().filter(|&&it| it != pid).filter_map(part_at);
             blockers.extend(others.filter(|part| part.rows.shares(&row)));
         }
-        let blockers = Vec::from_iter(blockers.iter().map(|part| part.txn.id()));
+        let prepared = row.get::<_, Vec<&str>>(2).into_iter();
+        let prepared = prepared.filter(|gid| adapter.promises.contains(gid)).filter_map(txn_of);
+        let blockers = Vec::from_iter(blockers.iter().map(|part| part.txn.id()).chain(prepared));
         (!blockers.is_empty()).then(|| (waiter.clone(), blockers))
     });
     Ok(blocked.collect())

@@ -218,3 +218,26 @@ async fn a_transaction_in_doubt_holds_up_only_those_who_want_its_rows() {
     commit.await.unwrap().expect("the other did not wait until this had run out of time");
     assert_eq!([fleet.read(1, 0).await, fleet.read(1, 1).await], [1, 1]);
 }
+
+/// No lock would make it wait.
+#[tokio::test]
+async fn a_read_waits_for_a_change_to_the_catalog_that_may_have_been_acknowledged() {
+    let fleet = Fleet::start(2).await;
+    let define = |it| format!("CREATE OR REPLACE FUNCTION price() RETURNS text RETURN '{it}'");
+    fleet.bypass(1).await.batch_execute(&define("old")).await.unwrap();
+    let ((late, commit), txn) = (fleet.leave_in_doubt(&define("new")).await, fleet.begin().await);
+    let mut read = Box::pin(sql(&txn, 1, "SELECT price()"));
+    assert!(timeout(Duration::from_millis(200), &mut read).await.is_err());
+    late.deliver();
+    assert_eq!(read.await.unwrap(), "new");
+    commit.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_cursor_skips_no_row() {
+    let fleet = Fleet::start(2).await;
+    let read = "DECLARE c CURSOR FOR SELECT id::text FROM cells\nFETCH c";
+    assert_eq!(sql(&*fleet.begin().await, 1, read).await.unwrap(), "0");
+    let error = sql(&*fleet.begin().await, 1, &format!("unlocked {read}")).await.unwrap_err();
+    assert!(error.to_string().contains("cursor"), "{error}");
+}

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordere
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::{BANKS, Fleet, assert_broken, bump, first_abort, get, sql, tea};
+use crate::fleet::{BANKS, Fleet, assert_broken, bump, eventually, first_abort, get, sql, tea};
 
 /// A host and a request. Host 3 is the inventory.
 type Step<'a> = (HostId, &'a str);
@@ -255,9 +255,7 @@ async fn every_knot_of_rows_tables_pools_and_a_store_comes_undone() {
 }
 
 /// The first has inserted a row whose parent the second has locked, and that is checked at its vote.
-// Known issue: journal/bug-cycle-through-a-deferred-constraint.md
 #[tokio::test]
-#[should_panic(expected = "left: Some(Conflict)")]
 async fn a_cycle_through_a_deferred_constraint_is_a_deadlock() {
     let fleet = Fleet::start(4).await;
     let table = "CREATE TABLE notes (cell int REFERENCES cells DEFERRABLE INITIALLY DEFERRED)";
@@ -273,6 +271,28 @@ async fn a_cycle_through_a_deferred_constraint_is_a_deadlock() {
     let (committed, took) = tokio::join!(commit, take(&second, TEA));
     let error = committed.and(took).unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Deadlock), "{error}");
+}
+
+/// The voter is prepared at the first bank, where the other wants its row, its table or its outcome. At
+/// the second bank its deferred constraint waits for the other.
+#[tokio::test]
+async fn so_is_one_through_what_the_voter_has_prepared_elsewhere() {
+    let fleet = Fleet::start(4).await;
+    let table = "CREATE TABLE notes (cell int REFERENCES cells DEFERRABLE INITIALLY DEFERRED)";
+    fleet.bypass(2).await.batch_execute(table).await.unwrap();
+    for want in [&*bump(0), "SELECT sum(n) FROM cells", "unlocked SELECT 1"] {
+        let (voter, other) = (fleet.begin().await, fleet.begin().await);
+        sql(&voter, 1, &bump(0)).await.unwrap();
+        sql(&voter, 2, "INSERT INTO notes VALUES (0)").await.unwrap();
+        sql(&other, 2, "SELECT 1 FROM cells WHERE id = 0 FOR UPDATE").await.unwrap();
+        let close = async {
+            eventually(async || !fleet.hosts[1].status().await.unwrap().in_doubt.is_empty()).await;
+            take(&other, (1, want)).await
+        };
+        assert_broken(want, first_abort(voter.commit(), close).await);
+        other.abort();
+        fleet.settle().await;
+    }
 }
 
 /// One has the tea and wants a connection. The others each want a connection and then the tea, and

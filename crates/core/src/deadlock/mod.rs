@@ -59,17 +59,17 @@ use crate::{Config, Outbox, SessionId, Time};
 
 /// What the detector needs to know of this host's transactions.
 pub trait Transactions {
-    /// The transaction was born here, and is neither aborted nor asked to commit. Once that has
+    /// The transaction was born here, and has neither aborted nor got all its votes. Once that has
     /// ended it never returns.
     fn is_active(&self, txn: TxnId) -> bool;
 
-    /// This host can tell that the transaction is no longer active, wherever it was born.
+    /// This host can tell that its owner has asked to commit. It then seldom waits, so it is left to sweeps.
     fn is_ending(&self, txn: TxnId) -> bool;
 
     /// Its owner has tries to spare, so its root will have it cleared once it is stuck and holds others up.
     fn can_yield(&self, txn: TxnId) -> bool;
 
-    /// Those that are here and not ending, and when each came, by this host's clock.
+    /// Those that are here and may yet wait, and when each came, by this host's clock.
     fn arrivals(&self) -> impl Iterator<Item = (TxnId, Time)>;
 
     /// When the transaction will be aborted, unless it has ended.

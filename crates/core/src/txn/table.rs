@@ -114,9 +114,9 @@ impl Table {
         self.get(txn).is_some_and(|it| it.calls().is_calling(server) || it.has_participant(server))
     }
 
-    /// The transaction was born here, and its owner is still at work.
+    /// The transaction was born here, and its owner or its voters are still at work.
     pub fn is_active(&self, txn: TxnId) -> bool {
-        self.get(txn).is_some_and(|branch| branch.is_root() && !branch.is_late())
+        self.get(txn).is_some_and(|branch| branch.is_root() && branch.may_wait())
     }
 
     /// Whether its owner has asked to commit, as far as this host has heard.
@@ -129,9 +129,9 @@ impl Table {
         self.iter().any(|branch| branch.is_deciding_for(host))
     }
 
-    /// When each transaction came to this host, unless its owner has asked to commit.
+    /// When each transaction came to this host, unless it can wait for no more locks.
     pub fn arrivals(&self) -> impl Iterator<Item = (TxnId, Time)> {
-        self.iter().filter(|it| !it.is_late()).map(|it| (it.txn(), it.arrived_at()))
+        self.iter().filter(|it| it.may_wait()).map(|it| (it.txn(), it.arrived_at()))
     }
 
     pub fn deadline(&self, txn: TxnId) -> Option<Time> {
@@ -157,9 +157,12 @@ impl Table {
         self.get(txn).into_iter().flat_map(Branch::awaited).collect()
     }
 
-    /// The other hosts to which the transaction has calls outstanding from here.
+    /// The other hosts to which the transaction has calls, or requests to vote, outstanding from here.
     pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
-        self.get(txn).into_iter().flat_map(|it| it.calls().hosts()).collect()
+        let mut hosts = Vec::from_iter(self.get(txn).into_iter().flat_map(Branch::callees));
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
     }
 
     /// The transactions that this host may not decide, and what each waits for.

@@ -222,6 +222,18 @@ impl Branch {
         self.is_late
     }
 
+    /// A server may wait for a lock as it votes, as PostgreSQL does for a deferred constraint.
+    pub fn may_wait(&self) -> bool {
+        !self.is_late || matches!(self.state, State::Preparing { .. })
+    }
+
+    /// The hosts that have been called, or asked to vote, and have not answered.
+    pub fn callees(&self) -> impl Iterator<Item = HostId> {
+        let is_voting = matches!(self.state, State::Preparing { .. });
+        let voters = self.subordinates.iter().filter(move |below| is_voting && below.is_awaited);
+        self.calls.hosts().chain(voters.map(|below| below.host))
+    }
+
     pub fn arrived_at(&self) -> Time {
         self.arrived_at
     }
