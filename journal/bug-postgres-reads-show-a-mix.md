@@ -18,6 +18,19 @@ A transaction that only read still votes read-only. `Sql::unlocked` and `Databas
 ## What it costs
 A keyed statement takes four round trips instead of one. A scan runs twice, and stops its table's writers until it votes. To read takes the right to `UPDATE`.
 
+These are transactions a second, in three alternating runs of 2 s. Each updates its own row, or sums 10,000 rows, in each of two databases. Everything ran on three cores, in the test profile,
+with a load average of 55, so only the ratios mean anything. Unlocked statements stand for the former adapter.
+
+| | unlocked | locking |
+| --- | --- | --- |
+| one writer | 25, 21, 23 | 18, 17, 19 |
+| eight writers | 387, 335, 208 | 268, 235, 122 |
+| seven writers beside one scanner | 63, 255, 244 | 128, 157, 171 |
+| that scanner | 11, 39, 34 | 15, 22, 24 |
+
+So keyed writes lose a fifth to two fifths here, where processor time is short. Scans cost far more where they are many: in a trial of the rule alone, with half of all transactions
+scanning, commits fell from 7,700 to 220.
+
 ## Tests
 `plain_selects_show_no_mix` and `for_share_shows_no_mix` are the first reproducers, and now also demand that the reader commits. `nobody_can_change_what_a_statement_has_read_however_it_read_it` tries 22 ways to read.
 Also `a_statement_with_a_key_leaves_the_other_rows_free`, `a_statement_that_is_run_again_takes_effect_once`, `a_cursor_skips_no_row` and `a_snapshot_that_locks_cannot_protect_must_be_asked_for_by_name`.

@@ -9,7 +9,11 @@ Two transactions shared a row, and a third wanted it. The cycle went through the
 PostgreSQL waits for the sharers one after the other, and `pg_blocking_pids` names only the one in hand.
 
 ## The fix
-The adapter notes the rows that keyed statements share and want, and adds the other sharers to such a wait. [Rows that no key names](bug-postgres-sharer-without-a-key.md) are still open.
+The adapter notes the rows that keyed statements share and want, and adds the other sharers to such a wait. The audit then found the same cycle with an unlocked
+`UPDATE .. FROM (SELECT .. FOR UPDATE)`, so unlocked statements that lock a row by its key are noted too. [Rows that no key names](bug-postgres-sharer-without-a-key.md) are still open.
+
+## What it costs
+One more round trip for such an unlocked statement.
 
 ## Tests
-`a_cycle_through_the_second_sharer_of_a_row_is_broken`, the first reproducer.
+`a_cycle_through_the_second_sharer_of_a_row_is_broken`, the first reproducer, and `so_is_one_among_unlocked_statements_that_lock_a_row_by_its_key`.

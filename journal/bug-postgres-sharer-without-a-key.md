@@ -3,14 +3,15 @@
 H10. Open.
 
 ## How it showed
-Several transactions share a row of PostgreSQL by way of a foreign key or an unlocked `FOR SHARE`, or its writer does not name it by the same key. A cycle through any but the
+Several transactions share a row of PostgreSQL, and they or its writer do not name it by the same unique key, as with a foreign key or an `UPDATE` that scans. A cycle through any but the
 first sharer then stands until the earlier ones have ended, or until a deadline.
 
 ## The cause
 PostgreSQL waits for the sharers one after the other, and names only the one in hand. The adapter [knows the others](bug-postgres-second-sharer.md) only from keyed statements.
 
 ## The fix
-Not tried. The row's `xmax` and `pg_get_multixact_members` would give the sharers' ids. But a waiter that shares the row itself takes no lock that names it, and the ids of savepoints
+Three ways were thought through, and none was built. A scanning writer could lock its table in `EXCLUSIVE` mode, whose holders all show, but any two that had read a row first would then deadlock.
+A short timeout would name the row in its error, but a function can catch that error. The row's `xmax` and `pg_get_multixact_members` would give the sharers' ids. But a waiter that shares the row itself takes no lock that names it, and the ids of savepoints
 would have to be mapped to their parts.
 
 ## Tests

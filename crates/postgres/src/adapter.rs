@@ -1,7 +1,7 @@
 //! The server that the daemon talks to, for the life of one connection to it.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 
 use crate::{
     Sql, Task,
-    connection::{Connection, Trouble},
+    connection::{Backend, Connection, Trouble},
     control::Control,
     janitor::{self, Janitor},
     lock,
@@ -41,9 +41,17 @@ pub struct Adapter {
     pub janitor: Janitor,
     pub watch: Watch,
     pub parts: Mutex<HashMap<TxnId, Arc<Part>>>,
+    /// The pids of the last backends whose transactions aborted in mid-statement.
+    pub cut_short: Mutex<VecDeque<i32>>,
 }
 
 impl Adapter {
+    pub fn note_cut_short(&self, backend: Backend) {
+        let mut pids = lock(&self.cut_short);
+        pids.truncate(4 * self.pool.size);
+        pids.push_front(backend.pid);
+    }
+
     /// Waits for all that has been voted for. Any of those may still be voting elsewhere, and wait
     /// for `txn` there. One that has been finished is no longer active, and so closes no cycle.
     pub async fn catch_up(&self, txn: &Caller) -> Result<(), Trouble> {

@@ -118,6 +118,27 @@ impl Shape {
         Some(Self { verb, table, values, calls: calls.collect() })
     }
 
+    /// The row that a statement locks of its own accord, before any other. That may also be in
+    /// `UPDATE .. FROM (SELECT .. FOR UPDATE) old WHERE ..`, which is how to get a row's old values.
+    pub fn of_first_lock(tokens: &[Token]) -> Option<Self> {
+        if let Some(shape) = Self::of(tokens) {
+            let locks = !matches!(shape.verb, Verb::Insert | Verb::Select { is_exclusive: None });
+            return locks.then_some(shape);
+        }
+        let (source, _) = cut(cut(tokens.strip_prefix(&[word("update")])?, "from")?.1, "where")?;
+        let ([Sign('('), select @ .., Sign(')'), _] | [Sign('('), select @ .., Sign(')'), _, _]) =
+            source
+        else {
+            return None;
+        };
+        Self::of(select).filter(|it| it.verb == Verb::Select { is_exclusive: Some(true) })
+    }
+
+    /// Whether others may lock its row too.
+    pub fn shares(&self) -> bool {
+        matches!(self.verb, Verb::Select { is_exclusive: None | Some(false) })
+    }
+
     /// Asks the catalog afresh each time, since a table may get a trigger or lose its key. The names
     /// are part of the text, so that PostgreSQL plans this only once.
     pub async fn find_key(&self, connection: &Connection) -> Result<Option<Key>, Trouble> {

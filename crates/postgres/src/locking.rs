@@ -66,7 +66,7 @@ impl Rows {
 
 impl Query<'_> {
     /// Runs it as it is.
-    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
+    async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
         let statement = connection.statement(self.text).await?;
         let done = async {
             let parameters = self.parameters.iter().copied();
@@ -121,6 +121,17 @@ impl Locking<'_> {
         self.persist(query, way).await
     }
 
+    /// Adds no lock to those that the statement takes by itself.
+    pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        let (tokens, _) = tokens::split(query.text).unwrap_or_default();
+        if let Some(shape) = Shape::of_first_lock(&tokens)
+            && let Some(key) = shape.find_key(self.connection).await?
+        {
+            return self.run_on_row(query, &shape, &key).await;
+        }
+        query.run(self.connection).await
+    }
+
     /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
     pub async fn check_deferred(&self, locks_tables: bool) -> Result<(), Trouble> {
         let query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
@@ -161,24 +172,29 @@ impl Locking<'_> {
     }
 
     async fn try_keyed(&self, query: Query<'_>, shape: &Shape, key: &Key) -> Trial {
-        let is_select = matches!(shape.verb, Verb::Select { .. });
-        let shares = matches!(shape.verb, Verb::Select { is_exclusive: None | Some(false) });
-        let row = match self.connection.statement(query.text).await {
-            Ok(statement) => shape.row(key, statement.params(), query.parameters),
-            Err(trouble) => return (Err(trouble), BTreeMap::new()),
-        };
-        *lock(&self.rows.wanted) = row.clone().filter(|_| !shares);
+        let done = self.run_on_row(query, shape, key).await;
+        let is_miss = shape.verb != Verb::Insert && done.as_ref().is_ok_and(|it| it.count == 0);
+        let unlocked = is_miss.then(|| (key.table.clone(), !shape.shares()));
+        let may_have_written = !matches!(shape.verb, Verb::Select { .. });
+        (done.map(|done| Done { may_have_written, ..done }), unlocked.into_iter().collect())
+    }
+
+    /// Runs a statement that locks this row, and notes that for the detector.
+    async fn run_on_row(
+        &self,
+        query: Query<'_>,
+        shape: &Shape,
+        key: &Key,
+    ) -> Result<Done, Trouble> {
+        let statement = self.connection.statement(query.text).await?;
+        let row = shape.row(key, statement.params(), query.parameters);
+        *lock(&self.rows.wanted) = row.clone().filter(|_| !shape.shares());
         let done = query.run(self.connection).await;
         *lock(&self.rows.wanted) = None;
-        let mut unlocked = BTreeMap::new();
-        match &done {
-            Ok(Done { count: 0, .. }) if shape.verb != Verb::Insert => {
-                unlocked.insert(key.table.clone(), !shares);
-            }
-            Ok(_) if shares => lock(&self.rows.shared).extend(row),
-            _ => {}
+        if shape.shares() && done.as_ref().is_ok_and(|it| it.count > 0) {
+            lock(&self.rows.shared).extend(row);
         }
-        (done.map(|done| Done { may_have_written: !is_select, ..done }), unlocked)
+        done
     }
 
     async fn try_scanning(&self, query: Query<'_>) -> Result<Trial, Trouble> {

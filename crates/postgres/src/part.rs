@@ -142,9 +142,10 @@ impl Part {
                 Some(loan) => loan,
                 none => none.insert(self.begin(adapter).await?),
             };
+            let locking = self.locking(adapter, connection);
             let done = match locks_reads {
-                true => self.locking(adapter, connection).run(query).await?,
-                false => query.run(connection).await?,
+                true => locking.run(query).await?,
+                false => locking.run_unlocked(query).await?,
             };
             lock(&self.state).may_have_written |= done.may_have_written;
             Ok(done)
@@ -208,6 +209,9 @@ impl Part {
     pub async fn end(&self, adapter: &Adapter, committed: bool) {
         self.close();
         self.has_ended.send_replace(true);
+        if let Activity { backend: Some(backend), busy_since: Some(_), .. } = self.activity() {
+            adapter.note_cut_short(backend);
+        }
         let Some(loan) = self.loan.lock().await.take() else { return };
         let (gid, is_prepared, is_idle) = {
             let state = lock(&self.state);

@@ -75,16 +75,26 @@ impl Adapter {
         let parts = Vec::from_iter(lock(&self.parts).values().cloned());
         // Each line is a wait, from the victim's on, and its first number is the waiter's pid.
         let lines = error.as_db_error().and_then(|db| db.detail()).unwrap_or("a lock").lines();
-        let waits = lines.enumerate().filter_map(|(index, line)| {
+        let mut cycle = Vec::new();
+        for line in lines {
             let pid = line.split(|it: char| !it.is_ascii_digit()).find_map(|it| it.parse().ok());
             let is_its = |part: &&Arc<Part>| {
                 let Activity { backend, has_seat, .. } = part.activity();
                 has_seat && backend.is_some_and(|it| Some(it.pid) == pid)
             };
-            let waiter = if index == 0 { txn } else { parts.iter().find(is_its)?.txn.id() };
+            let waiter = match parts.iter().find(is_its) {
+                _ if cycle.is_empty() => txn,
+                Some(part) => part.txn.id(),
+                // A backend outlives its transaction by a moment, so these waits may never have
+                // stood together among living ones. If they did, that abort has broken the cycle.
+                None if pid.is_some_and(|pid| lock(&self.cut_short).contains(&pid)) => {
+                    return Abort::new(Reason::Conflict, abort.detail);
+                }
+                None => continue,
+            };
             let (host, server) = (self.place.host, self.place.service.clone());
-            Some(Wait { waiter, host, server, key: line.to_owned().into() })
-        });
-        Abort { cycle: waits.collect(), ..abort }
+            cycle.push(Wait { waiter, host, server, key: line.to_owned().into() });
+        }
+        Abort { cycle, ..abort }
     }
 }

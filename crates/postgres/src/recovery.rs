@@ -70,6 +70,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         janitor: Janitor::new(Control::new(address)),
         watch: Watch::new(waits),
         parts: Default::default(),
+        cut_short: Default::default(),
     };
     if let Some(lost) = database.lost {
         persist(|| history::write_off(&adapter, lost)).await?;

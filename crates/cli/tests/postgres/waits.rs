@@ -7,7 +7,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordere
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::{BANKS, Fleet, assert_broken, bump, eventually, first_abort, get, sql, tea};
+use crate::fleet::{
+    BANKS, Fleet, assert_broken, bump, eventually, first_abort, get, signal, sql, tea,
+};
 
 /// A host and a request. Host 3 is the inventory.
 type Step<'a> = (HostId, &'a str);
@@ -369,16 +371,57 @@ async fn a_cycle_through_a_holder_that_is_at_work_is_broken() {
     ends.into_iter().for_each(|(case, end)| assert_broken(case, end));
 }
 
+/// All three share the row, and the last then wants it for itself.
+async fn break_cycle_through_second_sharer(share: &str, write: &str) {
+    let fleet = Fleet::start(4).await;
+    let (bystander, sharer, writer) =
+        (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
+    for txn in [&bystander, &sharer, &writer] {
+        sql(txn, 1, share).await.unwrap();
+    }
+    tea(&writer).await.unwrap();
+    let row = async { sql(&writer, 1, write).await.map(drop) };
+    assert_broken(write, first_abort(tea(&sharer), row).await);
+}
+
+#[tokio::test]
+async fn so_is_one_among_unlocked_statements_that_lock_a_row_by_its_key() {
+    let with_old_value = "unlocked UPDATE cells SET n = old.n + 1 \
+        FROM (SELECT * FROM cells WHERE id = 0 FOR UPDATE) AS old WHERE cells.id = old.id";
+    for write in [&format!("unlocked {}", bump(0)), with_old_value] {
+        break_cycle_through_second_sharer(&format!("unlocked {} FOR SHARE", get(0)), write).await;
+    }
+}
+
 // Known issue: journal/bug-postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
 async fn a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken() {
-    let (fleet, share) = (Fleet::start(4).await, format!("unlocked {} FOR SHARE", get(0)));
-    let (bystander, sharer, writer) =
-        (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
-    sql(&bystander, 1, &share).await.unwrap();
-    sql(&sharer, 1, &share).await.unwrap();
-    tea(&writer).await.unwrap();
-    let row = async { sql(&writer, 1, &bump(0)).await.map(drop) };
-    assert_broken("unlocked", first_abort(tea(&sharer), row).await);
+    break_cycle_through_second_sharer(&get(0), "UPDATE cells SET n = 1 WHERE id < 1").await;
+}
+
+/// Its backend is stopped, so it still seems to wait when PostgreSQL looks.
+#[tokio::test]
+async fn a_cycle_through_the_backend_of_an_aborted_transaction_is_no_deadlock() {
+    let fleet = Fleet::start(2).await;
+    let (gone, last) = (fleet.begin().await, fleet.begin().await);
+    let pid = format!("{}\nSELECT pg_backend_pid()::text", bump(0));
+    let pid = sql(&gone, 1, &format!("SET LOCAL deadlock_timeout = '1min'\n{pid}")).await.unwrap();
+    sql(&last, 1, &bump(1)).await.unwrap();
+    let wait = async { sql(&gone, 1, &bump(1)).await };
+    tokio::select! {
+        ended = wait => panic!("{ended:?}"),
+        () = fleet.wait_until_blocked(1, 1) => {}
+    }
+    // It must be asleep, or it may be stopped with a part of the lock table in its hands.
+    let asleep = format!(
+        "SELECT state FROM pg_stat_activity WHERE pid = {pid} AND wait_event_type = 'Lock'"
+    );
+    eventually(async || !fleet.peek(1, &asleep).await.is_empty()).await;
+    signal("-STOP", &pid);
+    gone.abort();
+    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 1).await;
+    let ended = sql(&last, 1, &bump(0)).await;
+    signal("-CONT", &pid);
+    assert_eq!(ended.unwrap_err().reason(), Some(Reason::Conflict));
 }
