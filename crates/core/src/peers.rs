@@ -38,7 +38,7 @@ const FIRST_CONTACT_FACTOR: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Fine,
-    /// Worth giving up on, if others are waiting.
+    /// Worth asking its guardians about, if others are waiting.
     Quiet,
     /// Worth aborting for.
     Down,

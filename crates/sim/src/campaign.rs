@@ -12,7 +12,6 @@ use crate::{Counters, Judge, Report, Violation, run};
 /// What the seeds of a campaign must reach between them. If one of these stays at zero, the judges
 /// have not been shown that path, and their silence about it means nothing.
 pub const RARE_PATHS: &[&str] = &[
-    "aborts_conflict",
     "aborts_deadlock",
     "aborts_failure",
     "aborted_on_asking",

@@ -1,8 +1,8 @@
 //! What the hosts know of a transaction's part in contention for locks.
 
 bitflags::bitflags! {
-    /// The `marks` of a call, a return or an invocation. A mark stays until the transaction ends.
-    /// None affects what may commit.
+    /// The `marks` of a call, a return or an invocation. A mark stays until the transaction ends,
+    /// except that a hand-over takes away those that speak of its first owner. None affects what may commit.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Marks: u32 {
         /// Somebody has waited for one of its locks.

@@ -81,8 +81,7 @@ class AsyncHost:
         If the daemon is lost in mid-commit, this waits to learn the outcome. So it raises an
         `Aborted`, or `OutcomeUnknown` when patience runs out. A retry by hand passes the first
         try's `age`, so that it does not lose every deadlock. One that `can_yield` has tries to
-        spare, so it may raise `Overload` at a long queue, or `Conflict` if it is stuck while others
-        wait for it.
+        spare, so it may raise `Overload` at a long queue.
         """
         return self._block(self._begin(age, can_yield))
 

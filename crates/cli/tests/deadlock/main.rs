@@ -1,5 +1,6 @@
 //! Deadlocks among real daemons, and waits that are not deadlocks.
 
+mod census;
 mod commands;
 mod cycles;
 mod dock;

@@ -32,6 +32,10 @@ impl MarkTable {
         *all
     }
 
+    pub(super) fn take_away(&mut self, txn: TxnId, marks: Marks) {
+        self.0.entry(txn).and_modify(|all| all.remove(marks));
+    }
+
     pub(super) fn remove(&mut self, txn: TxnId) {
         self.0.remove(&txn);
     }

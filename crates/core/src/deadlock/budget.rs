@@ -5,7 +5,7 @@
 //!
 //! That bounds what one host sends, and not what one gets. Waits pile up behind a slow host, so the
 //! searches of a whole fleet lead there, and would keep it slow. A host that has left a search without
-//! an answer is therefore *spared* for a while: only sweeps and clearances still ask it.
+//! an answer is therefore *spared* for a while: no quick search asks it.
 
 use std::time::Duration;
 

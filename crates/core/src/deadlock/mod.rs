@@ -10,20 +10,19 @@
 //! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
 //! a link is cut, their letters find other `routes`.
 //!
-//! A `clearance` shows the opposite: that a transaction which is about to yield is in no cycle.
+//! The same questions also measure the `depth` of a transaction's waits, which is a sign of thrashing.
 
 mod budget;
-mod clearance;
 mod components;
 mod confirm;
 mod cycles;
+mod depth;
 mod graph;
 mod knot;
 mod outline;
 mod patience;
 mod post;
 mod queues;
-mod relays;
 mod routes;
 mod search;
 mod searches;
@@ -38,21 +37,15 @@ mod witnesses;
 use amalgam_wire::{
     HostId, TxnId, Wait,
     deadlock::{
-        Claim, DetectorMessage, Letter, Report, Sighting, ToDetector, Unreachable, letter::Kind,
-        to_detector,
+        Claim, DetectorMessage, Letter, Report, Sighting, ToDetector, letter::Kind, to_detector,
     },
     inspect::{self, Question},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-pub use self::clearance::Clearance;
+pub use self::depth::Depth;
 use self::{
-    clearance::Clearances,
-    confirm::Confirmations,
-    post::Post,
-    queues::Queues,
-    relays::{Relays, Watch},
-    searches::Searches,
+    confirm::Confirmations, depth::Probes, post::Post, queues::Queues, searches::Searches,
     sweeps::Sweeps,
 };
 use crate::{Config, Outbox, SessionId, Time};
@@ -65,9 +58,6 @@ pub trait Transactions {
 
     /// This host can tell that its owner has asked to commit. It then seldom waits, so it is left to sweeps.
     fn is_ending(&self, txn: TxnId) -> bool;
-
-    /// Its owner has tries to spare, so its root will have it cleared once it is stuck and holds others up.
-    fn can_yield(&self, txn: TxnId) -> bool;
 
     /// Those that are here and may yet wait, and when each came, by this host's clock.
     fn arrivals(&self) -> impl Iterator<Item = (TxnId, Time)>;
@@ -99,8 +89,7 @@ pub struct Detector {
     queues: Queues,
     searches: Searches,
     sweeps: Sweeps,
-    clearances: Clearances,
-    relays: Relays,
+    probes: Probes,
     confirmations: Confirmations,
     post: Post,
 }
@@ -115,8 +104,7 @@ impl Detector {
             queues: Queues::new(config.host),
             searches: Searches::new(random.random()),
             sweeps: Sweeps::new(random.random()),
-            clearances: Clearances::default(),
-            relays: Relays::default(),
+            probes: Probes::default(),
             confirmations: Confirmations::new(random.random()),
             post: Post::new(config.host, config.placement.hosts()),
         }
@@ -198,33 +186,20 @@ impl Detector {
         self.confirmations.poll_victim()
     }
 
-    /// Begins to find out whether a transaction that was born here is in a cycle. If it is, that is
-    /// broken as any other.
-    pub fn begin_clearance(&mut self, txn: TxnId, out: &mut Outbox) {
-        out.count("clearances");
-        self.clearances.begin(self.searches.new_topic(), txn, &mut self.post);
+    /// Begins to measure the depth of the waits of a transaction that was born here.
+    pub fn begin_probe(&mut self, txn: TxnId, out: &mut Outbox) {
+        out.count("depth_probes");
+        self.probes.begin(self.searches.new_topic(), txn, &mut self.post);
     }
 
-    /// None once it has found a cycle, or cannot rule one out.
-    pub fn clearance(&self, txn: TxnId) -> Option<&Clearance> {
-        self.clearances.get(txn)
-    }
-
-    /// The hosts that owe it answers are silent, but perhaps only towards this one. So it asks them by
-    /// way of others. False once each of those detours has met a silent host too.
-    pub fn detour_clearance(&mut self, txn: TxnId) -> bool {
-        self.clearances.take_detours(txn, &mut self.post)
-    }
-
-    /// Looks after the detours of other hosts' clearances. `is_silent` is asked about a host, and told
-    /// since when that has been waited for. Called before [`Self::flush`].
-    pub fn watch_detours(&mut self, now: Time, is_silent: impl FnMut(HostId, Time) -> bool) {
-        self.relays.look(now, is_silent, &mut self.post);
+    /// What that probe has found so far.
+    pub fn depth(&self, txn: TxnId) -> Depth {
+        self.probes.depth(txn)
     }
 
     /// Forgets it, finished or not.
-    pub fn end_clearance(&mut self, txn: TxnId) {
-        self.clearances.end(txn);
+    pub fn end_probe(&mut self, txn: TxnId) {
+        self.probes.end(txn);
     }
 
     /// When [`Self::flush`] must be called at the latest.
@@ -232,7 +207,6 @@ impl Detector {
         let times = [
             self.searches.wake_at(),
             self.sweeps.wake_at(),
-            self.relays.wake_at(),
             self.confirmations.wake_at(),
             self.post.wake_at(),
         ];
@@ -268,19 +242,6 @@ impl Detector {
         applied.turned_away
     }
 
-    fn relay(&mut self, now: Time, sender: HostId, letter: Letter, txns: &impl Transactions) {
-        let (topic, asker) = (letter.topic, routes::back(self.host, sender, &letter.behind));
-        let question = match (&letter.kind, letter.ahead.first()) {
-            (Some(Kind::Seek(seek)), Some(&host)) if seek.whole() => {
-                Some(Unreachable { txn: seek.txn, host })
-            }
-            _ => None,
-        };
-        if let Some((next, question)) = self.post.relay(sender, letter, txns).zip(question) {
-            self.relays.watch(Watch { since: now, next, asker, topic, question });
-        }
-    }
-
     fn handle_letter(
         &mut self,
         now: Time,
@@ -293,11 +254,11 @@ impl Detector {
             if sender != self.host {
                 out.count("detector_letters_relayed");
             }
-            return self.relay(now, sender, letter, txns);
+            return self.post.relay(sender, letter);
         }
         let Letter { topic, kind: Some(kind), behind, .. } = letter else { return };
         let from = routes::back(self.host, sender, &behind);
-        let Self { queues, searches, sweeps, clearances, confirmations, post, .. } = self;
+        let Self { queues, searches, sweeps, probes, confirmations, post, .. } = self;
         match kind {
             Kind::Seek(seek) => {
                 let mut sighting = Sighting { txn: seek.txn, ..Sighting::default() };
@@ -308,13 +269,10 @@ impl Detector {
                 }
                 post.send(from, topic, sighting);
             }
-            Kind::Sighting(sighting) if clearances.has(topic) => {
-                if let Some(knot) = clearances.handle_sighting(topic, from, sighting, post) {
-                    post.accuse(knot.victims(now), &Default::default(), "accusations", out);
-                }
+            Kind::Sighting(it) if probes.has(topic) => {
+                probes.handle_sighting(topic, from.host, it, post);
             }
             Kind::Sighting(it) => searches.handle_sighting(now, topic, (from.host, it), post, out),
-            Kind::Unreachable(it) => clearances.handle_unreachable(topic, it),
             Kind::AskNeighbours(ask) => {
                 post.send(from, topic, sweeps.neighbours(now, ask, queues, txns));
             }

@@ -11,7 +11,7 @@ use amalgam_wire::{
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use super::{Transactions, budget::Budget, patience::RoundTrip, routes::Routes};
+use super::{budget::Budget, patience::RoundTrip, routes::Routes};
 use crate::{Outbox, Time};
 
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
@@ -69,28 +69,12 @@ impl Post {
         }
     }
 
-    /// Passes on a letter that is on a detour, and says to whom. A question for a root climbs its
-    /// transaction's tree.
-    pub fn relay(
-        &mut self,
-        sender: HostId,
-        mut letter: Letter,
-        txns: &impl Transactions,
-    ) -> Option<HostId> {
+    /// Passes on a letter that is on a detour.
+    pub fn relay(&mut self, sender: HostId, mut letter: Letter) {
         letter.behind.push(sender);
-        if let Some(Kind::Seek(seek)) = &letter.kind
-            && letter.ahead == [seek.txn.birth]
-        {
-            // Two hosts name each other as superior if one has lost its branch and was called back.
-            // A letter may pass a host on its way to the tree and again in it, but none more often.
-            let is_onward = |&host: &HostId| {
-                host != seek.txn.birth && letter.behind.iter().filter(|&&it| it == host).count() < 2
-            };
-            letter.ahead.extend(txns.superior(seek.txn).filter(is_onward));
+        if let Some(next) = letter.ahead.pop() {
+            self.route(next, letter);
         }
-        let next = letter.ahead.pop()?;
-        self.route(next, letter);
-        Some(next)
     }
 
     pub fn handle_time(&mut self, now: Time) {

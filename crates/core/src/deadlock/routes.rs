@@ -4,8 +4,7 @@
 //! *informant*: the host whose letter said whom to ask. An answer comes back the way that its question went.
 //!
 //! The informant can always pass it on, if the cycle's own calls get through. A caller has a link to
-//! the callee that it named. The host of a queue sends a question for a claimant's root up that
-//! transaction's tree. An accuser has just heard from all the hosts of its cycle, and says by which routes.
+//! the callee that it named. An accuser has just heard from all the hosts of its cycle, and says by which routes.
 //! Those need not last, so a confirmation also tries its members' [trees](super::trees).
 //!
 //! No route can make a false victim, since only a wait's own server and a transaction's own root say yes.
@@ -17,7 +16,7 @@ use amalgam_wire::{
     deadlock::{Route, Step},
 };
 
-/// How one sweep, clearance or confirmation reaches the hosts. It is empty while no letter is lost.
+/// How one sweep or confirmation reaches the hosts. It is empty while no letter is lost.
 #[derive(Clone, Default)]
 pub(super) struct Routes {
     detours: BTreeMap<HostId, Route>,

@@ -130,7 +130,7 @@ impl Search {
         let within_limit = txn == self.origin || self.asked.len() < QUESTIONS_MAX;
         if within_limit && self.asked.insert(question) && post.budget.spend_on(host, self.purpose())
         {
-            post.send(direct(host), self.id, Seek { txn, origin: Some(self.origin), whole: None });
+            post.send(direct(host), self.id, Seek { txn, origin: Some(self.origin) });
             self.unanswered.insert(question, depth);
         }
     }

@@ -4,10 +4,6 @@
 //! different in two ways. Somewhere in it an older transaction waits for a younger one, so such a wait
 //! is searched at once, and again while it lasts. And its locks stop, so any other claim is searched
 //! only if its lock has not changed hands for longer than a transaction should need.
-//!
-//! A transaction that can yield is no suspect. In a cycle it is a blocker that is stuck, so its root
-//! starts a [clearance](super::clearance), which finds the cycle. In a jam nearly all waits are of that
-//! kind, and to search from them too would double the fleet's packets.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -95,10 +91,9 @@ impl Suspects {
 }
 
 impl Start {
-    /// None if the claim has gone or can yield, or all that it leads to is ending.
+    /// None if the claim has gone, or all that it leads to is ending.
     fn at(id: ClaimId, queues: &Queues, txns: &impl Transactions) -> Option<Self> {
-        let own =
-            queues.claim(id).filter(|it| !txns.is_ending(it.txn) && !txns.can_yield(it.txn))?;
+        let own = queues.claim(id).filter(|it| !txns.is_ending(it.txn))?;
         let Some(mut wait) = queues.excerpt(id, None) else {
             return Some(Self { origin: own.txn, wait: None, waits_for_younger: false });
         };

@@ -24,7 +24,6 @@ use crate::{
     gossip::Gossip,
     inspect::Inspector,
     log::Storage,
-    peers::Health,
     peers::Peers,
     replica::{Replicas, Standing},
     servers::{Servers, Streams},
@@ -163,18 +162,9 @@ impl Host {
             let Self {
                 cx, txns, restart, custodian, admission, contention, streams, detector, ..
             } = self;
-            for (txn, abort) in contention.flush(cx, txns.table(), detector) {
-                txns.fail(cx, txn, abort);
-            }
+            contention.flush(cx, txns.table(), detector);
             admission.flush(cx);
-            detector.watch_detours(now, |host, since| {
-                cx.peers.watch(now, host, since) >= Health::Quiet
-            });
-            detector.flush(
-                now,
-                &View { txns: txns.table(), servers: &cx.servers, marks: &cx.marks },
-                &mut cx.out,
-            );
+            detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             txns.flush(cx);
             restart.flush(cx);
             custodian.flush(cx);

@@ -3,7 +3,7 @@
 use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
-    local::{Refused, Request, Status, Welcome},
+    local::{HandOver, Refused, Request, Status, Welcome},
     peer::{Call, Fenced, Logged, Message, Pong},
 };
 
@@ -116,13 +116,18 @@ impl Host {
                 }
                 txns.handle_request(cx, session, request)?;
             }
+            Request::HandOver(HandOver { txn, .. }) => {
+                if txns.is_owner(session, txn) {
+                    contention.handle_handed_over(cx, txn);
+                }
+                txns.handle_request(cx, session, request)?;
+            }
             Request::Call(_)
             | Request::Commit(_)
             | Request::Confirm(_)
             | Request::Cancel(_)
             | Request::AskOutcome(_)
             | Request::Checkpoint(_)
-            | Request::HandOver(_)
             | Request::TakeOver(_)
             | Request::Issue(_)
             | Request::Recall(_)
@@ -143,7 +148,7 @@ impl Host {
                 if let Some(to_detector::Kind::Report(report)) = &request.kind {
                     contention.handle_report(cx, txns.table(), session, report);
                 }
-                let view = View { txns: txns.table(), servers: &cx.servers, marks: &cx.marks };
+                let view = View { txns: txns.table(), servers: &cx.servers };
                 for txn in detector.handle_request(cx.now, session, request, &view) {
                     cx.out.count("waits_turned_away");
                     let detail = "its server has more waits than it may report";
@@ -163,7 +168,7 @@ impl Host {
         let Self { cx, txns, custodian, admission, contention, detector, .. } = self;
         match message {
             Message::Call(Call { txn, marks, .. }) => {
-                contention.mark(cx, txn, marks.into());
+                contention.handle_call(cx, txn, marks.into());
                 txns.handle_message(cx, from, message);
                 if txns.table().age(txn).is_none() {
                     contention.handle_ended(cx, detector, txn);
@@ -236,7 +241,7 @@ impl Host {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }
             Message::Deadlock(message) => {
-                let view = View { txns: txns.table(), servers: &cx.servers, marks: &cx.marks };
+                let view = View { txns: txns.table(), servers: &cx.servers };
                 detector.handle_message(cx.now, from, message, &view, &mut cx.out);
             }
         }

@@ -1,15 +1,12 @@
 //! All that the deadlock detector knows of transactions.
 
-use amalgam_wire::{HostId, Marks, TxnId};
+use amalgam_wire::{HostId, TxnId};
 
-use crate::{
-    SessionId, Time, contention::MarkTable, deadlock::Transactions, servers::Servers, txn::Table,
-};
+use crate::{SessionId, Time, deadlock::Transactions, servers::Servers, txn::Table};
 
 pub(super) struct View<'a> {
     pub txns: &'a Table,
     pub servers: &'a Servers,
-    pub marks: &'a MarkTable,
 }
 
 impl Transactions for View<'_> {
@@ -19,10 +16,6 @@ impl Transactions for View<'_> {
 
     fn is_ending(&self, txn: TxnId) -> bool {
         self.txns.is_ending(txn)
-    }
-
-    fn can_yield(&self, txn: TxnId) -> bool {
-        self.marks.get(txn).contains(Marks::CAN_YIELD)
     }
 
     fn arrivals(&self) -> impl Iterator<Item = (TxnId, Time)> {

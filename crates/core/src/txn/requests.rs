@@ -317,7 +317,7 @@ impl Manager {
     }
 
     /// Nobody may use a chained transaction until the one before it has committed.
-    fn is_owner(&self, session: SessionId, txn: TxnId) -> bool {
+    pub fn is_owner(&self, session: SessionId, txn: TxnId) -> bool {
         let Some(root) = self.table.get(txn) else { return false };
         let previous = root.previous().and_then(|txn| self.table.get(txn));
         root.owner() == Some(&Owner::Working(session)) && previous.is_none_or(Branch::is_committed)

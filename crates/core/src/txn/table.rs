@@ -152,11 +152,6 @@ impl Table {
         self.get(txn).map(Branch::moved_at)
     }
 
-    /// Every host whose word it waits for here.
-    pub fn awaited(&self, txn: TxnId) -> Vec<HostId> {
-        self.get(txn).into_iter().flat_map(Branch::awaited).collect()
-    }
-
     /// The other hosts to which the transaction has calls, or requests to vote, outstanding from here.
     pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
         let mut hosts = Vec::from_iter(self.get(txn).into_iter().flat_map(Branch::callees));

@@ -1,13 +1,15 @@
-//! Which blockers yield, and under what name.
+//! Who is marked as a blocker, when locks count as thrashing, and under what name a wait ends.
+
+use std::time::Duration;
 
 use amalgam_core::Input;
 use amalgam_wire::{
-    Marks, Outcome, Reason, Stamp, TxnId, Vote,
+    Marks, Outcome, Stamp, TxnId, Vote,
     deadlock::{
         Accusation, Change, Checked, Claim, DetectorMessage, Edge, Letter, Open, Precedence,
         Report, Seek, Standing, Step, ToDetector, change, from_detector::Kind::Check, letter,
     },
-    local::{Begin, Notice},
+    local::{Begin, HandOver, Notice, TakeOver},
     peer::{Message, Return},
 };
 
@@ -106,11 +108,11 @@ fn assert_deadlock(stage: &mut Stage, locks: [&Lock; 2], parties: [Party; 2]) {
     assert!(format!("{heard:?}").contains("reason: Deadlock"), "{heard:?}");
 }
 
-fn assert_yields_between(stage: &mut Stage, owner: Process, after_ms: u64, by_ms: u64) {
-    stage.pass_ms(after_ms);
-    assert_eq!(stage.next(owner), None);
-    stage.pass_ms(by_ms - after_ms);
-    assert_eq!(stage.returned(owner), Err(Reason::Conflict));
+/// The marks that a new transaction of host 0 gets.
+fn marks_of_new_work(stage: &mut Stage, server: Process, can_yield: bool) -> Marks {
+    let (owner, txn) = begin(stage, 0, can_yield);
+    stage.send_call(owner, None, txn, server);
+    hears!(stage, server, Invoke).marks.into()
 }
 
 #[test]
@@ -160,22 +162,17 @@ fn a_reader_that_waits_to_upgrade_is_no_blocker() {
 }
 
 #[test]
-fn a_stuck_blocker_yields() {
-    let mut stage = Stage::new(8);
-    let (blocker, (waiter, _), lock) = blocker(&mut stage, true, false);
-    join_convoy(&mut stage, blocker);
-    assert_yields_between(&mut stage, blocker.0, 24, 40);
-    assert!(!stage.ended(lock.server));
-    assert_eq!(stage.next(waiter), None);
-}
-
-#[test]
-fn long_work_is_not_thrown_away_for_a_short_wait() {
-    let mut stage = Stage::new(8);
-    let (blocker, ..) = blocker(&mut stage, true, true);
-    stage.pass_ms(4000);
-    stick(&mut stage, blocker);
-    assert_yields_between(&mut stage, blocker.0, 990, 1020);
+fn a_blocker_is_never_aborted_for_waiting_at_a_lock() {
+    for (can_yield, is_chain) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut stage = Stage::new(8);
+        let (blocker, (waiter, _), _) = blocker(&mut stage, can_yield, true);
+        match is_chain {
+            true => stick(&mut stage, blocker),
+            false => _ = join_convoy(&mut stage, blocker),
+        }
+        stage.pass_ms(9000);
+        assert_eq!([stage.next(blocker.0), stage.next(waiter)], [None, None]);
+    }
 }
 
 #[test]
@@ -188,9 +185,8 @@ fn a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash() {
             false => _ = join_convoy(&mut stage, stuck),
         }
         stage.pass_ms(200);
-        let ((owner, txn), server) = (begin(&mut stage, 0, false), stage.server(7, "s"));
-        stage.send_call(owner, None, txn, server);
-        let marks = Marks::from(hears!(stage, server, Invoke).marks);
+        let server = stage.server(7, "s");
+        let marks = marks_of_new_work(&mut stage, server, false);
         assert_eq!(marks.contains(Marks::THRASHING), is_busy && is_chain);
         stage.pass_ms(5000);
         assert_eq!(stage.next(stuck.0), None);
@@ -198,24 +194,45 @@ fn a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash() {
 }
 
 #[test]
-fn a_blocker_that_cannot_be_cleared_stays_and_marks_new_work_if_that_lasts() {
+fn a_blocker_with_tries_to_spare_marks_new_work_once_it_has_long_been_stuck() {
     let mut stage = Stage::new(8);
-    let ((stuck, ..), idler) = (blocker(&mut stage, true, true), begin(&mut stage, 2, false));
-    let (mut lock, server) = (Lock::held_by(&mut stage, 5, idler), stage.server(6, "s"));
-    for _ in 0..100 {
-        let ahead = begin(&mut stage, 3, false);
-        lock.block(&mut stage, idler.1, ahead);
-    }
-    lock.block(&mut stage, idler.1, stuck);
+    let ((stuck, ..), server) = (blocker(&mut stage, true, true), stage.server(7, "s"));
+    stick(&mut stage, stuck);
     for (ms, is_long) in [(100, false), (250, true)] {
         stage.pass_ms(ms);
         assert_eq!(stage.next(stuck.0), None);
         for can_yield in [true, false] {
-            let (owner, txn) = begin(&mut stage, 0, can_yield);
-            stage.send_call(owner, None, txn, server);
-            let marks = Marks::from(hears!(stage, server, Invoke).marks);
+            let marks = marks_of_new_work(&mut stage, server, can_yield);
             assert_eq!(marks.contains(Marks::THRASHING), is_long);
         }
+    }
+}
+
+// Known issue: journal/bug-last-tries-turned-away.md
+#[test]
+#[should_panic(expected = "one short chain marks work that cannot be tried again")]
+fn work_without_tries_to_spare_is_marked_only_when_thrashing_lasts() {
+    let mut stage = Stage::new(8);
+    let ((stuck, ..), server) = (blocker(&mut stage, false, true), stage.server(7, "s"));
+    stick(&mut stage, stuck);
+    stage.pass_ms(200);
+    let is_marked = marks_of_new_work(&mut stage, server, false).contains(Marks::THRASHING);
+    assert!(!is_marked, "one short chain marks work that cannot be tried again");
+}
+
+#[test]
+fn a_transaction_that_is_handed_over_has_no_tries_to_spare_on_any_host() {
+    let mut stage = Stage::new(8);
+    let (first, txn) = begin(&mut stage, 0, true);
+    let servers = [0, 4].map(|host| stage.server(host, "s"));
+    servers.into_iter().for_each(|server| stage.call(txn, &[first, server]));
+    stage.ask(first, HandOver { tag: 1, txn, secret: vec![7; 16].into() });
+    let (token, second) = (hears!(stage, first, Issued).token, stage.owner(0));
+    stage.ask(second, TakeOver { tag: 1, token });
+    hears!(stage, second, Begun);
+    for server in servers {
+        stage.send_call(second, None, txn, server);
+        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::empty());
     }
 }
 
@@ -228,16 +245,16 @@ fn a_convoy_loses_neither_its_waiters_nor_a_holder_whose_server_is_slow() {
     stage.send_call(owner, None, txn, slow);
     stage.pass_ms(5000);
     assert_eq!([stage.next(owner), stage.next(waiter.0)], [None, None]);
-    assert!(stage.counter(0, "clearances") < 15);
+    assert!(stage.counter(0, "depth_probes") < 15);
 }
 
-/// Only a clearance gets anywhere, so the cycle stands until the blocker has been stuck for long enough.
+/// No quick search gets anywhere, so the cycle stands while the blocker is stuck.
 #[test]
 fn a_stuck_blocker_in_a_cycle_ends_as_a_deadlock_however_long_the_queue() {
     for between in [0, 10, 100] {
         let mut stage = Stage::new(8);
         stage.lose(|_, _, message| {
-            let is_search = |it: &_| matches!(it, Some(letter::Kind::Seek(seek)) if !seek.whole());
+            let is_search = |it: &_| matches!(it, Some(letter::Kind::Seek(_)));
             matches!(message, Message::Deadlock(it) if it.letters.iter().any(|it| is_search(&it.kind)))
         });
         let (blocker, idler) = (begin(&mut stage, 0, true), begin(&mut stage, 2, false));
@@ -371,28 +388,20 @@ fn true_waits_that_close_no_cycle_make_no_victim() {
 }
 
 #[test]
-fn a_blocker_whose_holder_has_lost_its_host_still_yields() {
-    let mut stage = Stage::new(8);
-    let (blocker, ..) = blocker(&mut stage, true, false);
-    join_convoy(&mut stage, blocker);
+fn a_holder_that_has_lost_its_host_lets_go_and_the_blocker_behind_it_stays() {
+    let mut stage = Stage::with(8, |config| config.patience = Duration::from_secs(1));
+    let ((blocker, ..), idler) = (blocker(&mut stage, true, false), begin(&mut stage, 2, false));
+    let mut lock = Lock::held_by(&mut stage, 5, idler);
+    lock.block(&mut stage, idler.1, blocker);
     stage.lose(|from, to, _| from == 2 || to == 2);
-    assert_yields_between(&mut stage, blocker.0, 50, 250);
-}
-
-#[test]
-fn a_blocker_does_not_yield_while_a_host_that_is_up_owes_its_answer() {
-    let mut stage = Stage::new(8);
-    let (blocker, ..) = blocker(&mut stage, true, true);
-    stick(&mut stage, blocker);
-    stage.lose(|from, _, message| from == 2 && matches!(message, Message::Deadlock(_)));
     stage.pass_ms(1000);
+    let is_end = |it: Notice| matches!(it, Notice::End(end) if end.txn == idler.1);
+    assert!(std::iter::from_fn(|| stage.next(lock.server)).any(is_end));
     assert_eq!(stage.next(blocker.0), None);
-    stage.heal();
-    assert_yields_between(&mut stage, blocker.0, 0, 1000);
 }
 
 #[test]
-fn only_a_blocker_gives_up_on_a_short_stall() {
+fn not_even_a_blocker_gives_up_on_a_short_stall() {
     for is_in_the_way in [false, true] {
         let mut stage = Stage::new(8);
         let (owner, txn) = match is_in_the_way {
@@ -406,13 +415,9 @@ fn only_a_blocker_gives_up_on_a_short_stall() {
         let call = hears!(stage, middle, Invoke).call;
         stage.send_call(middle, Some(call), txn, leaf);
         stage.pass_ms(200);
-        if is_in_the_way {
-            assert_eq!(stage.returned(owner), Err(Reason::Conflict));
-        } else {
-            stage.deliver_lost();
-            hears!(stage, leaf, Invoke);
-            assert_eq!(stage.next(owner), None);
-        }
+        stage.deliver_lost();
+        hears!(stage, leaf, Invoke);
+        assert_eq!(stage.next(owner), None);
     }
 }
 
@@ -453,4 +458,39 @@ fn a_host_that_has_left_a_search_without_an_answer_is_spared_for_a_while() {
     assert_eq!(questions_after(&waiters[1..8], 250), 0);
     questions_after(&[], 200);
     assert!(questions_after(&waiters[8..], 10) > 0);
+}
+
+/// Two members are stuck and hold others up, and then the third closes the cycle.
+#[test]
+fn a_cycle_ends_as_a_deadlock_however_late_it_closes() {
+    for ms in (0..60).chain([200, 1000]) {
+        let mut stage = Stage::new(8);
+        let [first, second, third] = [0, 1, 2].map(|host| begin(&mut stage, host, true));
+        let mut of_first = Lock::held_by(&mut stage, 4, first);
+        let mut of_second = Lock::held_by(&mut stage, 5, second);
+        let mut of_third = Lock::held_by(&mut stage, 6, third);
+        of_first.block(&mut stage, first.1, third);
+        of_second.block(&mut stage, second.1, first);
+        stage.pass_ms(ms);
+        of_third.block(&mut stage, third.1, second);
+        let heard = (0..3000).find_map(|_| {
+            [&of_first, &of_second, &of_third].into_iter().for_each(|it| it.confirm(&mut stage));
+            stage.pass_ms(1);
+            [first, second, third].into_iter().find_map(|(owner, _)| stage.next(owner))
+        });
+        assert!(format!("{heard:?}").contains("reason: Deadlock"), "{ms} ms: {heard:?}");
+    }
+}
+
+/// Every wait of the cycle has been reported. The birth host of one member stands still for 200 ms.
+#[test]
+fn a_short_pause_of_a_members_host_does_not_rename_its_cycle() {
+    let mut stage = Stage::with(8, |config| config.patience = Duration::from_secs(1));
+    let (one, other) = (begin(&mut stage, 0, true), begin(&mut stage, 2, true));
+    let mut first = Lock::held_by(&mut stage, 4, one);
+    let mut second = Lock::held_by(&mut stage, 5, other);
+    second.block(&mut stage, other.1, one);
+    first.block(&mut stage, one.1, other);
+    stage.starve_ms(2, 200);
+    assert_deadlock(&mut stage, [&first, &second], [one, other]);
 }

@@ -92,7 +92,7 @@ impl Host {
     }
 
     /// A clone that says whether you have several tries to spare. If so, a transaction is turned away
-    /// from a long queue, and yields if it is stuck while others wait for it, which is quicker for all.
+    /// from a long queue, which is quicker for all.
     /// [`Self::transact`] says so for the first half of its patience.
     pub fn with_yielding(&self, can_yield: bool) -> Self {
         Self { can_yield, ..self.clone() }

@@ -163,9 +163,6 @@ impl Owner {
             (None, Some(baton)) => cx.truth.redeem(&baton.token),
             (None, None) => {
                 cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
-                if can_yield(self.insistent, current.tag) {
-                    cx.truth.let_yield(begun.txn);
-                }
             }
         }
         if let Ending::Cancel(delay) | Ending::Die(delay) = current.script.ending {
@@ -238,7 +235,7 @@ impl Owner {
         let Some(Current { begun: Some(begun), script, .. }) = &self.current else { return };
         let needs = |host| script.stages.iter().flatten().any(|&job| cx.jobs.needs(job, host));
         cx.truth.report_abort(begun.txn, abort, needs);
-        if matches!(abort.reason(), Reason::Deadlock | Reason::Conflict) || self.errand.is_some() {
+        if abort.reason() == Reason::Deadlock || self.errand.is_some() {
             self.retry = Some((script.clone(), begun.age));
         }
     }

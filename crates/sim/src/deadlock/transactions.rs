@@ -44,10 +44,6 @@ impl deadlock::Transactions for Branches {
         self.ending.contains(&txn)
     }
 
-    fn can_yield(&self, _: TxnId) -> bool {
-        false
-    }
-
     fn arrivals(&self) -> impl Iterator<Item = (TxnId, Time)> {
         self.arrivals.iter().map(|(&txn, &at)| (txn, at))
     }

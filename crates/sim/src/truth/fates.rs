@@ -10,8 +10,6 @@ use crate::{actors::JobId, dice::ms};
 
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
-/// No blocker yields sooner.
-const STUCK_MIN: Duration = ms(25);
 
 /// Who shows how a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,7 +29,6 @@ pub struct Attempt {
     pub(super) begun: Instant,
     /// When its root showed that it was aborted.
     pub(super) doomed: Option<Instant>,
-    was_doomed_in_cycle: bool,
     pub(super) acknowledged: Option<Instant>,
     /// The accesses whose results its owner, or a server as it voted, has seen.
     pub(super) accesses: Vec<AccessId>,
@@ -46,8 +43,6 @@ pub struct Attempt {
     /// When its owner asked to commit, cancelled, or was lost.
     pub(super) released_at: Option<Time>,
     pub(super) commit_asked: Option<Instant>,
-    /// Its owner said that it has tries to spare.
-    can_yield: bool,
     /// The reasons that servers have given for aborting it.
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
@@ -80,10 +75,6 @@ impl Truth {
             let is_fair = term == txn.term || self.outcast == Some(txn.birth);
             require!(self, is_fair, Reasons, "a healthy host lost term {term} before {txn}");
         }
-    }
-
-    pub fn let_yield(&mut self, txn: TxnId) {
-        self.attempt(txn).can_yield = true;
     }
 
     /// Every transaction so far, oldest first.
@@ -134,7 +125,6 @@ impl Truth {
     pub fn doom(&mut self, txn: TxnId) {
         let instant = self.tick();
         if self.attempts.get(&txn).is_some_and(|attempt| attempt.doomed.is_none()) {
-            self.attempt(txn).was_doomed_in_cycle = self.is_in_standing_cycle(txn);
             self.attempt(txn).doomed = Some(instant);
         }
     }
@@ -157,18 +147,8 @@ impl Truth {
             Reason::Deadlock => self.waits.is_victim(txn),
             Reason::Requested => attempt.released_at.is_some() && attempt.commit_asked.is_none(),
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
-            Reason::Conflict => {
-                let (has_waited, has_blocked) = self.waits.has_waited_and_blocked(txn);
-                let was_stuck = match abort.lost_host {
-                    Some(_) => may_have_missed_a_host,
-                    None => has_waited && attempt.can_yield,
-                };
-                let is_in_cycle = attempt.was_doomed_in_cycle || self.is_in_standing_cycle(txn);
-                has_blocked
-                    && was_stuck
-                    && !is_in_cycle
-                    && self.may_have_passed(attempt.begun_at, STUCK_MIN)
-            }
+            // Only a server may give this reason, and none of the simulator's does.
+            Reason::Conflict => false,
             Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
             Reason::Failure => may_have_missed_a_host,
             Reason::Timeout => {

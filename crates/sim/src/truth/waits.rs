@@ -17,9 +17,6 @@ use super::{Instant, Truth};
 use crate::{dice::ms, world::ProcessId};
 
 const CYCLE_LIFE_MAX: Duration = ms(3000);
-/// A younger cycle may have closed after a clearance had begun: that takes 100 ms at most, and the
-/// report of a wait is on its way for a moment.
-const CYCLE_KNOWN_AFTER: Duration = ms(120);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Edge {
@@ -41,12 +38,6 @@ pub struct Waits {
 impl Waits {
     pub fn is_victim(&self, txn: TxnId) -> bool {
         self.victims.contains(&txn)
-    }
-
-    /// Whether it has ever waited for a lock, and whether anybody has waited for it.
-    pub fn has_waited_and_blocked(&self, txn: TxnId) -> (bool, bool) {
-        let edges = || self.standing.values().flat_map(BTreeMap::keys).chain(self.ended.keys());
-        (edges().any(|edge| edge.waiter == txn), edges().any(|edge| edge.blocker == txn))
     }
 
     fn spans(&self, edge: &Edge) -> Vec<Range<Instant>> {
@@ -92,20 +83,6 @@ impl Truth {
             whole = overlaps.filter(|span| !span.is_empty()).collect();
         }
         require!(self, !whole.is_empty(), Victims, "{victim} died for no real cycle: {cycle:?}");
-    }
-
-    /// Whether it is in a cycle that healthy hosts have had the time to know of.
-    pub(super) fn is_in_standing_cycle(&self, txn: TxnId) -> bool {
-        let Some(healthy) = self.healthy_since.filter(|_| self.outcast.is_none()) else {
-            return false;
-        };
-        let is_alive = |txn| self.attempts.get(&txn).is_some_and(|it| it.doomed.is_none());
-        let old = self.waits.standing.values().flatten().filter(|(edge, (_, since))| {
-            self.now.since(healthy.max(*since)) > CYCLE_KNOWN_AFTER && is_alive(edge.waiter)
-        });
-        let edges = old.map(|(edge, _)| (edge.waiter, edge.blocker));
-        let graph = DiGraphMap::<TxnId, (), FxBuildHasher>::from_edges(edges);
-        tarjan_scc(&graph).iter().any(|knot| knot.len() > 1 && knot.contains(&txn))
     }
 
     /// No cycle may have stood for too long among the hosts that have been `sound` since `since`.

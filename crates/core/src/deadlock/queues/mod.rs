@@ -199,20 +199,14 @@ impl Queues {
     /// Says where the sighted transaction waits here.
     pub fn add_waits(&self, sighting: &mut Sighting, seek: Seek) {
         let waits = self.waits_from(sighting.txn, QueueId::default());
-        if seek.whole() {
-            let whole: Option<_> = waits.map(|wait| self.all_ahead(wait)).collect();
-            sighting.is_partial = whole.is_none().then_some(true);
-            sighting.excerpts = whole.unwrap_or_default();
-        } else {
-            let mut claims = 0;
-            let excerpts =
-                waits.take(SIGHTING_WAITS_MAX).filter_map(|it| self.excerpt(it, seek.origin));
-            let fits = |excerpt: &Queue| {
-                claims += excerpt.claims.len();
-                claims <= SIGHTING_CLAIMS_MAX
-            };
-            sighting.excerpts = excerpts.take_while(fits).collect();
-        }
+        let mut claims = 0;
+        let excerpts =
+            waits.take(SIGHTING_WAITS_MAX).filter_map(|it| self.excerpt(it, seek.origin));
+        let fits = |excerpt: &Queue| {
+            claims += excerpt.claims.len();
+            claims <= SIGHTING_CLAIMS_MAX
+        };
+        sighting.excerpts = excerpts.take_while(fits).collect();
     }
 
     /// A transaction's waits in order, beginning with those in this queue.
@@ -253,13 +247,6 @@ impl Queues {
                 claims.chain(buried.and_then(|it| self.claim(it))).chain([wait]),
             ),
         )
-    }
-
-    /// All the claims before one that waits, and that one. None if they are too many.
-    fn all_ahead(&self, ClaimId { queue, place }: ClaimId) -> Option<Queue> {
-        let copy = self.copies.get(&queue)?;
-        let claims = || copy.claims.range(..=place).map(|(_, claim)| claim);
-        claims().nth(EXCERPT_HOLDERS_MAX).is_none().then(|| copy.with_claims(queue, claims()))
     }
 
     fn is_shown(&self, id: QueueId) -> bool {
