@@ -99,3 +99,12 @@ async def test_readers_share_a_turn(key: Key) -> None:
     key.serve()
     await asyncio.sleep(0.01)
     assert [task.done() for _, task in key.queue] == [True] * 10 + [False, True]
+
+
+async def test_an_old_retry_gets_its_turn_at_a_key_whose_queue_is_never_empty(key: Key) -> None:
+    assert await key.ask(5, CAN_YIELD) == 3
+    assert await key.ask(5, CAN_YIELD | BACKLOG) == 1
+    for _ in range(3):
+        key.serve()
+        await key.ask(5, CAN_YIELD)
+    assert await key.ask(5, CAN_YIELD | BACKLOG) == 1

@@ -114,3 +114,29 @@ fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() 
         }
     }
 }
+
+#[test]
+fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
+    let faults = vec!["pause@2s+500ms:3".parse().unwrap()];
+    let trace: Trace =
+        Workload { retries: 2, faults, ..Workload::new(16, 6, 2400.0, 6.0, 1) }.trace().collect();
+    let ms = Duration::from_millis;
+    let conditions = Conditions {
+        replicas: 4,
+        round_trip: Duration::from_micros(1500),
+        tail: ms(8),
+        fsync: Duration::from_micros(500),
+        cpu: ms(0),
+        slow_cpu: Duration::ZERO,
+        machines_never_freeze: false,
+        drain: ms(10_000),
+    };
+    let (stories, _) = play(&trace, conditions, 1);
+    let after = trace.transactions.iter().zip(stories).filter(|(it, _)| it.at_us >= 5_000_000);
+    for (transaction, story) in after {
+        let Some((at_us, Ending::Done)) = story.end else {
+            panic!("{}: {story:?}", transaction.id)
+        };
+        assert!(at_us - transaction.at_us < 500_000, "{}: {story:?}", transaction.id);
+    }
+}

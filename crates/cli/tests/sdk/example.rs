@@ -1,5 +1,7 @@
 //! Tidewater Freight, each service in its own process.
 
+use std::time::Duration;
+
 use std::fs;
 
 use amalgam::HostId;
@@ -99,7 +101,15 @@ async fn names_outlive_a_copy_and_copies_change_together() {
 
     let txn = fleet.hosts[0].begin().await.unwrap();
     names::bind(&txn, &[2, 3], "port-1", 0).await.unwrap();
+    let failures = fleet.counter(0, "aborts_failure").await;
     fleet.bounce(Fault::KillService(0), &[3]);
+    // The server has offered its vote, so the transaction could commit until its root has heard of the loss.
+    let has_heard = async {
+        while fleet.counter(0, "aborts_failure").await == failures {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(5), has_heard).await.unwrap();
     txn.commit().await.unwrap_err();
     assert_eq!(fleet.call(2, "names", "lookup port-1").await, "2");
 }

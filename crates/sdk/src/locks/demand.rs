@@ -1,8 +1,9 @@
 //! Who is turned away from a lock instead of joining its queue.
 //!
 //! Long queues grow together into cycles, and in a cycle no blocker may yield. So whoever has tries to
-//! spare joins only a short queue, and an empty one if it is backlog or its birth host sees thrashing. It
-//! waits for its retry instead, holding nothing.
+//! spare joins only a short queue, and an empty one if its birth host sees thrashing. It waits for its retry
+//! instead, holding nothing. Old retries, the *backlog*, have one place in every queue. So they never keep
+//! fresh work waiting for long, and fresh work never starves them.
 //!
 //! Anybody else would lose its work. In thrashing it queues behind nobody for a *busy* lock, one that
 //! has gone to a waiter lately. Otherwise it is turned away only from an *overloaded* lock, which has
@@ -81,15 +82,20 @@ impl Demand {
     }
 
     /// For a newcomer that would have to wait, with so many turns before its own.
-    pub fn turns_away(&mut self, now: Duration, key: &[u8], turns: usize, marks: Marks) -> bool {
+    pub fn turns_away(
+        &mut self,
+        now: Duration,
+        key: &[u8],
+        turns: usize,
+        has_backlog: bool,
+        marks: Marks,
+    ) -> bool {
         let can_yield = marks.contains(Marks::CAN_YIELD);
-        let must_defer = match can_yield {
-            // A backlog only keeps the lock at work, so fresh work is quick again as soon as a rush ends.
-            true => marks.intersects(Marks::THRASHING | Marks::BACKLOG),
-            false => marks.contains(Marks::THRASHING) && self.is_busy(key),
-        };
-        if must_defer && turns > 0 {
+        if turns > 0 && marks.contains(Marks::THRASHING) && (can_yield || self.is_busy(key)) {
             return true;
+        }
+        if marks.contains(Marks::BACKLOG) && (can_yield || !has_backlog) {
+            return has_backlog;
         }
         match self.keys.get_mut(&FxBuildHasher.hash_one(key)) {
             Some(key) => key.turns_away(now, turns, marks),

@@ -41,6 +41,8 @@ pub(super) struct Lock {
     /// The latest turn that a newcomer has found at the head. It never falls while anybody is queued. An old
     /// waiter may have been given it, and victims that come back at once would then pass that one for ever.
     least_turn: u64,
+    /// The place of the last of the backlog that joined.
+    backlog: Option<Place>,
     /// As of when somebody last began to wait.
     pub is_busy: bool,
     /// The detector has a copy for as long as a reported wait lasts.
@@ -69,6 +71,10 @@ impl Lock {
             None => self.queue.len(),
         };
         (mode == Mode::Exclusive || is_written || !self.queue.is_empty()).then_some(turns)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.backlog.is_some_and(|place| self.queue.contains_key(&place))
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
@@ -129,6 +135,9 @@ impl Lock {
         let turn = reader.map_or(own_turn, |(place, _)| place.turn.min(own_turn));
         claim.turn = Some(turn);
         let place = Place { standing: claim.standing(), turn, claim: claim.id };
+        if marks.contains(Marks::BACKLOG) {
+            self.backlog = Some(place);
+        }
         self.queue.insert(place, Waiter { claim, ticket, reported: false });
         place
     }

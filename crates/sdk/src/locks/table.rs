@@ -124,7 +124,8 @@ impl LockTable {
         let is_queued = self.parties.get(&txn).is_some_and(|party| party.claims.contains_key(key));
         let is_new = lock.held_by(txn).is_none() && !is_queued;
         let turns = lock.turns_before(mode).filter(|_| is_new);
-        turns.is_some_and(|turns| self.demand.turns_away(now, key, turns, marks))
+        turns
+            .is_some_and(|turns| self.demand.turns_away(now, key, turns, lock.has_backlog(), marks))
     }
 
     /// Takes a lock only if that needs no wait.

@@ -255,6 +255,18 @@ fn after_a_rush_fresh_work_is_quick_while_retries_get_what_is_left() {
 }
 
 #[test]
+fn an_old_retry_gets_its_turn_at_a_key_whose_queue_is_never_empty() {
+    let (mut key, fresh) = (HotKey::default(), Marks::CAN_YIELD);
+    key.turn([fresh; 3]);
+    for _ in 0..100 {
+        let old = Marks::CAN_YIELD | Marks::BACKLOG;
+        assert_eq!(key.turn([fresh, old, old]).0, [true, true, false]);
+        key.turn([fresh]);
+        key.turn([fresh]);
+    }
+}
+
+#[test]
 fn a_key_that_was_overloaded_lets_a_convoy_gather_later() {
     let mut key = HotKey::default();
     (0..1000).for_each(|_| _ = key.turn([FRESH; 3]));

@@ -80,12 +80,11 @@ class Demand:
             for known in self._keys.values():
                 known.is_recent = False
 
-    def turns_away(self, now: float, key: bytes, turns: int, call: Call) -> bool:
+    def turns_away(self, now: float, key: bytes, turns: int, has_backlog: bool, call: Call) -> bool:
         """For a newcomer that would have to wait, with so many turns before its own."""
-        if call.can_yield:
-            must_defer = call.sees_thrashing or call.is_backlog
-        else:
-            must_defer = call.sees_thrashing and self.is_busy(key)
-        if must_defer and turns > 0:
+        if turns > 0 and call.sees_thrashing and (call.can_yield or self.is_busy(key)):
             return True
+        # Old retries have one place in every queue, so that fresh work cannot starve them.
+        if call.is_backlog and (call.can_yield or not has_backlog):
+            return has_backlog
         return self._keys.get(key, _Key()).turns_away(now, turns, call)

@@ -70,6 +70,8 @@ class _Lock:
     queue: int | None = None
     #: As of when somebody last began to wait.
     is_busy: bool = False
+    #: The last of the backlog that joined.
+    backlog: _Claim | None = None
 
     def front_readers(self) -> list[_Claim]:
         return [claim for claim in self.waiters[:_FRONT] if not claim.exclusive]
@@ -119,6 +121,8 @@ class Locks:
                 raise call._doom(Overload("a lock's queue is too long"))
             else:
                 claim = self._enqueue(call.id, call.age, key, exclusive, call.is_blocker)
+                if call.is_backlog:
+                    claim.lock.backlog = claim
                 call._has_waited |= not claim.settled.is_set()
                 await self._wait(call, claim)
 
@@ -169,8 +173,11 @@ class Locks:
 
     def _turns_away(self, call: Call, key: bytes, exclusive: bool) -> bool:
         self._demand.tidy(now := monotonic())
-        turns = self._locks[key].turns_before(exclusive) if key in self._locks else None
-        return turns is not None and self._demand.turns_away(now, key, turns, call)
+        lock = self._locks.get(key)
+        if lock is None or (turns := lock.turns_before(exclusive)) is None:
+            return False
+        has_backlog = lock.backlog is not None and not lock.backlog.settled.is_set()
+        return self._demand.turns_away(now, key, turns, has_backlog, call)
 
     def _own(self, txn: TxnId, key: bytes) -> list[_Claim]:
         lock = self._locks.get(key)
