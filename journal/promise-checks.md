@@ -1,0 +1,3 @@
+# The checks of the promises
+
+Every run of the independent check, the failing ones too.
