@@ -216,8 +216,11 @@ fn start_on(records: Vec<Record>) -> Option<Fatal> {
     let mut disk = MemoryStorage::new();
     Host::init(&config, &mut disk).unwrap();
     let records = records.into_iter().map(|it| RecordFrame { record: Some(it) }).collect();
-    let entry =
-        Entry { term: 1, batch: Batch { records, ..Batch::default() }.encode_to_vec().into() };
+    let entry = Entry {
+        term: 1,
+        batch: Batch { records, ..Batch::default() }.encode_to_vec().into(),
+        checksum: None,
+    };
     let frame =
         Frame { content: Some(NumberedEntry { index: 1, entry }.into()), ..Frame::default() };
     let frames = [frames_on(&mut disk).unwrap(), vec![frame.encode_to_vec().into()]].concat();

@@ -93,6 +93,7 @@ pub const RARE_PATHS: &[&str] = &[
     "sim_locks_retaken",
     "sim_owners_died",
     "sim_restores",
+    "sim_set_backs",
     "sim_stops_after_reverts",
     "sim_stops_for_damage",
     "sim_stops_for_disk_failure",

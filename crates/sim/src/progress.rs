@@ -118,7 +118,9 @@ impl World {
         let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);
         // The slack covers the promises and the empty ledgers of the first few replicas only.
         let more_replicas = daemon.replicas().reports().len().saturating_sub(8);
-        3 * (live.sum::<u64>() + 128 * changed.count() as u64 + 256 * more_replicas as u64)
+        // A copy that was set aside stays until an operator discards it.
+        let aside: u64 = daemon.replicas().copies_aside().iter().map(|copy| copy.bytes).sum();
+        3 * (live.sum::<u64>() + aside + 128 * changed.count() as u64 + 256 * more_replicas as u64)
             + 16 * u64::from(self.mix.config.segment_bytes)
     }
 

@@ -1,5 +1,6 @@
 //! The seasons of one run.
 //!
+//! 0. **Prologue.** In some runs a machine is *set back* to a snapshot with its memory.
 //! 1. **Storm.** Owners work while faults of every kind come and go. Only safety is judged.
 //! 2. **Siege.** The storm's faults are mended, and a few new ones strike and stay. Whoever has a
 //!    majority in reach is owed its decisions, and the end of its deadlocks, in time.
@@ -35,6 +36,7 @@ const SIEGE: Duration = ms(6000);
 const RECOVERY_TIME_MAX: Duration = ms(5000);
 /// After everybody is back, hosts may for this long still believe that somebody is not.
 const GRUDGE: Duration = ms(1000);
+const SEEDS_PER_SET_BACK: u64 = 12;
 const RUSHES: Permille = 40;
 const LAST_RESORTS: Permille = 150;
 const REOPENINGS: Permille = 400;
@@ -70,14 +72,22 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 }
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
-    let mut dice = Dice::new(seed & !TWIN);
-    let mut mix = Mix::draw(&mut dice, hosts);
-    mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
+    let draw = || {
+        let mut dice = Dice::new(seed & !TWIN);
+        let mut mix = Mix::draw(&mut dice, hosts);
+        mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
+        (mix, dice)
+    };
+    let (mix, dice) = draw();
     if let Some(tracer) = &mut tracer {
         tracer(format_args!("seed {seed}: {mix:?}"));
     }
     let mut world = World::new(mix, dice, tracer);
     world.steps_max = steps_max;
+    if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10 {
+        let (mix, dice) = draw();
+        world.prologue(World::new(mix, dice, None));
+    }
     world.storm();
     world.siege();
     let audit = world.peace_and_audit();
@@ -95,6 +105,21 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
 }
 
 impl World {
+    /// With an odd number of replicas, two majorities may share only the machine that was set back.
+    fn prologue(&mut self, mut twin: Self) {
+        if self.members(0).len() < 4 || self.members(0).len() % 2 == 1 {
+            return;
+        }
+        self.announce("set back");
+        let [id, _] = [&mut *self, &mut twin].map(|world| {
+            world.expect_rest(RECOVERY_TIME_MAX);
+            world.approach_snapshot()
+        });
+        self.stage_set_back(id, twin);
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        self.run_until(self.now() + GRUDGE);
+    }
+
     fn storm(&mut self) {
         // Usually the cluster has opened before the trouble starts.
         if self.mix.weather.kinds.is_empty() || self.dice.chance(900) {

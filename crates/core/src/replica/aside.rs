@@ -8,10 +8,10 @@
 use amalgam_wire::{
     HostId,
     inspect::CopyAside,
-    replica::{Aside, Roster},
+    replica::{Aside, Point, Roster},
 };
 
-use super::{Replicas, group::Group};
+use super::{Replicas, consensus::are_forked, group::Group};
 use crate::{Outbox, Time};
 
 impl Group {
@@ -28,7 +28,7 @@ impl Group {
             Some(founding) if applied.index > founding.after.index || self.has_overrun(roster) => {
                 Some("it has commits that were missing when the log was reopened or founded anew")
             }
-            Some(founding) if last > founding.after => Some(
+            Some(founding) if last > founding.after && !founding.is_proven() => Some(
                 "its last entries, which may have been committed, were missing when the log was \
                  reopened or founded anew",
             ),
@@ -39,7 +39,11 @@ impl Group {
     /// Former members with bad disks can revive an epoch that has ended, and commit in it.
     pub(super) fn has_overrun(&self, roster: &Roster) -> bool {
         let (applied, end) = (self.store.applied, roster.after);
-        applied.index > end.index || applied.term > end.term
+        let is_forked = are_forked(
+            self.store.applied_point(),
+            Point { position: end, checksum: roster.checksum },
+        );
+        applied.index > end.index || applied.term > end.term || is_forked
     }
 }
 

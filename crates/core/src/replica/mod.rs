@@ -212,7 +212,7 @@ impl Replicas {
             group.handle_message(from, message, &mut self.shared.turn(now, out));
         }
         self.follow_rosters(now, out);
-        self.writer.observe(&self.groups[OWN], &mut self.shared.turn(now, out));
+        self.writer.observe(&mut self.groups[OWN], &mut self.shared.turn(now, out));
     }
 
     /// The link to a peer broke or was refused; messages may be lost.
@@ -306,7 +306,7 @@ impl Replicas {
         let turn = &mut self.shared.turn(now, out);
         if self.groups[OWN].answered(now).is_some_and(|answered| answered >= heard_at) {
             self.groups.iter_mut().for_each(|group| group.outbid_rival(turn));
-            self.writer.observe(&self.groups[OWN], turn);
+            self.writer.observe(&mut self.groups[OWN], turn);
         } else if !self.groups[OWN].is_polling() {
             self.groups[OWN].poll_all(turn);
         }
@@ -318,7 +318,7 @@ impl Replicas {
             match done {
                 Done::Synced => {
                     self.groups.iter_mut().for_each(|group| group.handle_synced(turn));
-                    self.writer.observe(&self.groups[OWN], turn);
+                    self.writer.observe(&mut self.groups[OWN], turn);
                 }
                 Done::Read(_, Err(fatal)) => turn.out.push(Output::Stop(fatal)),
                 Done::Read(Reader::Caller { token }, Ok(records)) => {

@@ -141,7 +141,7 @@ impl Replicas {
         if let Some(group) = find(&mut self.groups, order.group) {
             group.handle_reopening(order, &mut self.shared.turn(now, out));
         }
-        self.writer.observe(&self.groups[OWN], &mut self.shared.turn(now, out));
+        self.writer.observe(&mut self.groups[OWN], &mut self.shared.turn(now, out));
     }
 
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,

@@ -155,7 +155,9 @@ impl Reopening {
             Some(roster) if has_appended => Ok(Next::Publish(roster.clone())),
             _ => {
                 let (members, survivors) = (members.to_vec(), self.survivors.clone());
-                let proposal = Proposal { after: states[&first].last, members, survivors };
+                let is_proven = Some(those(&|state| state.at_gate).is_empty());
+                let proposal =
+                    Proposal { after: states[&first].last, members, survivors, is_proven };
                 order(vec![first], term, Step::Propose(proposal))
             }
         }

@@ -123,12 +123,24 @@ impl Replicas {
         while let Some(group) = self.unchecked.pop() {
             self.roster(group).inspect(|roster| self.conform(now, roster, out));
         }
+        if !self.groups[OWN].is_halted && self.groups.iter().any(|group| group.is_set_back) {
+            self.stop_as_set_back(now, out);
+        }
         for at in 0..self.groups.len() {
             if self.groups[at].is_overruled {
                 let excess = Some("its group has committed other entries in the place of its own");
                 self.void(now, at, self.groups[at].roster().clone(), excess, out);
             }
         }
+    }
+
+    /// Every replica on the machine has forgotten what it promised, and so have the host's servers.
+    fn stop_as_set_back(&mut self, now: Time, out: &mut Outbox) {
+        let turn = &mut self.shared.turn(now, out);
+        for group in self.groups.iter_mut().filter(|group| !group.is_apprentice()) {
+            group.distrust(turn);
+        }
+        self.groups.iter_mut().for_each(|group| group.halt(turn));
     }
 
     pub(super) fn dismiss_apprentices(&mut self, now: Time, out: &mut Outbox) {

@@ -44,8 +44,8 @@ pub struct Writer {
     sealed: VecDeque<Bytes>,
     sealed_bytes: usize,
     settled: u64,
-    /// How many of the sealed batches have been proposed in this term.
-    proposed: usize,
+    /// The checksums of the entries in which sealed batches have been proposed in this term.
+    proposed: VecDeque<Option<u32>>,
 
     last_ticket: Ticket,
     /// With the number of the batch that each waits for.
@@ -152,8 +152,14 @@ impl Writer {
     }
 
     /// Reports what the group has achieved.
-    pub fn observe(&mut self, group: &Group, turn: &mut Turn) {
+    pub fn observe(&mut self, group: &mut Group, turn: &mut Turn) {
         let last_batch = group.store.last_batch;
+        if !group.is_set_back && self.has_forgotten(last_batch, group.store.last_batch_checksum) {
+            group.note_set_back(turn);
+        }
+        if group.is_set_back || group.is_halted {
+            return self.close(turn);
+        }
         if last_batch.run == self.run {
             self.settle(last_batch.number);
         } else if self.inherited.is_some_and(|inherited| inherited != last_batch) {
@@ -169,8 +175,9 @@ impl Writer {
                 self.inherited = Some(last_batch);
                 self.lease.inherit(last_batch, group.forerunner_at);
             }
-            if self.proposed > 0 {
-                turn.out.add("batches_proposed_again", std::mem::take(&mut self.proposed) as u64);
+            if !self.proposed.is_empty() {
+                turn.out
+                    .add("batches_proposed_again", std::mem::take(&mut self.proposed).len() as u64);
             }
             turn.events.push_back(Event::Opened(term));
         }
@@ -187,6 +194,13 @@ impl Writer {
         }
         let must_poll = self.open.is_some() && self.unpolled.is_some();
         self.gathered_until.into_iter().chain(must_poll.then_some(self.lease.begins_at)).min()
+    }
+
+    /// Whether this run wrote that batch before its machine was set back.
+    fn has_forgotten(&self, batch: BatchId, checksum: Option<u32>) -> bool {
+        let Some(at) = batch.number.checked_sub(self.settled + 1) else { return false };
+        let is_known = |own: &Option<u32>| checksum.is_none() || *own == checksum;
+        batch.run == self.run && !self.proposed.get(at as usize).is_some_and(is_known)
     }
 
     fn next_ticket(&mut self) -> Ticket {
@@ -217,15 +231,14 @@ impl Writer {
             return;
         }
         let mut in_flight = group.store.unapplied_bytes();
-        let waiting = self.sealed.range(self.proposed..).take_while(|batch| {
+        let waiting = self.sealed.range(self.proposed.len()..).take_while(|batch| {
             let has_room = in_flight < turn.disk.limits.frame_bytes && !turn.disk.is_overloaded();
             in_flight += batch.len();
             has_room
         });
         let batches: Vec<_> = waiting.cloned().collect();
         if !batches.is_empty() {
-            self.proposed += batches.len();
-            group.propose(batches, turn);
+            self.proposed.extend(group.propose(batches, turn));
         }
     }
 
@@ -234,7 +247,7 @@ impl Writer {
             let Some(batch) = self.sealed.pop_front() else { return };
             self.sealed_bytes -= batch.len();
             self.settled += 1;
-            self.proposed = self.proposed.saturating_sub(1);
+            self.proposed.pop_front();
         }
     }
 

@@ -100,7 +100,7 @@ fn a_copy_does_not_replace_what_the_leader_counts_as_matched() {
     let Some(Body::Pull(pull)) = guardian.said.pop().unwrap().body else { panic!("no pull") };
 
     // Host 2 wins term 4 with the decision. Its first append is cut short before its own entry.
-    guardian.hear(2, 4, log(vec![opening(2), Entry { term: 2, batch: decision }]));
+    guardian.hear(2, 4, log(vec![opening(2), Entry { batch: decision, ..opening(2) }]));
 
     // The copy arrives, and is the better log.
     guardian.hear(1, 3, pulled(pull.id, log(vec![opening(2), opening(3)])));

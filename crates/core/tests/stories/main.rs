@@ -19,6 +19,7 @@ mod quitters;
 mod regroup;
 mod reopening;
 mod restarts;
+mod set_back;
 mod stage;
 mod stalls;
 mod survival;

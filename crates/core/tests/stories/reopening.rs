@@ -338,3 +338,23 @@ fn the_one_replica_that_has_what_three_old_disks_lost_says_so_and_keeps_it() {
     let ledgers = [0, 3].map(|host| stage.host(host).replicas().ledger(0).cloned());
     assert_eq!(ledgers[0], ledgers[1]);
 }
+
+#[test]
+fn a_last_write_that_the_survivors_never_had_raises_an_alert_only_if_they_were_vouched_for() {
+    for have_restarted in [false, true] {
+        let mut stage = Stage::new(8);
+        let server = stage.server(0, "s");
+        stage.pass_ms(1000);
+        stage.lose(|from, to, _| from == 0 && to != 3);
+        stage.ask(server, Write { lsn: 0, txn: None, data: "late".into() });
+        stage.ask(server, Force { tag: 1 });
+        [0, 3].into_iter().for_each(|host| stage.crash(host));
+        stage.heal();
+        [1, 2].into_iter().filter(|_| have_restarted).for_each(|host| stage.restart(host));
+        let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+        stage.publish(roster, &[1, 2, 6]);
+        stage.restart(0);
+        stage.pass_ms(5000);
+        assert_eq!(stage.host(0).replicas().copies_aside().len(), usize::from(have_restarted));
+    }
+}

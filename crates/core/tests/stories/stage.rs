@@ -172,6 +172,13 @@ impl Stage {
         self.restart(host);
     }
 
+    /// The host gets the memory and the disk that it has on a twin of this stage, which stopped earlier.
+    pub fn set_back(&mut self, host: HostId, mut snapshot: Self) {
+        let at = host as usize;
+        (self.hosts[at], self.disks[at]) = (snapshot.hosts[at].take(), snapshot.backup(host));
+        self.may_be_overruled = Some(host);
+    }
+
     pub fn backup(&self, host: HostId) -> MemoryStorage {
         self.disks[host as usize].clone()
     }

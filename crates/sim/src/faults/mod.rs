@@ -7,6 +7,7 @@ mod fleet;
 mod mirage;
 mod reopening;
 mod restore;
+mod set_back;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -344,6 +345,19 @@ impl World {
         self.pause_daemon(id, until);
         for process in self.machines[id].processes.clone() {
             self.pause_process(process, until);
+        }
+    }
+
+    fn cut_between(&mut self, one: HostId, other: HostId, until: Time) {
+        for (from, to) in [(one, other), (other, one)] {
+            let (senders, receivers) = ([from].into(), [to].into());
+            self.network.cuts.push(Cut {
+                senders,
+                receivers,
+                until,
+                flap: None,
+                manner: Manner::Swallow,
+            });
         }
     }
 

@@ -58,6 +58,24 @@ impl Daemon {
 }
 
 impl World {
+    /// A machine that is down gets the disk and the daemon that it has in a twin of this world. Its
+    /// other processes start afresh.
+    pub fn set_back(&mut self, id: MachineId, mut twin: Self) {
+        let (run, snapshot) = (self.next_id(), twin.machines.swap_remove(id));
+        let Some(old) = snapshot.daemon else { return };
+        let mut daemon =
+            Daemon { disk_work: old.disk_work, inbox: old.inbox, ..Daemon::new(old.host, run) };
+        daemon.inbox.extend(old.sessions.into_keys().map(Input::Disconnected));
+        for &number in daemon.disk_work.keys() {
+            self.agenda.after(self.mix.speeds.fsync, Event::Disk(id, run, number));
+        }
+        let machine = &mut self.machines[id];
+        (machine.daemon, machine.disk) = (Some(daemon), snapshot.disk);
+        machine.was_set_back = true;
+        trace!(self, id, "FAULT is set back");
+        self.schedule_turn(id, self.now());
+    }
+
     pub(super) fn give(&mut self, id: MachineId, run: RunId, input: Input) {
         if let Some(daemon) = self.machines[id].daemon.as_mut().filter(|it| it.run == run) {
             daemon.inbox.push(input);

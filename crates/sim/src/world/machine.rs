@@ -31,6 +31,8 @@ pub struct Machine {
     pub soundness: Soundness,
     /// Its disk was last spoilt by being emptied.
     pub was_wiped: bool,
+    /// It has been set back to a snapshot with its memory.
+    pub(super) was_set_back: bool,
     /// It has started from a spoilt disk, and so may not know all of its host's incarnations.
     has_forgotten: bool,
     /// Some operation of its disk has been made to fail, or to find no room.
@@ -95,6 +97,7 @@ impl World {
             map: self.mix.config.placement.clone(),
             soundness: Soundness::Sound,
             was_wiped: false,
+            was_set_back: false,
             has_forgotten: false,
             disk_harmed: false,
             slowness: (Duration::ZERO, Time(0)),
@@ -162,6 +165,7 @@ impl World {
                 (true, "sim_stops_of_rival_copies")
             }
             Fatal::Replaced if is_old => (true, "sim_stops_of_old_copies"),
+            Fatal::Overruled if machine.was_set_back => (true, "sim_stops_of_hosts_set_back"),
             Fatal::Overruled => (self.was_left_out(id), "sim_stops_of_wards_left_out"),
             Fatal::Replaced if machine.was_reverted => (true, "sim_stops_after_reverts"),
             // A forgotten run with a faster clock told one peer its incarnation, and died at the
@@ -232,6 +236,7 @@ impl World {
         let has_opened = term > machine.opened_in && replicas.standing() == Standing::Open;
         // Only where its host has no other past, which could send it back to the gate.
         let is_unshaken = machine.soundness == Soundness::Sound
+            && !machine.was_set_back
             && !machine.has_forgotten
             && (machine.is_unshaken || replicas.has_passed_gates())
             && self.current[host as usize] == id;

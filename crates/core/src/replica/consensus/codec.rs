@@ -3,14 +3,10 @@
 use amalgam_wire::replica::{Append, Appended, Ballot, Body, Canvass, Entry, Position};
 use raft::eraftpb::{self, Message, MessageType};
 
-use super::NUMBER_MAX;
+use super::{NUMBER_MAX, window::Window};
 
 pub fn library_entry(index: u64, entry: Entry) -> eraftpb::Entry {
     eraftpb::Entry { index, term: entry.term, data: entry.batch, ..Default::default() }
-}
-
-pub fn our_entry(entry: eraftpb::Entry) -> Entry {
-    Entry { term: entry.term, batch: entry.data }
 }
 
 /// Whether a replica in `term` could have sent this. The library panics on some that it could not.
@@ -27,7 +23,7 @@ pub fn decode(body: Body, term: u64, last_index: u64) -> Option<Message> {
     let mut message = Message { term, ..Message::default() };
     match body {
         Body::Append(append) if is_plausible(&append, term) => {
-            let Append { after, entries, commit } = append;
+            let Append { after, entries, commit, .. } = append;
             let entries = (after.index + 1..).zip(entries);
             message.msg_type = MessageType::MsgAppend;
             message.entries = entries.map(|(index, entry)| library_entry(index, entry)).collect();
@@ -58,14 +54,21 @@ pub fn decode(body: Body, term: u64, last_index: u64) -> Option<Message> {
     Some(message)
 }
 
-/// None for heartbeats, whose place our polls take.
-pub fn encode(message: Message) -> Option<Body> {
+/// None for heartbeats, whose place our polls take. The library has no room for checksums, so they are
+/// taken from the window.
+pub fn encode(message: Message, window: &Window) -> Option<Body> {
     let Message { index, commit, reject, .. } = message;
     let position = Position { term: message.log_term, index };
     Some(match message.msg_type {
         MessageType::MsgAppend => {
+            let checksum = |index| window.point(index)?.checksum;
+            let our_entry = |it: eraftpb::Entry| Entry {
+                term: it.term,
+                batch: it.data,
+                checksum: checksum(it.index),
+            };
             let entries = message.entries.into_iter().map(our_entry).collect();
-            Append { after: position, entries, commit }.into()
+            Append { after: position, entries, commit, checksum: checksum(index) }.into()
         }
         MessageType::MsgAppendResponse => {
             let hint = reject.then_some(Position { index: message.reject_hint, ..position });

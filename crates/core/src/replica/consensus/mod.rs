@@ -5,18 +5,22 @@
 //! what [`Node::take_appended`] returns, holds back the messages that promise it, and reports the
 //! leader's own progress with [`Node::note_durable`].
 
+mod checksums;
 mod codec;
 mod window;
 
-use amalgam_wire::replica::{Append, Body, Entry, Position};
+use amalgam_wire::replica::{Append, Body, Entry, Point, Position};
 use bytes::Bytes;
 use raft::{
     INVALID_ID, Progress, ProgressState, Raft, StateRole,
     eraftpb::{self, Message, MessageType},
 };
 
-pub use self::codec::is_plausible;
-use self::window::Window;
+pub use self::{checksums::are_forked, codec::is_plausible};
+use self::{
+    checksums::{entry_after, points_of},
+    window::Window,
+};
 use super::Seat;
 
 /// No term, index or incarnation gets this far, so sums of smaller ones cannot overflow.
@@ -40,6 +44,7 @@ pub enum Role {
 pub struct Node {
     raft: Raft<Window>,
     appended: Vec<(u64, Entry)>,
+    messages: Vec<(Seat, Body)>,
 }
 
 fn id(seat: Seat) -> u64 {
@@ -50,12 +55,12 @@ impl Node {
     pub fn new(
         seat: Seat,
         seats: usize,
-        applied: Position,
+        applied: Point,
         unapplied: impl Iterator<Item = Entry>,
         append_bytes_max: usize,
     ) -> Self {
         let mut window = Window::new((0..seats).map(id).collect(), applied);
-        for (index, entry) in (applied.index + 1..).zip(unapplied) {
+        for (index, entry) in (applied.position.index + 1..).zip(unapplied) {
             window.put(index, entry);
         }
         let mut config = raft::Config::new(id(seat));
@@ -67,7 +72,7 @@ impl Node {
         config.max_election_tick = config.election_tick + 1;
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let raft = Raft::new(&config, window, &silence).expect("the settings are constant");
-        Self { raft, appended: Vec::new() }
+        Self { raft, appended: Vec::new(), messages: Vec::new() }
     }
 
     pub fn role(&self) -> Role {
@@ -115,22 +120,29 @@ impl Node {
         self.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
     }
 
-    pub fn propose(&mut self, batches: Vec<Bytes>) {
+    /// Returns the checksums of their entries.
+    pub fn propose(&mut self, batches: Vec<Bytes>) -> Vec<Option<u32>> {
+        let before = self.appended.len();
         let entries = batches.into_iter().map(|data| eraftpb::Entry { data, ..Default::default() });
         let entries = entries.collect();
         self.step(Message { msg_type: MessageType::MsgPropose, entries, ..Message::default() });
+        self.appended[before..].iter().map(|(_, entry)| entry.checksum).collect()
     }
 
     /// Takes one of Raft's four messages, sent in the present term.
     pub fn receive(&mut self, from: Seat, body: Body) {
+        let told = if let Body::Append(it) = &body { points_of(it).collect() } else { Vec::new() };
         if let Some(message) = codec::decode(body, self.term(), self.last().index) {
-            self.step(Message { from: id(from), ..message });
+            let _ = self.raft.step(Message { from: id(from), ..message });
+            self.gather_appended(&told);
         }
     }
 
-    /// The leader of the present term says that our log is committed up to `commit`.
+    /// The leader of the present term says that our log is committed up to `commit`. It goes by what we
+    /// once acknowledged, but only an entry of its term shows that this is still the same log.
     pub fn follow(&mut self, leader: Seat, commit: u64) {
-        let commit = commit.min(self.last().index);
+        let commit =
+            if self.last().term == self.term() { commit.min(self.last().index) } else { 0 };
         self.step(Message { commit, ..self.message(leader, MessageType::MsgHeartbeat) });
     }
 
@@ -140,13 +152,21 @@ impl Node {
     }
 
     pub fn take_messages(&mut self) -> Vec<(Seat, Body)> {
-        let addressed = |message: Message| Some((message.to as Seat - 1, codec::encode(message)?));
-        self.raft.msgs.drain(..).filter_map(addressed).collect()
+        self.gather_messages();
+        std::mem::take(&mut self.messages)
+    }
+
+    fn gather_messages(&mut self) {
+        for message in std::mem::take(&mut self.raft.msgs) {
+            let to = message.to as Seat - 1;
+            self.messages.extend(codec::encode(message, self.raft.store()).map(|body| (to, body)));
+        }
     }
 
     /// Notes that all committed entries are applied, and drops old ones. It keeps `kept_bytes` of
     /// them, and a leader up to `wanted_bytes` of those that a follower lacks.
     pub fn shrink(&mut self, kept_bytes: usize, wanted_bytes: usize) {
+        self.gather_messages();
         let committed = self.committed();
         let everywhere = (self.raft.prs().iter())
             .filter(|&(&id, _)| self.role() == Role::Leader && id != self.raft.id)
@@ -165,13 +185,19 @@ impl Node {
     fn step(&mut self, message: Message) {
         // Its only error is a proposal to a replica that does not lead, and none is made.
         let _ = self.raft.step(message);
-        self.gather_appended();
+        self.gather_appended(&[]);
     }
 
-    fn gather_appended(&mut self) {
+    /// `told` are the points of a piece of another log. Any other entry is this replica's own.
+    fn gather_appended(&mut self, told: &[Point]) {
         let log = &mut self.raft.raft_log;
-        for entry in log.unstable.entries.drain(..) {
-            let (index, entry) = (entry.index, codec::our_entry(entry));
+        for eraftpb::Entry { index, term, data: batch, .. } in log.unstable.entries.drain(..) {
+            let entry = match told.binary_search_by_key(&index, |point| point.position.index) {
+                Ok(at) => Entry { term, batch, checksum: told[at].checksum },
+                Err(_) => {
+                    entry_after(log.store.point(index - 1).and_then(|it| it.checksum), term, batch)
+                }
+            };
             log.store.put(index, entry.clone());
             self.appended.push((index, entry));
         }
@@ -260,9 +286,9 @@ impl Node {
     /// The entries after `index`, or none if the log is shorter, unless some have left the window.
     pub fn tail(&self, index: u64) -> Option<Append> {
         let window = self.raft.store();
-        let after = window.position(index.min(window.last().index))?;
+        let Point { position: after, checksum } = window.point(index.min(window.last().index))?;
         let entries = window.after(after.index).cloned().collect();
-        Some(Append { after, entries, commit: self.committed() })
+        Some(Append { after, entries, commit: self.committed(), checksum })
     }
 
     /// Whether `tail` ends at a greater position than this log does.
@@ -287,19 +313,20 @@ impl Node {
     pub fn is_overruled_by(&self, append: &Append, through: u64) -> bool {
         let window = self.raft.store();
         let committed_term = window.position(self.committed()).map_or(0, |it| it.term);
-        let terms = [append.after.term].into_iter().chain(append.entries.iter().map(|it| it.term));
-        let differs = |(index, term)| match window.position(index) {
-            Some(own) => own.term != term,
-            None => term > committed_term,
+        let differs = |point: Point| match window.point(point.position.index) {
+            Some(own) => own.position != point.position || are_forked(own, point),
+            None => point.position.term > committed_term,
         };
-        (append.after.index..=self.committed().min(through)).zip(terms).any(differs)
+        let through = self.committed().min(through);
+        points_of(append).take_while(|point| point.position.index <= through).any(differs)
             && is_plausible(append, self.term())
     }
 
     /// Whether adopting `tail` would replace entries of this log.
     pub fn conflicts_with(&self, tail: &Append) -> bool {
-        (tail.after.index + 1..).zip(&tail.entries).any(|(index, entry)| {
-            self.raft.store().position(index).is_some_and(|own| own.term != entry.term)
+        points_of(tail).skip(1).any(|point| {
+            let own = self.raft.store().point(point.position.index);
+            own.is_some_and(|own| own.position != point.position || are_forked(own, point))
         })
     }
 
@@ -317,16 +344,22 @@ impl Node {
     }
 
     /// Replaces the whole log by one that ends at a committed position which it has not reached.
-    pub fn restart_at(&mut self, base: Position) {
+    pub fn restart_at(&mut self, base: Point) {
         let log = &mut self.raft.raft_log;
         log.store.restart(base);
-        (log.committed, log.applied) = (base.index, base.index);
-        self.gather_appended();
+        (log.committed, log.applied) = (base.position.index, base.position.index);
+        self.gather_appended(&[]);
     }
 
     /// Takes over a better log's tail, whose start this log [`Self::has`]. False if the two
     /// disagree about committed entries.
     pub fn adopt(&mut self, tail: Append) -> bool {
+        match self.fork_in(&tail) {
+            Some(fork) if fork.index <= self.committed() => return false,
+            Some(fork) => self.truncate(fork.index),
+            None => {}
+        }
+        let told = Vec::from_iter(points_of(&tail));
         let known = self.committed().saturating_sub(tail.after.index);
         let after = match known.checked_sub(1).map(|last| tail.entries.get(last as usize)) {
             None => tail.after,
@@ -338,7 +371,7 @@ impl Node {
             entries.map(|(index, entry)| codec::library_entry(index, entry)).collect();
         let log = &mut self.raft.raft_log;
         let adopted = log.maybe_append(after.index, after.term, tail.commit, &entries).is_some();
-        self.gather_appended();
+        self.gather_appended(&told);
         adopted
     }
 }

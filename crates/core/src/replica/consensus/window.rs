@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use amalgam_wire::replica::{Entry, Position};
+use amalgam_wire::replica::{Entry, Point, Position};
 use raft::{
     GetEntriesContext, RaftState, StorageError,
     eraftpb::{self, ConfState, HardState},
@@ -16,57 +16,69 @@ const OVERHEAD_BYTES: usize = 64;
 pub struct Window {
     voters: Vec<u64>,
     /// The entry just before the first.
-    base: Position,
+    base: Point,
     entries: VecDeque<Entry>,
     bytes: usize,
 }
 
 impl Window {
-    pub fn new(voters: Vec<u64>, base: Position) -> Self {
+    pub fn new(voters: Vec<u64>, base: Point) -> Self {
         Self { voters, base, entries: VecDeque::new(), bytes: 0 }
     }
 
     pub fn base(&self) -> Position {
-        self.base
+        self.base.position
     }
 
     pub fn last(&self) -> Position {
-        let term = self.entries.back().map_or(self.base.term, |entry| entry.term);
-        Position { term, index: self.base.index + self.entries.len() as u64 }
+        self.end().position
+    }
+
+    pub fn end(&self) -> Point {
+        self.point(self.base().index + self.entries.len() as u64).expect("it is the last")
     }
 
     /// Of an entry in the window, or of its base.
-    pub fn position(&self, index: u64) -> Option<Position> {
-        let term = match index.checked_sub(self.base.index)? {
-            0 => self.base.term,
-            count => self.entries.get(count as usize - 1)?.term,
+    pub fn point(&self, index: u64) -> Option<Point> {
+        let Some(at) = index.checked_sub(self.base().index)?.checked_sub(1) else {
+            return Some(self.base);
         };
-        Some(Position { term, index })
+        let &Entry { term, checksum, .. } = self.entries.get(at as usize)?;
+        Some(Point { position: Position { term, index }, checksum })
+    }
+
+    pub fn position(&self, index: u64) -> Option<Position> {
+        Some(self.point(index)?.position)
     }
 
     /// `index` must have a [`Self::position`].
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.entries.range((index - self.base.index) as usize..)
+        self.entries.range((index - self.base().index) as usize..)
     }
 
     /// Replaces the entries from `index` on.
     pub fn put(&mut self, index: u64, entry: Entry) {
-        let kept = (index - self.base.index - 1) as usize;
-        self.bytes -= self.entries.drain(kept..).map(|entry| cost(&entry)).sum::<usize>();
+        self.truncate(index);
         self.bytes += cost(&entry);
         self.entries.push_back(entry);
     }
 
+    pub fn truncate(&mut self, index: u64) {
+        let kept = (index - self.base().index - 1) as usize;
+        self.bytes -= self.entries.drain(kept..).map(|entry| cost(&entry)).sum::<usize>();
+    }
+
     /// Drops the oldest entries until the rest fit, but none after `through`.
     pub fn shrink(&mut self, bytes_max: usize, through: u64) {
-        while self.bytes > bytes_max && self.base.index < through {
+        while self.bytes > bytes_max && self.base().index < through {
             let Some(entry) = self.entries.pop_front() else { return };
             self.bytes -= cost(&entry);
-            self.base = Position { term: entry.term, index: self.base.index + 1 };
+            let position = Position { term: entry.term, index: self.base().index + 1 };
+            self.base = Point { position, checksum: entry.checksum };
         }
     }
 
-    pub fn restart(&mut self, base: Position) {
+    pub fn restart(&mut self, base: Point) {
         *self = Self::new(std::mem::take(&mut self.voters), base);
     }
 }
@@ -88,7 +100,7 @@ impl raft::Storage for Window {
         bytes_max: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index {
+        if low <= self.base().index {
             return Err(StorageError::Compacted.into());
         }
         let bytes_max = bytes_max.into().unwrap_or(u64::MAX);
@@ -105,7 +117,7 @@ impl raft::Storage for Window {
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
+        Ok(self.base().index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {

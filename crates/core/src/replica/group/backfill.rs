@@ -13,7 +13,7 @@
 //!
 //! The ward needs the records themselves, so it does not open until it has them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::replica::{CaughtUp, Fetch, Fetched};
 use rand::Rng;
@@ -21,7 +21,7 @@ use rand::Rng;
 use super::{Group, backoff};
 use crate::{
     Time,
-    replica::{Seat, Turn, disk::Disk},
+    replica::{Seat, Turn, WARD, disk::Disk},
 };
 
 /// How long to wait for records, which the holder must read. The wait doubles, twice at most.
@@ -34,6 +34,8 @@ pub struct Backfill {
     is_waiting: bool,
     /// Requests in vain since the last records came.
     failures: u32,
+    /// The guardians that have said since then that they lack the next.
+    lacking: BTreeSet<Seat>,
     /// When it gives up on the answer, or else when it asks.
     due_at: Time,
 }
@@ -54,6 +56,7 @@ impl Group {
                 holder: None,
                 is_waiting: false,
                 failures: 0,
+                lacking: BTreeSet::new(),
                 due_at: turn.now,
             });
             backfill.holder.get_or_insert(holder);
@@ -94,13 +97,29 @@ impl Group {
         if self.store.fill_first_gap(turn.now, fetched.records, turn.disk) {
             (backfill.holder, backfill.is_waiting) = (Some(from), false);
             (backfill.failures, backfill.due_at) = (0, turn.now);
+            backfill.lacking.clear();
             turn.out.add("records_fetched", count);
         } else if count == 0 && backfill.is_waiting && backfill.holder == Some(from) {
             // Perhaps it has the same gap. Or it does not know that the record is committed, or we
             // that it is needed no more: it takes a leader to settle those.
             turn.out.count("fetches_in_vain");
+            backfill.lacking.extend([from, self.seat].into_iter().filter(|&seat| seat != WARD));
+            if backfill.lacking.len() >= self.answers_needed() {
+                self.take_spares(turn);
+            }
             self.try_next_holder(turn.now);
             self.doubt(turn);
+        }
+    }
+
+    /// Those that lack the record meet every majority. So if another had been committed under the name
+    /// of a spare, one of them would have it. The ward's word does not count: it may have been set back.
+    fn take_spares(&mut self, turn: &mut Turn) {
+        if !self.is_apprentice() && self.store.fill_from_spares(turn.now, turn.disk) {
+            self.backfill
+                .iter_mut()
+                .for_each(|it| (it.lacking, it.failures) = (BTreeSet::new(), 0));
+            turn.out.count("spares_taken");
         }
     }
 

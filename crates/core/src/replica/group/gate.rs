@@ -161,6 +161,13 @@ impl Gate {
         self.answers.iter_mut().for_each(|it| *it = it.filter(stands));
     }
 
+    /// That replica's answer is to count as no better than `last`.
+    pub fn lower(&mut self, seat: Seat, last: Position) {
+        if let Some(Answer::MayBeOld(told) | Answer::Current(told)) = &mut self.answers[seat] {
+            *told = last.min(*told);
+        }
+    }
+
     fn is_current(&self, seat: Seat) -> bool {
         matches!(self.answers[seat], Some(Answer::Current(_)))
     }
@@ -324,11 +331,13 @@ impl Group {
         let Some(gate) = &self.gate else { return };
         let (own, needed) = (Some(self.node.last()), self.others_needed(gate));
         let vouchers = self.others().filter(|&it| gate.is_current(it) && gate.last_of(it) <= own);
+        let vouchers = vouchers.filter(|&seat| !self.could_change_to(seat));
+        let fork = self.others().find(|&it| gate.last_of(it).is_some() && self.could_change_to(it));
         let best = self.others().max_by_key(|&seat| gate.last_of(seat));
         let is_vouched_for = vouchers.count() >= needed;
         if is_vouched_for && !self.is_replacement && (gate.is_intact || !self.is_founder()) {
             self.pass_gate(turn);
-        } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own) {
+        } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own).or(fork) {
             self.start_pull(holder, turn);
         } else if gate.logs_shown() >= self.answers_needed() && !self.awaits_the_rest(gate, turn) {
             self.pass_gate(turn);

@@ -4,6 +4,7 @@
 //! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
 //! - [`incarnation`]: telling its runs apart, and what it does when it hears of a rival;
 //! - [`proof`]: what the machine or the operator can tell it of its disk and its forerunner;
+//! - [`fork`]: a machine that was set back with its memory, and what it wrote since;
 //! - [`election`]: when it campaigns, and whom it hears out;
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
 //! - [`lease`]: when it was last answered, and when it last followed;
@@ -16,6 +17,7 @@
 mod apprentice;
 mod backfill;
 mod election;
+mod fork;
 mod gate;
 mod holder;
 mod incarnation;
@@ -35,7 +37,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     HostId,
-    replica::{Position, Roster},
+    replica::{Point, Position, Roster},
 };
 use bytes::Bytes;
 
@@ -74,6 +76,10 @@ pub struct Group {
     is_current: bool,
     /// The group has committed something else in the place of entries that this replica has applied.
     pub is_overruled: bool,
+    /// It has found that its machine was set back while it ran.
+    pub is_set_back: bool,
+    /// By seat, where the others last said that their logs end.
+    ends: Vec<Option<Point>>,
     /// It does nothing: it is set aside, or the host is about to stop.
     pub is_halted: bool,
     /// The frame from which on that is true of its disk too.
@@ -85,7 +91,9 @@ pub struct Group {
     rival: Option<Rival>,
     /// The last term in which this run led.
     led_in: Option<u64>,
-    /// The same, while a ward that has outbid a rival is at the gate.
+    /// The same, within this epoch. A term's number may come up again in the next.
+    wrote_in: Option<u64>,
+    /// As `led_in`, while a ward that has outbid a rival is at the gate.
     outbid_in: Option<u64>,
     election: Election,
     /// While it leads.
@@ -114,7 +122,7 @@ impl Group {
         let seat = seat.filter(|_| store.promises.aside.is_none()).unwrap_or(members.len());
         let batch_bytes = disk.limits.batch_bytes;
         let mut node =
-            Node::new(seat, members.len(), store.applied, store.unapplied(), batch_bytes);
+            Node::new(seat, members.len(), store.applied_point(), store.unapplied(), batch_bytes);
         node.stand_down(store.promises.term);
         // Votes are not written down, and an earlier run may have cast this one.
         node.spend_vote();
@@ -126,12 +134,15 @@ impl Group {
             passed_with: None,
             is_current: false,
             is_overruled: false,
+            is_set_back: false,
+            ends: vec![None; members.len()],
             is_halted: store.promises.aside.is_some(),
             current_with: None,
             is_replacement: false,
             is_superseded: false,
             rival: None,
             led_in: None,
+            wrote_in: None,
             outbid_in: None,
             election: Election::default(),
             leader: None,
@@ -199,12 +210,14 @@ impl Group {
         }
     }
 
-    pub fn propose(&mut self, batches: Vec<Bytes>, turn: &mut Turn) {
-        self.node.propose(batches);
+    /// Returns the checksums of their entries.
+    pub fn propose(&mut self, batches: Vec<Bytes>, turn: &mut Turn) -> Vec<Option<u32>> {
+        let checksums = self.node.propose(batches);
         if let Some(leader) = &mut self.leader {
             leader.answers.note_proposed(self.node.last().index, turn.now);
         }
         self.settle(turn);
+        checksums
     }
 
     pub fn handle_link_lost(&mut self, peer: HostId, turn: &mut Turn) {
@@ -312,6 +325,7 @@ impl Group {
         } else if self.leader.is_none() {
             self.leader = Some(Leader::new(self.seats()));
             self.led_in = Some(self.node.term());
+            self.wrote_in = self.led_in;
             self.election.note_won(self.seat, self.node.term());
             turn.out.count(if self.seat == WARD { "elections" } else { "takeovers" });
         }

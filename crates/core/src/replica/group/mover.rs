@@ -334,6 +334,7 @@ impl Group {
         Roster {
             epoch: self.roster().epoch + 1,
             after: self.node.last(),
+            checksum: self.node.end().checksum,
             incarnations: self.store.promises.incarnations.clone(),
             ticket: 0,
             ..self.roster().clone()

@@ -78,6 +78,7 @@ impl Group {
             term: self.node.term(),
             incarnations: self.store.promises.incarnations.clone(),
             epoch: Some(self.roster().epoch).filter(|&epoch| epoch > 0),
+            end: (!matches!(body, Body::Append(_) | Body::Poll(_))).then(|| self.node.end()),
             body: Some(body),
         };
         self.post.hold(frame, Word::ToReplica(to, message), turn);

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{self, CaughtUp, LogCopy, Pulled};
+use amalgam_wire::replica::{self, CaughtUp, LogCopy, Point, Pulled};
 use prost::Message;
 use rand::Rng;
 
@@ -105,7 +105,9 @@ impl Group {
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
             return self.note_overruled(turn);
         }
-        if fits && self.node.is_worse_than(tail) && !self.node.has_overruled(tail) {
+        let makes_sense = fits && consensus::is_plausible(tail, self.node.term());
+        if makes_sense && self.yields_to_copy(holder, tail, turn) && !self.node.has_overruled(tail)
+        {
             self.adopt(copy, turn);
             if self.is_overruled {
                 return;
@@ -121,14 +123,15 @@ impl Group {
     }
 
     fn adopt(&mut self, LogCopy { tail, snapshot }: LogCopy, turn: &mut Turn) {
-        if !self.node.has(tail.after) {
+        let base = Point { position: tail.after, checksum: tail.checksum };
+        if !self.node.has(tail.after) || self.node.forks_from(base) {
             let Some(snapshot) = snapshot.filter(|it| it.applied == tail.after) else { return };
             let Some(ledger) = Ledger::decode(snapshot.ledger.clone()) else { return };
             if !ledger.extends(&self.store.ledger) {
                 return self.note_overruled(turn);
             }
             self.store.install(turn.now, &snapshot, ledger, turn.disk);
-            self.node.restart_at(snapshot.applied);
+            self.node.restart_at(base);
             self.report_advance(turn);
             turn.out.count("snapshots_installed");
         }

@@ -15,7 +15,9 @@ use crate::{
 impl Group {
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
         let epoch = message.epoch();
-        let GroupMessage { term, incarnations, body: Some(body), .. } = message else { return };
+        let GroupMessage { term, incarnations, end, body: Some(body), .. } = message else {
+            return;
+        };
         if self.is_halted
             || epoch != self.roster().epoch
             || incarnations.len() != self.seats()
@@ -27,7 +29,9 @@ impl Group {
         if self.is_apprentice() {
             return self.handle_as_apprentice(from, term, body, turn);
         }
-        if self.admit(from, term, &incarnations, &body, turn) {
+        if self.admit(from, term, &incarnations, &body, turn)
+            && end.is_none_or(|end| self.note_end(from, end, turn))
+        {
             self.note_present(from);
             if term > self.node.term() {
                 self.node.stand_down(term);
@@ -73,6 +77,9 @@ impl Group {
             Body::Append(append) => self.handle_append(from, append, turn),
             Body::Appended(appended) => self.handle_appended(from, appended, turn),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass, turn),
+            Body::Ballot(_) if self.is_forked_from(from) => {
+                turn.out.count("votes_of_forks_ignored")
+            }
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),
             Body::Polled(polled) => self.handle_polled(from, polled, turn),
@@ -91,6 +98,10 @@ impl Group {
         if !fits || turn.disk.is_overloaded() {
             return turn.out.count("appends_shed");
         }
+        if !self.yields_to_leader(&append) {
+            turn.out.count("forks_refused");
+            return self.send(from, Outdated {}, turn);
+        }
         if self.node.is_overruled_by(&append, u64::MAX) {
             return self.note_overruled(turn);
         }
@@ -99,6 +110,9 @@ impl Group {
 
     fn handle_poll(&mut self, from: Seat, poll: Poll, turn: &mut Turn) {
         self.note_leader(turn.now, from);
+        if poll.commit > self.node.last().index {
+            return self.note_set_back(turn);
+        }
         if poll.has_probe() {
             self.election.note_probe_heard();
         }

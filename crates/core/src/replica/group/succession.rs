@@ -3,7 +3,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Founding, Promises, Roster},
+    replica::{Founding, Point, Promises, Roster},
 };
 
 use super::{Gate, Group, post::Word};
@@ -22,6 +22,7 @@ impl Group {
         // After a handover, a position may name one entry in this epoch and another in the next.
         if is_next
             && self.node.has(roster.after)
+            && !self.node.forks_from(Point { position: roster.after, checksum: roster.checksum })
             && let Err(fatal) = self.store.apply(roster.after.index)
         {
             return turn.out.push(Output::Stop(fatal));
@@ -63,13 +64,16 @@ impl Group {
         if let Err(fatal) = self.store.apply(last.index) {
             turn.out.push(Output::Stop(fatal));
         }
+        while self.store.fill_from_spares(turn.now, turn.disk) {}
         let (old, epoch) = (&self.store.promises, self.roster().epoch + LEAP);
-        let founding = Founding { after: self.store.applied, previous: old.roster.founded };
+        let founding =
+            Founding { after: self.store.applied, previous: old.roster.founded, is_proven: None };
         let roster = Roster {
             epoch,
             founded: epoch,
             founding: (!self.store.lacks_records()).then_some(founding),
             after: self.store.applied,
+            checksum: self.store.applied_point().checksum,
             incarnations: vec![0; members.len()],
             tickets: Vec::new(),
             survivors: Vec::new(),

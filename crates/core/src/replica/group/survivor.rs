@@ -3,7 +3,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Append, Entry, Founding, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
+    replica::{Append, Founding, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
 };
 use bytes::Bytes;
 
@@ -63,7 +63,7 @@ impl Group {
 
     fn append_handover(
         &mut self,
-        Proposal { after, members, survivors }: Proposal,
+        Proposal { after, members, survivors, is_proven }: Proposal,
         turn: &mut Turn,
     ) {
         let (term, mut next) = (self.node.term(), self.next_roster());
@@ -72,7 +72,7 @@ impl Group {
                 *incarnation = 0;
             }
         }
-        let founding = Some(Founding { after, previous: next.founded });
+        let founding = Some(Founding { after, previous: next.founded, is_proven });
         let next = Roster { founded: next.epoch, founding, members, survivors, ..next };
         let is_elected = self.node.has_voted_for(self.seat) && after.term < term;
         let has_earlier_epochs = after.index >= self.roster().after.index;
@@ -82,7 +82,8 @@ impl Group {
         let batch = if self.store.has_handover() { Bytes::new() } else { handover::encode(&next) };
         // It may have been a real candidate in this term, and must not win it now.
         self.node.stand_down(term);
-        self.node.adopt(Append { after, entries: vec![Entry { term, batch }], commit: 0 });
+        let entries = vec![self.node.next_entry(term, batch)];
+        self.node.adopt(Append { after, entries, ..Append::default() });
         turn.out.count("reopenings");
     }
 }

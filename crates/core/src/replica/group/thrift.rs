@@ -153,11 +153,12 @@ impl Thrift {
     /// Chooses who rests once the majority has answered, and hedges if it is late. True if it hedges.
     pub fn observe_majority(&mut self, now: Time, asked: Progress, reached: Progress) -> bool {
         if let Some(took) = self.majority.observe(now, asked, reached) {
-            self.hedge.note(took);
             self.answers += 1;
             if self.answers > WARM_UP {
                 self.rest_the_slowest(now, asked);
             }
+            // Only now, or a late force would raise the bar for being late, and excuse who caused it.
+            self.hedge.note(took);
         }
         let hedges = self.hedge_at().is_some_and(|due| due <= now);
         if hedges {

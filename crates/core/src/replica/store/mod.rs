@@ -7,6 +7,7 @@ mod gaps;
 pub mod handover;
 mod index;
 mod recovery;
+mod spares;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +21,7 @@ use amalgam_wire::{
     record::{Data, Record},
     replica::{
         Aside, Batch, BatchId, Content, Copies, Dropped, Entered, Entry, Frame, NumberedEntry,
-        Place, Position, Promises, Roster, SetAside, Snapshot,
+        Place, Point, Position, Promises, Roster, SetAside, Snapshot,
     },
 };
 use prost::Message;
@@ -47,10 +48,14 @@ pub struct Store {
     pub ledger: Ledger,
     /// The last entry in the ledger.
     pub applied: Position,
+    applied_checksum: Option<u32>,
     /// The last batch in the ledger.
     pub last_batch: BatchId,
+    /// That of the entry which holds it.
+    pub last_batch_checksum: Option<u32>,
     pub index: Index,
     gaps: Gaps,
+    spares: BTreeMap<(String, Lsn), Data>,
     /// The index lacks the records from before the restart point, so those count as gaps.
     awaits_index: bool,
     /// The newest frame that a promise may rest on.
@@ -121,6 +126,10 @@ impl Store {
         handover::decode(&self.unapplied.front()?.0)
     }
 
+    pub fn applied_point(&self) -> Point {
+        Point { position: self.applied, checksum: self.applied_checksum }
+    }
+
     pub fn unapplied(&self) -> impl Iterator<Item = Entry> {
         self.unapplied.iter().map(|(entry, _)| entry.clone())
     }
@@ -146,7 +155,8 @@ impl Store {
     /// The part of both which is not the servers' records.
     pub fn saved_bytes(&self) -> u64 {
         let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
-        (ledger_bytes + self.promises_bytes + OVERHEAD_BYTES + self.unapplied_bytes) as u64
+        let entry_bytes = self.unapplied_bytes + self.spare_bytes();
+        (ledger_bytes + self.promises_bytes + OVERHEAD_BYTES + entry_bytes) as u64
     }
 
     /// The last entry that is durable here, unless it is applied already.
@@ -179,6 +189,7 @@ impl Store {
         }
         self.gaps = Gaps::between(&self.index, &self.ledger);
         self.awaits_index = false;
+        self.drop_needless_spares();
     }
 
     /// The server and the records to fetch next.
@@ -202,6 +213,7 @@ impl Store {
         let fills = fits && self.gaps.fill_first(&records);
         if fills {
             self.written = self.write_copies(now, records, disk);
+            self.drop_needless_spares();
         }
         fills
     }
@@ -227,6 +239,8 @@ impl Store {
             applied: self.applied,
             last_batch: self.last_batch,
             ledger: self.ledger.encode(),
+            checksum: self.applied_checksum,
+            last_batch_checksum: self.last_batch_checksum,
         }
     }
 
@@ -255,7 +269,8 @@ impl Store {
                 bytes <= disk.limits.chunk_bytes
             });
             let (records, later) = rest.split_at(fitting.count().max(1));
-            let location = disk.write(&self.frame(Copies { records: records.to_vec() }));
+            let location =
+                disk.write(&self.frame(Copies { records: records.to_vec(), are_spares: None }));
             records.iter().for_each(|data| self.index.insert(data, location));
             (rest, last_frame) = (later, Some(location));
             total_bytes += location.len as usize;
@@ -277,6 +292,7 @@ impl Store {
         for (index, entry) in (self.applied.index + 1..).zip(self.unapplied().collect::<Vec<_>>()) {
             self.write_entry(index, entry, disk);
         }
+        self.write_spares(disk);
     }
 
     /// Replaces the log by another replica's snapshot, whose records may be lacking here.
@@ -284,15 +300,32 @@ impl Store {
     /// The entries that it gives up may have been committed with this replica's help. Their records
     /// must then stay, or they would be on too few disks until they were fetched again.
     pub fn install(&mut self, now: Time, snapshot: &Snapshot, ledger: Ledger, disk: &mut Disk) {
-        let committed = self.unapplied().flat_map(|Entry { term, batch }| {
-            let ledger = &ledger;
-            data_in(batch).into_iter().flatten().filter(move |data| ledger.names(data, term))
-        });
-        self.write_copies(now, committed.collect(), disk);
+        let named = |entries: &[Entry]| {
+            let records = entries.iter().flat_map(|&Entry { term, ref batch, .. }| {
+                let ledger = &ledger;
+                data_in(batch.clone())
+                    .into_iter()
+                    .flatten()
+                    .filter(move |data| ledger.names(data, term))
+            });
+            Vec::from_iter(records)
+        };
+        // If it has the snapshot's last batch, the checksum proves all entries that lead up to that.
+        let is_last =
+            |it: &Entry| it.checksum.is_some() && it.checksum == snapshot.last_batch_checksum;
+        let entries = Vec::from_iter(self.unapplied());
+        let (proven, rest) =
+            entries.split_at(entries.iter().position(is_last).map_or(0, |at| at + 1));
+        self.write_copies(now, named(proven), disk);
+        self.add_spares(named(rest));
+        self.write_spares(disk);
         self.write_snapshot(snapshot, disk);
         self.drop_unapplied(0);
         self.restore(snapshot, ledger);
         self.gaps = Gaps::between(&self.index, &self.ledger);
+        self.drop_needless_spares();
+        // A start may begin between the spares and the snapshot.
+        self.write_spares(disk);
     }
 
     /// Moves the entries up to `commit` into the ledger, but none from a handover on.
@@ -302,12 +335,13 @@ impl Store {
             let Some((entry, location)) = next else { break };
             self.unapplied_bytes -= entry.batch.len();
             self.applied = Position { term: entry.term, index: self.applied.index + 1 };
+            self.applied_checksum = entry.checksum;
             let batch = Batch::decode(entry.batch).ok();
             let batch = batch
                 .filter(|batch| batch.records.iter().all(|frame| frame.record.is_some()))
                 .ok_or_else(|| Fatal::Damaged("an entry holds unknown records".into()))?;
             if !batch.records.is_empty() {
-                self.last_batch = batch.id;
+                (self.last_batch, self.last_batch_checksum) = (batch.id, entry.checksum);
             }
             let records = batch.records.iter().flat_map(|frame| &frame.record);
             self.ledger.apply(entry.term, records.clone());
@@ -317,6 +351,8 @@ impl Store {
                     Record::Tail(tail) => {
                         self.index.drop_below(&tail.server, tail.lsn);
                         self.gaps.drop_below(&tail.server, tail.lsn);
+                        self.spares
+                            .retain(|(name, lsn), _| *name != tail.server || *lsn >= tail.lsn);
                     }
                     // Until the next snapshot the cleaner would take what was forgotten for live.
                     Record::Forget(_) => self.note_snapshot(self.snapshot().encoded_len()),
@@ -353,7 +389,9 @@ impl Store {
     fn place(&mut self, index: u64, entry: Entry, location: Location) {
         let before = (index - self.applied.index - 1) as usize;
         match self.unapplied.get_mut(before) {
-            Some((same, moved)) if same.term == entry.term => *moved = location,
+            Some((same, moved)) if (same.term, same.checksum) == (entry.term, entry.checksum) => {
+                *moved = location
+            }
             _ => {
                 self.drop_unapplied(before);
                 self.unapplied_bytes += entry.batch.len();
@@ -372,6 +410,7 @@ impl Store {
             self.index.drop_below(server, stream.tail);
         }
         (self.applied, self.last_batch) = (snapshot.applied, snapshot.last_batch);
-        self.ledger = ledger;
+        self.last_batch_checksum = snapshot.last_batch_checksum;
+        (self.ledger, self.applied_checksum) = (ledger, snapshot.checksum);
     }
 }

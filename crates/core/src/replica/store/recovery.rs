@@ -239,6 +239,7 @@ fn dispatch(
             replay.visit_entry(entry, location)
         }
         Content::Part(part) => replay.visit_part(&part, applied)?,
+        Content::Copies(copies) if copies.are_spares() => replay.store.add_spares(copies.records),
         Content::Copies(copies) => {
             copies.records.iter().for_each(|data| replay.store.index.insert(data, location));
         }
@@ -273,10 +274,10 @@ impl Replay {
     }
 
     fn skip_hole(&mut self, hole: Location) {
-        for (Entry { term, batch }, location) in &self.store.unapplied {
+        for (entry, location) in &self.store.unapplied {
             // A slice would keep the whole of a segment in memory.
-            let batch = Bytes::copy_from_slice(batch);
-            self.unsettled.push((Entry { term: *term, batch }, *location));
+            let batch = Bytes::copy_from_slice(&entry.batch);
+            self.unsettled.push((Entry { batch, ..*entry }, *location));
         }
         self.store.drop_unapplied(0);
         (self.assembly, self.hole) = (Assembly::default(), Some(hole));
@@ -285,7 +286,7 @@ impl Replay {
     /// The replica's present ledger says which records of the unsettled entries were committed.
     fn into_index(self, present: &Store) -> Index {
         let mut index = Index::default();
-        for (Entry { term, batch }, location) in self.unsettled {
+        for (Entry { term, batch, .. }, location) in self.unsettled {
             let records = data_in(batch).into_iter().flatten();
             records
                 .filter(|it| present.ledger.names(it, term))
@@ -361,6 +362,7 @@ impl Replay {
         let mut store = self.store;
         store.group_at_start = store.group;
         store.gaps = Gaps::between(&store.index, &store.ledger);
+        store.drop_needless_spares();
         store.awaits_index = disk.log.is_reading_back();
         let is_alone = store.promises.roster.members == [store.promises.host]
             && store.promises.aside.is_none();
@@ -368,7 +370,11 @@ impl Replay {
         if !self.has_promises || !self.has_ledger || has_lost_records {
             return Err(Fatal::Damaged(format!("part of host {}'s log is missing", store.group)));
         }
-        let tail = Append { after: store.applied, entries: store.unapplied().collect(), commit: 0 };
+        let tail = Append {
+            after: store.applied,
+            entries: store.unapplied().collect(),
+            ..Append::default()
+        };
         if !is_plausible(&tail, store.promises.term) {
             return Err(foreign());
         }

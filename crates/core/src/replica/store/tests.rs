@@ -10,7 +10,7 @@ fn entry(lsn: Lsn) -> Entry {
     let data = Data { server: "stock".into(), lsn, txn: None, data, void: false };
     let records = vec![RecordFrame { record: Some(data.into()) }];
     let batch = Batch { id: BatchId { run: 1, number: lsn + 1, long_lease: None }, records };
-    Entry { term: 1, batch: batch.encode_to_vec().into() }
+    Entry { term: 1, batch: batch.encode_to_vec().into(), checksum: None }
 }
 
 /// Lets the disk finish its work, and recovers from it.

@@ -1,0 +1,195 @@
+//! A machine is set back to a snapshot with its memory. Host 0 has hosts 1 to 3 as its guardians.
+
+use amalgam_wire::{
+    HostId, Outcome, Vote,
+    local::{Force, Notice, Write},
+    peer::Message,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+const TRUE: u8 = 1;
+const FALSE: u8 = 2;
+
+/// A stage with a server on host 0, and its twin, which stays as it is and so serves as a snapshot.
+fn twins(prologue: impl Fn(&mut Stage, Process)) -> (Stage, Stage, Process) {
+    let [(stage, server), (snapshot, _)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(8);
+        let server = stage.server(0, "s");
+        stage.pass_ms(1000);
+        prologue(&mut stage, server);
+        (stage, server)
+    });
+    (stage, snapshot, server)
+}
+
+fn write(stage: &mut Stage, server: Process, lsns: std::ops::Range<u64>, byte: u8) {
+    for lsn in lsns {
+        stage.ask(server, Write { lsn, txn: None, data: vec![byte; 100].into() });
+        stage.ask(server, Force { tag: lsn });
+    }
+}
+
+fn write_for_good(stage: &mut Stage, server: Process, count: u64) {
+    for lsn in 0..count {
+        write(stage, server, lsn..lsn + 1, TRUE);
+        stage.pass_ms(30);
+        hears!(stage, server, Forced);
+    }
+}
+
+fn cut_off(stage: &mut Stage, hosts: &'static [HostId]) {
+    stage.lose(|from, to, _| hosts.contains(&from) || hosts.contains(&to));
+}
+
+/// Nothing false was called forced, and each replica has what was, and serves it to an empty ward.
+fn assert_nothing_lost(stage: &mut Stage, server: Process, count: u64, story: &str) {
+    stage.heal();
+    stage.pass_ms(5000);
+    assert!(!matches!(stage.next(server), Some(Notice::Forced(_))), "{story}");
+    stage.kill(server);
+    for holder in 0..4 {
+        assert!(stage.host(holder).replicas().is_caught_up(), "{story}");
+        assert_eq!(stage.host(holder).replicas().copies_aside(), [], "{story}");
+        if holder > 0 {
+            stage.lose(move |from, _, it| from != holder && is_fetched(it));
+            stage.swap_disk(0, Default::default());
+            stage.pass_ms(10_000);
+        }
+        let server = stage.server(0, "s");
+        let records = stage.records(server);
+        assert!(records == vec![vec![TRUE; 100]; count as usize], "{story}: on host {holder}");
+        stage.kill(server);
+    }
+}
+
+fn is_fetched(message: &Message) -> bool {
+    use amalgam_wire::replica::{Body, GroupMessage};
+    matches!(message, Message::Replica(GroupMessage { group: 0, body: Some(Body::Fetched(_)), .. }))
+}
+
+#[test]
+fn a_ward_that_is_set_back_serves_no_call_and_takes_its_log_back() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    write_for_good(&mut stage, server, 2);
+    stage.set_back(0, snapshot);
+    let owner = stage.owner(4);
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    stage.pass_ms(100);
+    assert_eq!(stage.next(server), None);
+    assert_nothing_lost(&mut stage, server, 2, "");
+}
+
+/// Host 3 has missed the commits, and so takes what the ward writes in their place. With many commits,
+/// the true log comes back as a snapshot.
+#[test]
+fn what_a_ward_writes_after_it_was_set_back_replaces_no_commit() {
+    for (commits, false_writes) in [(3, 1), (3, 3), (3, 9), (60, 9), (60, 70)] {
+        for unheard_by in [&[][..], &[1, 2], &[1, 2, 3]] {
+            for is_killed in [false, true] {
+                let (mut stage, snapshot, server) = twins(|_, _| {});
+                cut_off(&mut stage, &[3]);
+                write_for_good(&mut stage, server, commits);
+                cut_off(&mut stage, unheard_by);
+                stage.set_back(0, snapshot);
+                write(&mut stage, server, 0..false_writes, FALSE);
+                stage.pass_ms(100);
+                if is_killed {
+                    stage.restart(0);
+                }
+                let story = format!("{commits}, {false_writes}, {unheard_by:?}, {is_killed}");
+                assert_nothing_lost(&mut stage, server, commits, &story);
+            }
+        }
+    }
+}
+
+#[test]
+fn guardians_on_two_branches_elect_nobody_who_lacks_a_commit() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    cut_off(&mut stage, &[3]);
+    let (owner, stock) = (stage.owner(0), stage.server(4, "stock"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, stock]);
+    stage.commit(owner, txn);
+    stage.vote(stock, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+
+    cut_off(&mut stage, &[1, 2]);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 0..9, FALSE);
+    stage.crash(0);
+    stage.heal();
+    assert!((0..5).all(|_| stage.outcome(5, txn) != Outcome::Aborted));
+    stage.restart(0);
+    stage.pass_ms(3000);
+    assert_eq!([0, 1, 2, 3].map(|host| stage.outcome(host, txn)), [Outcome::Committed; 4]);
+    assert!(stage.status(0).open);
+}
+
+/// The guardians have moved on to a later term, so no leader of the old one is there to be found out.
+#[test]
+fn a_ward_does_not_take_the_batches_that_it_has_forgotten_for_those_that_it_wrote_since() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    write_for_good(&mut stage, server, 3);
+    let owner = stage.owner(0);
+    let txn = stage.begin(owner);
+    cut_off(&mut stage, &[0]);
+    assert_eq!(stage.outcome(4, txn), Outcome::Aborted);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 0..9, FALSE);
+    assert_nothing_lost(&mut stage, server, 3, "");
+}
+
+#[test]
+fn a_guardian_that_is_set_back_commits_no_entry_that_was_replaced_since() {
+    // The snapshot holds entries that nobody else had, and that a later term has replaced.
+    let (mut stage, snapshot, _) = twins(|stage, server| {
+        stage.lose(|from, to, _| from == 0 && to != 3);
+        write(stage, server, 0..3, FALSE);
+        stage.crash(0);
+    });
+    cut_off(&mut stage, &[3]);
+    stage.swap_disk(0, Default::default());
+    stage.pass_ms(1000);
+    let server = stage.server(0, "s");
+    stage.heal();
+    write_for_good(&mut stage, server, 3);
+    stage.pass_ms(2000);
+    stage.set_back(3, snapshot);
+    write(&mut stage, server, 3..4, TRUE);
+    stage.pass_ms(100);
+    hears!(stage, server, Forced);
+    assert_nothing_lost(&mut stage, server, 4, "");
+}
+
+#[test]
+fn a_guardian_that_is_set_back_gets_again_what_it_had_acknowledged() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    write_for_good(&mut stage, server, 3);
+    stage.pass_ms(2000);
+    stage.set_back(3, snapshot);
+    write(&mut stage, server, 3..4, TRUE);
+    stage.pass_ms(100);
+    hears!(stage, server, Forced);
+    assert_nothing_lost(&mut stage, server, 4, "");
+}
+
+// Known issue: journal/bug-set-back-forgets-what-was-not-logged.md
+#[test]
+#[should_panic(expected = "its owner never asked to commit")]
+fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one() {
+    let (mut stage, snapshot, _) = twins(|_, _| {});
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.transact(owner, &[store]);
+    stage.pass_ms(2000);
+    cut_off(&mut stage, &[1, 2, 3]);
+    stage.set_back(0, snapshot);
+    let (owner, other) = (stage.owner(0), stage.server(5, "store"));
+    stage.work(owner, &[other], Vote::Recoverable);
+    stage.crash(0);
+    stage.heal();
+    stage.pass_ms(15_000);
+    assert!(!stage.ended(other), "its owner never asked to commit");
+}
