@@ -33,6 +33,11 @@ const UNTANGLING_PAUSE: Duration = Duration::from_micros(100);
 /// A letter has about this many claims or transactions, unless one queue is longer.
 const PART_ENTRIES: usize = 1024;
 
+/// A host that is slow to name its neighbours is asked again and again. So an answer that took a look at so many
+/// transactions is kept for so long. A cycle that it misses has only just closed.
+const DEAR_LOOKS: usize = 1024;
+const DEAR_ANSWER_KEPT: Duration = Duration::from_millis(50);
+
 pub(super) struct Sweeps {
     random: SmallRng,
     /// When its next sweep is due, and the delay in that.
@@ -42,13 +47,14 @@ pub(super) struct Sweeps {
     gathering: Option<Sweep>,
     untangling: Option<(Untangling, Routes, Trees)>,
     untangle_at: Time,
+    dear_answer: Option<(Time, Neighbours)>,
 }
 
 impl Sweeps {
     pub fn new(seed: u64) -> Self {
-        let (next, shown, gathering, untangling, untangle_at) = Default::default();
+        let (next, shown, gathering, untangling, untangle_at, dear_answer) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self { random, next, shown, gathering, untangling, untangle_at }
+        Self { random, next, shown, gathering, untangling, untangle_at, dear_answer }
     }
 
     pub fn handle_claim(&mut self, now: Time, post: &Post) {
@@ -58,7 +64,7 @@ impl Sweeps {
     }
 
     pub fn neighbours(
-        &self,
+        &mut self,
         now: Time,
         AskNeighbours { rank, tries }: AskNeighbours,
         queues: &Queues,
@@ -67,14 +73,21 @@ impl Sweeps {
         if self.is_outranked(now, rank) {
             return Neighbours { tries, hosts: Vec::new(), has_waits: false };
         }
-        let (mut hosts, mut has_waits) = (BTreeSet::new(), !queues.is_empty());
+        self.dear_answer.take_if(|(since, _)| now.since(*since) >= DEAR_ANSWER_KEPT);
+        if let Some((_, answer)) = &self.dear_answer {
+            return Neighbours { tries, ..answer.clone() };
+        }
+        let (mut hosts, mut has_waits, mut looks) = (BTreeSet::new(), !queues.is_empty(), 0);
         for txn in lasting(now, txns) {
+            looks += 1;
             hosts.extend(txns.callees(txn).into_iter().chain(txns.superior(txn)));
             has_waits = has_waits || txns.is_active(txn) || nested(txn, txns).is_some();
         }
         // A server that reports its own waits may name a holder that has no branch here.
         hosts.extend(queues.holders().filter(|&txn| txns.age(txn).is_none()).map(|txn| txn.birth));
-        Neighbours { tries, hosts: hosts.into_iter().collect(), has_waits }
+        let answer = Neighbours { tries, hosts: hosts.into_iter().collect(), has_waits };
+        self.dear_answer = (looks >= DEAR_LOOKS).then(|| (now, answer.clone()));
+        answer
     }
 
     /// The answer to a sweep that asks for this host's waits, in parts.

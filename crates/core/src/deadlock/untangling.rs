@@ -142,6 +142,15 @@ mod tests {
         }
     }
 
+    // Known issue: journal/bug-knots-have-no-limit.md
+    #[test]
+    #[should_panic(expected = "too many turns for 3 s")]
+    fn so_is_one_of_twice_as_many() {
+        let (_, turns) = sweep(&random_knot(64_000, 2), &BTreeSet::from_iter(0..64_000));
+        // A turn takes about 3 ms, and gathering and confirming need their time too.
+        assert!(turns < 700, "too many turns for 3 s: {turns}");
+    }
+
     #[test]
     fn so_is_a_crowd_of_upgrades() {
         let mut random = SmallRng::seed_from_u64(1);

@@ -92,12 +92,13 @@ impl Caller {
 pub(super) struct Calls {
     by_sequence: BTreeMap<u64, Call>,
     index: BTreeSet<(Key, u64)>,
+    /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.
+    hosts: Vec<(HostId, u32)>,
 }
 
 /// Something by which calls are looked up.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
-    ToPeer(HostId),
     ToServer(ServerId),
     /// A short digest of the secret, so that the time of a search says too little to guess that.
     ToToken(u32),
@@ -123,16 +124,19 @@ impl Key {
 
     fn all_of(call: &Call) -> impl Iterator<Item = (Self, u64)> + use<> {
         let to = match call.callee {
-            Callee::Peer(host) => Self::ToPeer(host),
-            Callee::Server(server) => Self::ToServer(server),
-            Callee::Token(secret, _) => Self::to_token(&secret),
+            Callee::Peer(_) => None,
+            Callee::Server(server) => Some(Self::ToServer(server)),
+            Callee::Token(secret, _) => Some(Self::to_token(&secret)),
         };
         let within = match call.caller {
             Caller::Session { within, .. } => within.map(Self::Within),
             Caller::Peer { .. } | Caller::Token(_) => None,
         };
         let sequence = call.stamp.sequence;
-        [to, Self::by(call.caller)].into_iter().chain(within).map(move |key| (key, sequence))
+        [to, Some(Self::by(call.caller)), within]
+            .into_iter()
+            .flatten()
+            .map(move |key| (key, sequence))
     }
 }
 
@@ -147,6 +151,12 @@ impl IntoIterator for Calls {
 
 impl Calls {
     pub fn push(&mut self, call: Call) {
+        if let Callee::Peer(host) = call.callee {
+            match self.hosts.binary_search_by_key(&host, |&(host, _)| host) {
+                Ok(at) => self.hosts[at].1 += 1,
+                Err(at) => self.hosts.insert(at, (host, 1)),
+            }
+        }
         self.index.extend(Key::all_of(&call));
         self.by_sequence.insert(call.stamp.sequence, call);
     }
@@ -158,6 +168,10 @@ impl Calls {
     pub fn take(&mut self, sequence: u64, is_it: impl Fn(&Call) -> bool) -> Option<Call> {
         let call = self.get(sequence).copied().filter(is_it)?;
         Key::all_of(&call).for_each(|entry| _ = self.index.remove(&entry));
+        self.hosts.retain_mut(|(host, calls)| {
+            *calls -= u32::from(call.callee == Callee::Peer(*host));
+            *calls > 0
+        });
         self.by_sequence.remove(&sequence)
     }
 
@@ -171,11 +185,7 @@ impl Calls {
 
     /// The other hosts that have a call to answer, in order, and each only once.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        let first_from = |host| match self.index.range((Key::ToPeer(host), 0)..).next()? {
-            &(Key::ToPeer(host), _) => Some(host),
-            _ => None,
-        };
-        std::iter::successors(first_from(0), move |host| first_from(host.checked_add(1)?))
+        self.hosts.iter().map(|&(host, _)| host)
     }
 
     /// The same, but once for each call.

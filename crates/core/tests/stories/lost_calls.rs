@@ -68,7 +68,7 @@ fn processor_time(txns: usize, calls: usize) -> std::time::Duration {
         let txn = stage.begin(owner);
         (0..calls).for_each(|_| stage.send_call(owner, None, txn, server));
     }
-    stage.pass_ms(5000);
+    stage.pass_ms(9000);
     for _ in 0..txns * calls {
         let call = hears!(stage, server, Invoke).call;
         stage.reply(server, call);
