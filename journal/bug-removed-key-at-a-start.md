@@ -9,14 +9,16 @@ A host was down while another was removed. As it started, it took a forged roste
 A host went by its own map from the moment that it listened.
 
 ## The fix
-A host that starts asks each new link for the decrees that it lacks. Its core hears no peer until a majority of some group, any group, has answered, or the operator has been there (`daemon/quarantine.rs`).
-A decree that arrives meanwhile breaks the link of whom it shuts out, and what was held from there is dropped. `remove` succeeds only once no majority of any group could lack its decree,
-and both it and `replace` name the hosts that have not heard. The old key of a replaced host and a restored map are covered in the same way.
+The core hears nothing from a new link until a majority of some group, any group, has lately told the host the decrees that it lacks (`daemon/quarantine.rs`). It asks its own group, and after 200 ms
+others in turn. An operator who reopens or refounds a log stands in for them. A decree that arrives meanwhile breaks the link of whom it shuts out, and what was held from there is dropped.
+`remove` succeeds only once no majority of any group could lack its decree, and both it and `replace` name the hosts that have not heard.
+The old key of a replaced host, a restored map and [a host behind a cut](bug-removed-key-behind-a-cut.md) are covered in the same way.
 
-A majority of the fleet would be a simpler rule, but every start would then need most hosts in reach. A host that [is cut off and does not restart](bug-removed-key-behind-a-cut.md) is not covered.
+A majority of the fleet would be a simpler rule, but every start would then need most hosts in reach. Whoever has the keys of several removed hosts of one group can pose as its majority to a host that has missed all those removals.
 
 ## What it costs
-A start takes one round trip more. A host that reaches no majority of any group answers only `status` and the operator. `remove` fails, after its work is done, while three hosts of one group are down.
+The first message on a new link waits one round trip to the guardians, unless the host has asked them within a second. A host that reaches no majority of any group answers only `status` and the operator
+on new links. `remove` fails, after its work is done, while three hosts of one group are down.
 
 ## Tests
 `a_host_that_was_down_during_a_removal_does_not_believe_the_removed_key` and `a_removal_does_not_succeed_while_a_majority_of_some_group_has_not_heard_of_it`. In the first reproducer the log keeps its data.

@@ -1,17 +1,15 @@
-# A host that is cut off during a removal, and runs on, still believes the removed key
+# A host that was cut off during a removal, and ran on, still believed the removed key
 
-S4. Open.
+S4. Fixed.
 
 ## How it showed
-If whoever has a removed host's key reaches a running host that neither the operator nor any peer has reached since the removal, that host believes it. A forged roster then spreads when the cut heals.
-`remove` and `replace` name such hosts, and stopping them before the cut heals does not undo what they have been told.
+It was found while [the same was mended for a host that starts](bug-removed-key-at-a-start.md). Whoever had the key and reached such a host could give it a forged roster, which would spread when the cut healed.
 
 ## The cause
-A running host hears of a decree only from others, and any member is believed about any roster.
+The first fix looked at other maps only once, after a start. It also took the word of any operator, whose map may be stale too.
 
 ## The fix
-[A host that starts](bug-removed-key-at-a-start.md) is covered. The same rule for every new link was considered and not built: each dial would wait for a majority of some group, and a birth host without one could no longer answer a fence.
-What is left to try is that rule for the links of a host that has lost its majority, or rosters that carry the signatures of the majority that committed them.
+Every new link waits for a recent look, and only an operator who has asked all hosts and is mending a group is believed. A link that was made before the removal, or within a second of it, stands until the host hears.
 
 ## Tests
-`a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key` is expected to fail.
+`a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key`.

@@ -140,8 +140,7 @@ impl Daemon {
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         disk::name::note_start(&config.log, &mut storage, name)?;
         let machine = Machine::recall(&config, &mut host)?;
-        let mut links = Links::listen(&config, dial_time, tap, &turn.poller)?;
-        links.asks_for_maps = true;
+        let links = Links::listen(&config, dial_time, tap, &turn.poller)?;
         let sessions = Sessions::listen(&config, transactions_max, files_max, &turn.poller)
             .with_context(|| format!("cannot listen at {}", config.socket.display()))?;
         let disk = Disk::start(storage, bare, &turn.poller)?;
@@ -253,7 +252,7 @@ impl Daemon {
             self.stop.deadline,
             self.wreck.look_at,
         ];
-        let due = times.into_iter().flatten().fold(self.steward.wake_at, Ord::min);
+        let due = times.into_iter().flatten().fold(self.steward.wake_at(), Ord::min);
         hurry |= self.clock.wake_by(due)? == Wait::Over;
         self.turn.poller.wait(events, hurry.then_some(Duration::ZERO))
     }

@@ -1,87 +1,183 @@
-//! A host that starts may have missed a decree that shuts a key out, and would believe whoever has
-//! that key. So what peers say to its core is held back until it has seen enough other maps.
+//! A host that was down, paused or cut off may have missed a decree that shuts a key out, and would
+//! believe whoever has that key. So what comes on a new link is held back from the core until the
+//! host has lately seen enough other maps.
 //!
 //! A command that shuts a key out succeeds only once its decree is with some member of every majority
-//! of every group. So the maps of a majority of any one group are enough. That is no more than the
-//! host needs to hear before any of its replicas can do anything. The operator's map will do as well,
-//! for the commands that mend a group which has no majority.
+//! of every group. So the maps of a majority of any one group are enough. The host asks its own group
+//! first, without which it can serve no call anyway, and then one other after another. The operator's
+//! map will do as well, for the commands that mend a group which has no majority.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    time::Duration,
 };
 
-use amalgam_core::{Input, replica::Replicas};
+use amalgam_core::{Input, Time, replica::Replicas};
 use amalgam_wire::{HostId, peer::Message};
+use rustc_hash::FxHashSet;
 
 /// For each peer. Any message may be lost, so the rest is dropped.
-const HELD_BYTES_MAX: usize = 256 << 10;
+const HELD_BYTES_MAX: usize = 4 << 20;
+
+/// One look at the maps does for the links of this long afterwards, so a crowd of them costs little.
+const RECENT: Duration = Duration::from_secs(1);
+
+/// The wait before it asks again, and more widely. It doubles twice.
+const RETRY: Duration = Duration::from_millis(200);
 
 pub struct Quarantine {
     host: HostId,
-    /// It has all the decrees that these hosts had at some moment of this run.
-    shown_by: BTreeSet<HostId>,
-    /// How many those were when it last looked for a majority among them.
-    looked_at: usize,
-    is_over: bool,
+    /// The peers whose present links are believed.
+    cleared: FxHashSet<HostId>,
     held: BTreeMap<HostId, Held>,
+    /// A link that is first used by then is believed at once.
+    is_current_until: Option<Time>,
+    round: Option<Round>,
 }
 
-#[derive(Default)]
 struct Held {
+    since: Time,
     messages: Vec<Message>,
     bytes: usize,
 }
 
+/// One look at other hosts' maps.
+struct Round {
+    began_at: Time,
+    /// Those that were asked, except where the link has broken since.
+    asked: BTreeSet<HostId>,
+    /// This host has all the decrees that these had when they answered.
+    shown_by: BTreeSet<HostId>,
+    /// How many those were when it last looked for a majority among them.
+    counted: usize,
+    retry_at: Time,
+    retries: u32,
+    /// The last group that it has turned to.
+    group: HostId,
+}
+
 impl Quarantine {
     pub fn new(host: HostId) -> Self {
-        Self { host, shown_by: [host].into(), looked_at: 0, is_over: false, held: BTreeMap::new() }
+        let (cleared, held) = Default::default();
+        Self { host, cleared, held, is_current_until: None, round: None }
     }
 
     pub fn note_shown_by(&mut self, peer: HostId) {
-        self.shown_by.insert(peer);
+        if let Some(round) = self.round.as_mut().filter(|round| round.asked.contains(&peer)) {
+            round.shown_by.insert(peer);
+        }
     }
 
-    pub fn note_shown_by_operator(&mut self) {
-        self.is_over = true;
+    pub fn note_shown_by_operator(&mut self, now: Time) {
+        self.is_current_until = Some(now + RECENT);
     }
 
-    /// Takes the peers' messages out of a turn's inputs. If it is over, it puts back all that came
-    /// on links which still stand, and returns true. A decree breaks the link of whom it shuts out.
-    pub fn sift(&mut self, replicas: &Replicas, inputs: &mut Vec<Input>) -> bool {
-        for input in mem::take(inputs) {
-            match input {
-                // These change nothing, and let `status` show why a host is stalled.
-                Input::Message(_, Message::Asked(_) | Message::Answered(_)) => inputs.push(input),
-                Input::Message(from, message) if from != self.host => self.hold(from, message),
-                Input::LinkLost(peer) => {
-                    self.held.remove(&peer);
-                    inputs.push(input);
-                }
-                _ => inputs.push(input),
+    pub fn wake_at(&self) -> Option<Time> {
+        self.round.as_ref().map(|round| round.retry_at)
+    }
+
+    /// Takes the messages of new links out of a turn's inputs, and puts back those that may now be
+    /// believed. Returns the hosts that must be asked for the decrees which this one lacks.
+    pub fn sift(&mut self, now: Time, replicas: &Replicas, inputs: &mut Vec<Input>) -> Vec<HostId> {
+        let is_plain = |input: &Input| match input {
+            Input::Message(from, _) => *from == self.host || self.cleared.contains(from),
+            other => !matches!(other, Input::LinkLost(_)),
+        };
+        if !inputs.iter().all(is_plain) {
+            mem::take(inputs).into_iter().for_each(|it| inputs.extend(self.screen(now, it)));
+        }
+        while !self.release(inputs) {
+            let round = self.round.get_or_insert_with(|| Round::new(self.host, now));
+            if round.has_majority(replicas) {
+                self.is_current_until = self.is_current_until.max(Some(round.began_at + RECENT));
+                self.round = None;
+            } else {
+                return round.ask(now, self.host, replicas, self.held.keys().copied());
             }
         }
-        if mem::replace(&mut self.looked_at, self.shown_by.len()) < self.shown_by.len() {
-            let mut rosters = (0..).map_while(|group| replicas.roster(group));
-            self.is_over |= rosters.any(|roster| self.has_seen_most_of(&roster.members));
+        self.round = None;
+        Vec::new()
+    }
+
+    fn screen(&mut self, now: Time, input: Input) -> Option<Input> {
+        match input {
+            // These change nothing, and let `status` show why a host is stalled.
+            Input::Message(_, Message::Asked(_) | Message::Answered(_)) => Some(input),
+            Input::Message(from, message) if from != self.host && !self.cleared.contains(&from) => {
+                let new = Held { since: now, messages: Vec::new(), bytes: 0 };
+                let held = self.held.entry(from).or_insert(new);
+                held.bytes += size_of::<Message>() + message.encoded_len();
+                held.messages.extend((held.bytes <= HELD_BYTES_MAX).then_some(message));
+                None
+            }
+            // A decree breaks the link of whom it shuts out, and so drops what is held from there.
+            Input::LinkLost(peer) => {
+                self.cleared.remove(&peer);
+                self.held.remove(&peer);
+                self.round.iter_mut().for_each(|round| _ = round.asked.remove(&peer));
+                Some(input)
+            }
+            _ => Some(input),
         }
-        if self.is_over {
-            for (from, Held { messages, .. }) in mem::take(&mut self.held) {
-                inputs.extend(messages.into_iter().map(|message| Input::Message(from, message)));
+    }
+
+    /// True if nothing is held any more.
+    fn release(&mut self, inputs: &mut Vec<Input>) -> bool {
+        let is_covered = |_: &HostId, held: &mut Held| Some(held.since) <= self.is_current_until;
+        for (from, Held { messages, .. }) in self.held.extract_if(.., is_covered) {
+            self.cleared.insert(from);
+            inputs.extend(messages.into_iter().map(|message| Input::Message(from, message)));
+        }
+        self.held.is_empty()
+    }
+}
+
+impl Round {
+    fn new(host: HostId, now: Time) -> Self {
+        let (asked, shown_by) = (BTreeSet::new(), [host].into());
+        Self { began_at: now, asked, shown_by, counted: 0, retry_at: now, retries: 0, group: host }
+    }
+
+    fn has_majority(&mut self, replicas: &Replicas) -> bool {
+        let has_news = mem::replace(&mut self.counted, self.shown_by.len()) < self.shown_by.len();
+        let is_shown = |members: Vec<HostId>| {
+            2 * members.iter().filter(|host| self.shown_by.contains(host)).count() > members.len()
+        };
+        has_news
+            && (0..).map_while(|group| replicas.roster(group)).map(|it| it.members).any(is_shown)
+    }
+
+    /// Its own group at first. Later those that wait too, and each time one more group.
+    fn ask(
+        &mut self,
+        now: Time,
+        host: HostId,
+        replicas: &Replicas,
+        waiting: impl Iterator<Item = HostId>,
+    ) -> Vec<HostId> {
+        let mut wanted = BTreeSet::new();
+        let is_due = self.retry_at <= now;
+        let members = |group| replicas.roster(group).map(|roster| roster.members);
+        let own = members(host).unwrap_or_default();
+        // A member that has just linked need not wait for the next try.
+        let is_late = self.retries > 0 && is_due;
+        wanted.extend(waiting.filter(|it| is_late || own.contains(it)));
+        if is_late {
+            let is_new = |it: &HostId| *it != host && !own.contains(it) && !self.asked.contains(it);
+            let later = (self.group + 1..).map_while(|it| Some((it, members(it)?)));
+            let earlier = (0..=self.group).map_while(|it| Some((it, members(it)?)));
+            if let Some((group, others)) = later.chain(earlier).find(|it| it.1.iter().any(is_new)) {
+                self.group = group;
+                wanted.extend(others);
             }
         }
-        self.is_over
-    }
-
-    fn hold(&mut self, from: HostId, message: Message) {
-        let held = self.held.entry(from).or_default();
-        held.bytes = held.bytes.saturating_add(size_of::<Message>() + message.encoded_len());
-        if held.bytes <= HELD_BYTES_MAX {
-            held.messages.push(message);
+        if is_due {
+            wanted.extend(own);
+            self.retry_at = now + RETRY * (1 << self.retries.min(2));
+            self.retries += 1;
         }
-    }
-
-    fn has_seen_most_of(&self, members: &[HostId]) -> bool {
-        2 * members.iter().filter(|host| self.shown_by.contains(host)).count() > members.len()
+        wanted.retain(|it| !self.shown_by.contains(it) && self.asked.insert(*it));
+        wanted.into_iter().collect()
     }
 }

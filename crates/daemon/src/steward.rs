@@ -31,10 +31,9 @@ const SERVERS_NAMED_MAX: usize = 16;
 pub struct Steward {
     config: HostConfig,
     first_authority: Der,
-    /// From the start until the map is known to be recent.
-    quarantine: Option<Quarantine>,
+    quarantine: Quarantine,
     /// When to look at the certificate's expiry.
-    pub wake_at: Time,
+    look_at: Time,
 }
 
 /// The rest of the daemon.
@@ -46,8 +45,12 @@ pub struct Parts<'a> {
 
 impl Steward {
     pub fn new(config: HostConfig, first_authority: Der) -> Self {
-        let quarantine = Some(Quarantine::new(config.host));
-        Self { config, first_authority, quarantine, wake_at: Time(0) }
+        let quarantine = Quarantine::new(config.host);
+        Self { config, first_authority, quarantine, look_at: Time(0) }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.quarantine.wake_at().map_or(self.look_at, |at| at.min(self.look_at))
     }
 
     pub fn state(&self) -> State {
@@ -73,8 +76,8 @@ impl Steward {
     }
 
     pub fn serve(&mut self, parts: &mut Parts) {
-        if self.wake_at <= parts.turn.now {
-            self.wake_at = parts.turn.now + DAY;
+        if self.look_at <= parts.turn.now {
+            self.look_at = parts.turn.now + DAY;
             let days = parts.links.credentials.facts.days_left();
             if days < WARNING_DAYS {
                 tracing::warn!(days, "this host's certificate expires; run `amalgam fleet rotate`");
@@ -83,7 +86,7 @@ impl Steward {
         for mail in std::mem::take(&mut parts.links.mail) {
             match mail {
                 Mail::Decrees(peer, decrees) => match self.learn(decrees, parts) {
-                    Ok(()) => self.quarantine.iter_mut().for_each(|it| it.note_shown_by(peer)),
+                    Ok(()) => self.quarantine.note_shown_by(peer),
                     Err(error) => tracing::warn!(peer, "cannot take changes to the map: {error:#}"),
                 },
                 Mail::Order(id, order) if parts.links.may_give_orders(id) => {
@@ -97,10 +100,9 @@ impl Steward {
                 }
             }
         }
-        if let Some(quarantine) = &mut self.quarantine {
-            let is_over = quarantine.sift(parts.host.replicas(), &mut parts.turn.inputs);
-            self.quarantine.take_if(|_| is_over);
-            parts.links.asks_for_maps = !is_over;
+        let Parts { host, links, turn } = parts;
+        for peer in self.quarantine.sift(turn.now, host.replicas(), &mut turn.inputs) {
+            links.ask_for_decrees(peer);
         }
     }
 
@@ -123,8 +125,8 @@ impl Steward {
     fn answer(&mut self, order: Order, parts: &mut Parts) -> Answer {
         let done = self.learn(order.decrees, parts).and_then(|()| self.act(order.action, parts));
         let (host, cluster) = (&*parts.host, &self.config.cluster);
-        if let Some(quarantine) = self.quarantine.as_mut().filter(|_| cluster.has(&order.held)) {
-            quarantine.note_shown_by_operator();
+        if order.is_mending == Some(true) && cluster.has(&order.held) {
+            self.quarantine.note_shown_by_operator(parts.turn.now);
         }
         let status = host.status();
         let known = |group| order.epochs.get(group as usize).copied().unwrap_or(0);

@@ -202,9 +202,7 @@ fn a_host_that_was_down_during_a_removal_does_not_believe_the_removed_key() {
     assert_says(&report["message"], "Not told, for want of an answer: host 6");
 }
 
-// Known issue: journal/bug-removed-key-behind-a-cut.md
 #[test]
-#[should_panic(expected = "it has believed the removed key")]
 fn a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key() {
     let cluster = Fixture::rigged(7);
     fleet(cluster.directory(), "show --wait");
@@ -218,6 +216,8 @@ fn a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key() {
     let _dead = cluster.apply(Fault::Kill, &[5]).unwrap();
     fleet(operator.path(), "remove 5 --dead --yes");
 
+    // A look at the maps does for a second.
+    thread::sleep(Duration::from_secs(1));
     let _line = forge_roster(&cluster, 5, 6).unwrap();
     thread::sleep(Duration::from_secs(1));
     let (_, shown) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);

@@ -106,9 +106,6 @@ impl Links {
         if id <= self.opened_before_change {
             self.show_certificate(host);
         }
-        if self.asks_for_maps {
-            self.gossip(host, self.cluster.held());
-        }
         self.announce([host]);
         self.note_reached(host, turn);
         if chooses { self.greet(id, host) } else { Ok(()) }

@@ -46,6 +46,13 @@ impl Links {
         Ok(())
     }
 
+    /// The answer comes as mail, even if this host lacks none.
+    pub fn ask_for_decrees(&mut self, host: HostId) {
+        if (host as usize) < self.peers.len() {
+            self.gossip(host, self.cluster.held());
+        }
+    }
+
     pub(super) fn announce_soon(&mut self, turn: &Turn) {
         if self.timers.iter().all(|(_, timer)| *timer != Timer::Announce) {
             self.timers.insert((turn.now + ANNOUNCEMENT_PAUSE, Timer::Announce));

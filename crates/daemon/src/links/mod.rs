@@ -88,8 +88,6 @@ pub(crate) struct Links {
     opened_before_change: ConnectionId,
     cluster: Cluster,
     pub mail: Vec<Mail>,
-    /// Each new link is asked for the decrees that this host lacks, for its [quarantine](crate::quarantine).
-    pub asks_for_maps: bool,
     tap: Box<dyn Tap>,
     listener: Listener,
     peers: Vec<Peer>,
@@ -149,7 +147,6 @@ impl Links {
             opened_before_change: 0,
             cluster: config.cluster.clone(),
             mail: Vec::new(),
-            asks_for_maps: false,
             tap,
             listener: Listener::bind(&config.listen.into(), Source::LinkListener, poller)
                 .with_context(|| format!("cannot listen at {}", config.listen))?,

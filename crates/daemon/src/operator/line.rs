@@ -77,7 +77,8 @@ pub fn ask(
             Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
             answer => Ok(answer),
         };
-    let plain = Order { held: cluster.held(), epochs: order.epochs, ..Order::default() };
+    let Order { epochs, is_mending, .. } = order;
+    let plain = Order { held: cluster.held(), epochs, is_mending, ..Order::default() };
     let mut answer = exchange(plain.clone())?;
     let mut decrees = cluster.beyond(&answer.held);
     decrees.signed.extend(order.decrees.signed);

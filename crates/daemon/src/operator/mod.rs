@@ -58,6 +58,8 @@ pub struct Fleet {
     findings: Vec<String>,
     /// They have not answered, and are not asked again.
     given_up: BTreeSet<HostId>,
+    /// See [`Order::is_mending`].
+    is_mending: bool,
     deadline: Instant,
     narrate: Box<dyn Fn(&str) + Sync>,
 }
@@ -82,6 +84,7 @@ impl Fleet {
             rosters: BTreeMap::new(),
             findings: Vec::new(),
             given_up: BTreeSet::new(),
+            is_mending: false,
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),
             layout,
@@ -139,7 +142,8 @@ impl Fleet {
             Vec::from_iter((0..self.cluster.hosts.len()).map(|it| self.epoch(it as HostId)));
         thread::scope(|scope| {
             let ask = |(host, action)| {
-                let order = Order { action, epochs: epochs.clone(), ..Order::default() };
+                let (epochs, is_mending) = (epochs.clone(), Some(self.is_mending));
+                let order = Order { action, epochs, is_mending, ..Order::default() };
                 (
                     host,
                     scope.spawn(move || line::ask(&self.cluster, &self.credentials, host, order)),

@@ -64,6 +64,7 @@ impl Fleet {
     /// For a group whose majority is gone for good. Returns what was done, and what may be lost.
     pub fn refound(&mut self, ward: HostId, from: Option<HostId>) -> Result<(Refounding, String)> {
         let before = self.group(ward)?.epoch;
+        self.is_mending = true;
         let attempt = |fleet: &Self| {
             let plan = fleet.plan_refounding(ward, from)?;
             let (members, with_gaps) = (plan.members.clone(), Some(plan.gaps.is_some()));

@@ -156,7 +156,7 @@ impl Fleet {
             && whole.count() >= survivors_needed(seats)
     }
 
-    /// A host that starts believes its peers once it has seen the maps of a majority of some group
+    /// A host believes a new link once it has seen the maps of a majority of some group
     /// (see [`crate::quarantine`]). So no majority may consist of this host and those without the decree.
     fn unheard_majority(&self, host: HostId, groups: &[GroupView]) -> Option<String> {
         let silent = self.silent_besides(host);
@@ -166,7 +166,7 @@ impl Fleet {
             (!unheard.is_empty() && 2 * believers > group.members.len()).then(|| {
                 format!(
                     "host {host} is removed, but hosts {} have not heard that, and could still take \
-                     its key when they start",
+                     its key",
                     list(&unheard)
                 )
             })

@@ -24,6 +24,7 @@ impl Fleet {
     /// Those have yet to copy the log when it returns.
     pub fn reopen(&mut self, ward: HostId, no_disk_is_old: bool) -> Result<()> {
         self.state(ward)?;
+        self.is_mending = true;
         // A host without power would hold up every step for seconds. It is safe to miss its return.
         self.given_up =
             self.replies.keys().copied().filter(|&it| self.reply(it).is_none()).collect();
