@@ -24,6 +24,9 @@ pub async fn serve(socket: &Path) -> Result<Infallible> {
 async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
     let mut parts = request.splitn(3, |&byte| byte == b' ');
     let [verb, name, rest] = [(); 3].map(|()| parts.next().unwrap_or_default());
+    if name.is_empty() {
+        return Err(Error::rejected(USAGE));
+    }
     let name = word(str::from_utf8(name).map_err(Error::rejected)?)?;
     match verb {
         b"pieces" if words(rest)?.is_empty() => {
