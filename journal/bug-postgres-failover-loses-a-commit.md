@@ -22,4 +22,4 @@ A second connection for the adapter itself. The service's records have a new for
 
 ## Tests
 `a_commit_survives_a_failover_to_a_synchronous_standby` is the first reproducer, and passes for both triggers. Also `a_commit_that_an_old_disk_has_prepared_is_committed_again` and
-`a_vote_that_no_standby_has_is_not_cast`.
+`a_vote_that_no_standby_has_is_not_cast`. `the_commits_of_the_first_version_are_finished_and_not_missed` reads the older records.

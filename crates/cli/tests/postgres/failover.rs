@@ -2,7 +2,10 @@
 
 use std::{process::Command, time::Duration};
 
-use amalgam::{Reason, Result, TxnId};
+use amalgam::{
+    Bytes, Caller, Reason, Result, Style, TxnId, Vote,
+    server::{self, Log, Server, Start},
+};
 use amalgam_lab::{
     faults::Fault,
     postgres::{Instances, Setup},
@@ -79,7 +82,7 @@ const COPY: &str = "cp -a $0 $0.other";
 const SWAP: &str = "mv $0 $0.swap && mv $0.other $0 && mv $0.swap $0.other";
 
 async fn bump_both(fleet: &Fleet) -> TxnId {
-    let write = |txn: amalgam::Caller| async move {
+    let write = |txn: Caller| async move {
         for bank in BANKS {
             sql(&txn, bank, &bump(0)).await?;
         }
@@ -166,5 +169,64 @@ async fn a_vote_that_no_standby_has_is_not_cast() {
             _ = &mut commit => {}
             () = cancelled => return assert!(commit.await.unwrap().is_err()),
         }
+    }
+}
+
+/// Writes the records of the adapter's first version: a call is the gid to vote for.
+struct FirstVersion(Log);
+
+impl Server for FirstVersion {
+    async fn handle(&self, txn: Caller, gid: Bytes) -> Result<Bytes> {
+        self.0.write(Some(txn.id()), gid).map(|_| Bytes::new())
+    }
+
+    async fn vote(&self, _: Caller) -> Vote {
+        Vote::Recoverable
+    }
+}
+
+/// Those commits have no row in the adapter's table, and may have been prepared in a handler's role.
+#[tokio::test]
+async fn the_commits_of_the_first_version_are_finished_and_not_missed() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    let origin = "SELECT system_identifier || '/postgres' FROM pg_control_system()";
+    let (identity, origin) = ("a".repeat(32), fleet.peek(1, origin).await.remove(0));
+    let header = format!("postgres {identity} {origin}");
+    let start = move |Start { log, .. }| {
+        std::future::ready(log.write(None, header.clone()).map(|_| FirstVersion(log)))
+    };
+    let first = tokio::spawn(server::serve(fleet.cluster.socket(3), "db", Style::TwoPhase, start));
+    let servers = async |count| {
+        eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == count).await
+    };
+    servers(2).await;
+    let tenant = "CREATE ROLE tenant; GRANT ALL ON cells TO tenant; GRANT tenant TO clerk";
+    fleet.session(1, "postgres").await.batch_execute(tenant).await.unwrap();
+    let session = fleet.bypass(1).await;
+    for (cell, role, commits) in
+        [(0, "clerk", true), (1, "tenant", true), (2, "clerk", false), (3, "clerk", true)]
+    {
+        let txn = fleet.begin().await;
+        let gid = format!("amalgam:{identity}:0:{cell}:db@3:{}", txn.id());
+        let prepare =
+            format!("BEGIN; SET LOCAL ROLE {role}; {}; PREPARE TRANSACTION '{gid}'", bump(cell));
+        session.batch_execute(&prepare).await.unwrap();
+        txn.call(3, "db", gid.clone()).await.unwrap();
+        if commits {
+            txn.commit().await.unwrap()
+        } else {
+            txn.abort()
+        }
+        if cell == 3 {
+            session.batch_execute(&format!("COMMIT PREPARED '{gid}'")).await.unwrap();
+        }
+    }
+    first.abort();
+    servers(1).await;
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", fleet.database(1), obey));
+    servers(2).await;
+    for (cell, count) in (0..).zip([1, 1, 0, 1]) {
+        assert_eq!(fleet.read(3, cell).await, count);
     }
 }
