@@ -12,4 +12,4 @@ The adapter tried once to roll back, and then dropped the connection. The janito
 Every backend whose connection is dropped without a clean end goes to the janitor, which terminates it until it has gone.
 
 ## Tests
-`the_rows_of_an_abort_are_freed_when_a_cut_is_mended`, the first reproducer.
+`the_rows_of_an_abort_are_freed_when_a_cut_is_mended`, the first reproducer. The other, with a real cut of 150 s between two network namespaces, passes too.

@@ -95,7 +95,10 @@ async fn bump_both(fleet: &Fleet) -> TxnId {
 async fn a_database_on_an_old_disk_gives_no_old_answer() {
     let mut fleet = Fleet::start(2).await;
     tamper(&fleet, COPY).await;
-    let (first, last) = (bump_both(&fleet).await, bump_both(&fleet).await);
+    let first = bump_both(&fleet).await;
+    // This waits until the service has seen that commit finished, so that the next stands for it.
+    sql(&*fleet.begin().await, 1, "unlocked SELECT 1").await.unwrap();
+    let last = bump_both(&fleet).await;
     assert_eq!(fleet.read(1, 0).await, 2);
     tamper(&fleet, SWAP).await;
     // Others write there too, so its transactions' ids and its log run past those of the lost commits.

@@ -149,16 +149,23 @@ async fn a_cycle_that_postgres_breaks_is_a_deadlock_too() {
     assert_eq!(error.reason(), Some(Reason::Conflict), "{error}");
 }
 
-/// PostgreSQL looks after a millisecond here, which is before the adapter does.
+/// PostgreSQL looks after a millisecond, which is before the adapter does. Both would choose the younger.
 #[tokio::test]
 async fn a_victim_of_postgres_is_told_of_all_the_members() {
     let fleet = Fleet::start(2).await;
-    let (first, second) = ((1, &*bump(0)), (1, &*bump(1)));
-    let hasty = |(host, line)| (host, format!("SET LOCAL deadlock_timeout = 1\n{line}"));
-    let [(_, one), (_, other)] = [first, second].map(hasty);
-    let (abort, _) = break_cycle(&fleet, &[[first, (1, &other)], [second, (1, &one)]]).await;
-    let [victim, spared] = &abort.cycle[..] else { panic!("{abort:?}") };
-    assert_ne!(victim.waiter, spared.waiter);
+    let (older, younger, row) = (fleet.begin().await, fleet.begin().await, bump(1));
+    sql(&older, 1, &format!("SET LOCAL deadlock_timeout = '1min'\n{}", bump(0))).await.unwrap();
+    sql(&younger, 1, &format!("SET LOCAL deadlock_timeout = 1\n{row}")).await.unwrap();
+    let close = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sql(&younger, 1, &bump(0)).await
+    };
+    let (spared, victim) = tokio::join!(sql(&older, 1, &row), close);
+    let (Ok(_), Err(Error::Aborted(abort))) = (&spared, &victim) else {
+        panic!("{spared:?}, {victim:?}")
+    };
+    let members = Vec::from_iter(abort.cycle.iter().map(|wait| wait.waiter));
+    assert_eq!((abort.reason(), members), (Reason::Deadlock, vec![younger.id(), older.id()]));
 }
 
 /// The detector still has the report of a wait that has just ended, in a statement that goes on.
