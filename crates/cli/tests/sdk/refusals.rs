@@ -84,7 +84,9 @@ async fn a_cycle_that_a_stranger_reports_kills_nobody() {
     while let Some(report) = waits.poll_detector(LIMIT) {
         probe.send(report).unwrap();
     }
-    // The daemon refutes it without asking the liar.
-    fleet.wait_for(0, |status| status.counters.contains_key("confirmations_refuted")).await;
+    // The daemon keeps none of it, so nobody is even accused, however many sweeps there is time for.
+    assert_eq!(probe.inspect(Default::default()).unwrap().summary.waits, 0);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!probe.status().unwrap().counters.contains_key("confirmations_begun"));
     tokio::try_join!(one.commit(), other.commit()).unwrap();
 }
