@@ -4,6 +4,8 @@
 //! comes, and withdrawn when it is no longer of use, since a restart has to hear from every group that
 //! is trusted.
 
+use std::time::Duration;
+
 use amalgam_wire::{HostId, Stamp, TxnId, record};
 use rustc_hash::FxHashMap;
 
@@ -13,6 +15,9 @@ use crate::{
     peers::{Health, Peers},
     replica::{Replicas, Ticket},
 };
+
+/// A trusted birth host that makes no calls is pinged this often, or its silence would go unnoticed.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Whether this host may vote implicitly for some transaction.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,7 +34,7 @@ pub(crate) struct Trust {
     /// in the log must stay as it is, in case this run crashes too.
     run: Option<u64>,
     grants: FxHashMap<HostId, Grant>,
-    /// No grant has been idle for long enough before this.
+    /// No grant needs a look before this.
     expiry_at: Option<Time>,
     is_stopping: bool,
 }
@@ -38,13 +43,26 @@ struct Grant {
     term: u64,
     force: Ticket,
     used_at: Time,
+    checked_at: Time,
+    /// Its birth host may run, but its group has left a question unanswered.
+    is_stalled: bool,
+}
+
+impl Grant {
+    fn new(now: Time, term: u64, force: Ticket) -> Self {
+        Self { term, force, used_at: now, checked_at: now, is_stalled: false }
+    }
+
+    fn check_at(&self) -> Time {
+        self.used_at.max(self.checked_at) + CHECK_INTERVAL
+    }
 }
 
 impl Trust {
     /// The restart is done, and what the log trusts holds for this run too.
     pub fn begin(&mut self, now: Time, run: u64, replicas: &Replicas) {
         let force = replicas.forced();
-        let grant = |(&birth, &term)| (birth, Grant { term, force, used_at: now });
+        let grant = |(&birth, &term)| (birth, Grant::new(now, term, force));
         self.grants = replicas.own_ledger().trusted().iter().map(grant).collect();
         (self.run, self.expiry_at) = (Some(run), Some(now));
     }
@@ -65,9 +83,16 @@ impl Trust {
             return false;
         }
         replicas.write(record::Trust { birth, term: Some(term) }.into());
-        self.grants.insert(birth, Grant { term, force: replicas.force(), used_at: now });
+        self.grants.insert(birth, Grant::new(now, term, replicas.force()));
         self.expiry_at.get_or_insert(now);
         true
+    }
+
+    /// A prepared branch has asked this birth host's group in vain. A restart would have to wait for it too.
+    pub fn note_stalled(&mut self, now: Time, birth: HostId) {
+        if let Some(grant) = self.grants.get_mut(&birth) {
+            (grant.is_stalled, self.expiry_at) = (true, Some(now));
+        }
     }
 
     pub fn covers(&self, txn: TxnId, replicas: &Replicas) -> Trusted {
@@ -94,18 +119,24 @@ impl Trust {
         self.is_stopping = is_stopping;
     }
 
-    /// Stops voting to the birth hosts that are idle, silent or gone, and returns them. The caller
-    /// logs the votes that still stand, and only then the withdrawal.
-    pub fn take_lapsed(&mut self, now: Time, config: &Config, peers: &Peers) -> Vec<HostId> {
+    /// Stops voting to the birth hosts that are idle, silent, stalled or gone, and returns them. The
+    /// caller logs the votes that still stand, and only then the withdrawal.
+    pub fn take_lapsed(&mut self, now: Time, config: &Config, peers: &mut Peers) -> Vec<HostId> {
         let mut lapsed = Vec::from_iter(peers.down().filter(|it| self.grants.remove(it).is_some()));
         if self.is_stopping || self.expiry_at.is_some_and(|at| at <= now) {
             let has_lapsed = |&birth: &HostId, grant: &mut Grant| {
                 self.is_stopping
+                    || grant.is_stalled
                     || now.since(grant.used_at) >= config.trust_idle
                     || config.placement.state(birth) == Some(State::Removed)
             };
             lapsed.extend(self.grants.extract_if(has_lapsed).map(|(birth, _)| birth));
-            self.expiry_at = self.grants.values().map(|it| it.used_at + config.trust_idle).min();
+            for (&birth, grant) in self.grants.iter_mut().filter(|(_, it)| it.check_at() <= now) {
+                grant.checked_at = now;
+                peers.watch(now, birth, grant.used_at);
+            }
+            let look_at = |grant: &Grant| grant.check_at().min(grant.used_at + config.trust_idle);
+            self.expiry_at = self.grants.values().map(look_at).min();
         }
         lapsed
     }

@@ -66,7 +66,7 @@ impl Manager {
     /// A ledger that has the withdrawal has, before it, every vote that may still count.
     pub(super) fn withdraw_trust(&mut self, cx: &mut Context) {
         cx.trust.set_stopping(self.intake == Intake::Nothing);
-        let lapsed = cx.trust.take_lapsed(cx.now, &cx.config, &cx.peers);
+        let lapsed = cx.trust.take_lapsed(cx.now, &cx.config, &mut cx.peers);
         if lapsed.is_empty() {
             return;
         }

@@ -374,3 +374,31 @@ fn a_vote_stands_although_its_server_has_come_back_as_a_plain_one() {
     assert_eq!(stage.attached(store), Some(vec![]));
     assert_eq!(committed(&mut stage, store), [Some(txn)]);
 }
+
+#[test]
+fn a_birth_host_that_runs_on_with_a_decision_and_no_majority_keeps_no_store_closed() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    crash_all(&mut stage, 1..3);
+    stage.commit(owner, txn);
+    stage.pass_ms(60_000);
+
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    stage.pass_ms(60_000);
+    assert_eq!(stage.status(4).awaited_groups, []);
+    assert_eq!(stage.attached(store), Some(vec![txn]));
+}
+
+#[test]
+fn a_birth_host_that_fell_silent_while_nobody_needed_it_keeps_no_store_closed() {
+    let (mut stage, owner, store) = one_store();
+    stage.transact(owner, &[store]);
+    stage.pass_ms(2000);
+    crash_all(&mut stage, 0..2);
+    stage.pass_ms(12_000);
+
+    stage.restart(4);
+    let store = start_store(&mut stage);
+    assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (Some(vec![]), vec![]));
+}

@@ -307,6 +307,9 @@ impl Branch {
                 if let Some(abort) = self.find_fault(cx, is_overdue) {
                     self.fail(cx, shared, abort);
                 }
+                if self.is_prepared() && self.inquiry.is_in_vain() {
+                    cx.trust.note_stalled(cx.now, self.txn.birth);
+                }
                 if !self.is_root() && self.end().is_none() {
                     self.inquire_if_due(cx, shared);
                 }
