@@ -67,8 +67,21 @@ impl World {
         let needed = gate_quorum(group.len()).min(group.len() - 1);
         let is_vouched_for = vouchers >= if member.is_intact { group.len() / 2 } else { needed };
         let rests_on_one_disk = member.is_lost && shown == needed && vouchers < needed;
-        is_vouched_for && !member.is_replacement
-            || hears_all && shown >= needed && !rests_on_one_disk
+        let knows_its_epoch =
+            member.is_proven || vouchers > group.len() / 2 || self.reaches_most(member.host, group);
+        knows_its_epoch
+            && (is_vouched_for && !member.is_replacement
+                || hears_all && shown >= needed && !rests_on_one_disk)
+    }
+
+    /// Whether enough of the fleet is in reach to tell a host that its group has other members by now.
+    fn reaches_most(&self, host: HostId, group: &[Member]) -> bool {
+        let is_near = |&other: &HostId| self.are_in_touch(host, other);
+        let strangers = || self.hosts().filter(|&other| group.iter().all(|it| it.host != other));
+        let all = self.hosts().count();
+        group.len() == 1
+            || self.hosts().filter(is_near).count() >= all.min(all.div_ceil(2) + 1)
+                && (strangers().count() < 2 || strangers().any(|it| is_near(&it)))
     }
 
     /// The operator answers the alert of a replica that waits for nobody else.

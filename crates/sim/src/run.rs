@@ -10,7 +10,8 @@
 //!    host becomes an *outcast* while owners work, and nobody who does not need it may notice.
 //!    In some, two disks of one group are *restored* or emptied at once.
 //!    In others a *straggler* with much to copy is needed for a majority, and decisions are owed in time.
-//!    In some, half of a group goes missing and the operator *reopens* it.
+//!    In some, half of a group goes missing and the operator *reopens* it. In others a survivor is
+//!    then restored, and tries a *revival* of the old epoch with those that were missing.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
 //! 6. **Ambush.** In some, they are aimed at implicit votes that stand. At last no ledger may hold redo.
@@ -40,6 +41,7 @@ const SEEDS_PER_SET_BACK: u64 = 12;
 const RUSHES: Permille = 40;
 const LAST_RESORTS: Permille = 150;
 const REOPENINGS: Permille = 400;
+const REVIVALS: Permille = 400;
 const OUTCASTS: Permille = 200;
 const OUTCAST_SPELLS: u32 = 2;
 const RESTORES: Permille = 150;
@@ -175,6 +177,8 @@ impl World {
             self.lose_half_of_a_group();
             self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
             self.run_until(self.now() + GRUDGE);
+        } else if self.mix.weather.changes_fleet && is_whole && self.dice.chance(REVIVALS) {
+            self.revival();
         }
         if !self.may_stall() {
             self.truth.healthy_since.get_or_insert(self.now());
@@ -267,6 +271,17 @@ impl World {
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         self.run_until(self.now() + GRUDGE);
         (self.truth.outcast, self.truth.healthy_since) = (None, Some(self.now()));
+    }
+
+    fn revival(&mut self) {
+        if self.mix.config.disks_are_never_restored || self.members(0).len() != 4 {
+            return;
+        }
+        self.announce("revival");
+        self.truth.healthy_since = None;
+        self.stage_revival();
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        self.run_until(self.now() + GRUDGE);
     }
 
     fn restore(&mut self) {

@@ -3,7 +3,9 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Body, Engaged, GroupMessage, Invite, Outdated, Promises, Roster},
+    replica::{
+        AskEpoch, Body, Engaged, GroupMessage, Invite, Outdated, Promises, Roster, SameEpoch,
+    },
 };
 use rand::Rng;
 
@@ -86,6 +88,19 @@ impl Replicas {
             out.count("other_epochs_met");
             self.compare_epochs(from, group, epoch, out);
             return false;
+        }
+        match message.body {
+            Some(Body::AskEpoch(AskEpoch { id })) => {
+                out.send(from, letter(group, epoch, SameEpoch { id }));
+                return false;
+            }
+            Some(Body::SameEpoch(SameEpoch { id })) => {
+                if let Some(group) = find(&mut self.groups, group) {
+                    group.handle_same_epoch(from, id, &mut self.shared.turn(now, out));
+                }
+                return false;
+            }
+            _ => {}
         }
         if find(&mut self.groups, group).is_none()
             && let Some(roster) = self.roster(group).filter(|it| it.members.contains(&from))

@@ -5,6 +5,11 @@ use amalgam_wire::{HostId, Outcome, TxnId, Vote};
 
 use crate::stage::Stage;
 
+/// Only so can an epoch still be revived.
+fn without_census() -> Stage {
+    Stage::with(8, |config| config.disks_are_never_restored = true)
+}
+
 /// One transaction that is born on host 0, and writes there.
 fn commit(stage: &mut Stage) -> TxnId {
     let (owner, server) = (stage.owner(0), stage.server(0, "stock"));
@@ -60,7 +65,7 @@ fn assert_only_true_commits(stage: &mut Stage, txn: TxnId, commits: usize) {
 
 #[test]
 fn a_revived_epoch_does_not_overwrite_the_true_one_although_its_log_is_the_better() {
-    let mut stage = Stage::new(8);
+    let mut stage = without_census();
     let (txn, backups) = move_all_guardians(&mut stage, 0);
     bring_back(&mut stage, backups);
     for _ in 0..10 {
@@ -77,7 +82,7 @@ fn a_revived_epoch_does_not_overwrite_the_true_one_although_its_log_is_the_bette
 #[test]
 fn a_revived_log_that_ends_before_its_epoch_did_leaves_nothing_in_the_true_one() {
     for commits in [2, 100] {
-        let mut stage = Stage::new(8);
+        let mut stage = without_census();
         let (txn, backups) = move_all_guardians(&mut stage, commits);
         bring_back(&mut stage, backups);
         commit(&mut stage);
@@ -85,4 +90,57 @@ fn a_revived_log_that_ends_before_its_epoch_did_leaves_nothing_in_the_true_one()
         stage.pass_ms(5000);
         assert_only_true_commits(&mut stage, txn, 3 * commits + 1);
     }
+}
+
+#[test]
+fn former_members_with_old_or_empty_disks_wait_for_the_fleet_and_revive_nothing() {
+    for are_empty in [false, true] {
+        let mut stage = Stage::new(8);
+        let (txn, mut backups) = move_all_guardians(&mut stage, 1);
+        if are_empty {
+            backups[2] = MemoryStorage::new();
+        }
+        bring_back(&mut stage, backups);
+        stage.pass_ms(10_000);
+        let status = stage.status(0);
+        assert!(!status.open && status.standing.contains("1 more of the fleet's hosts"));
+        stage.heal();
+        stage.pass_ms(1000);
+        assert!(stage.status(0).open && stage.host(0).replicas().copies_aside().is_empty());
+        assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+        let server = stage.server(0, "stock");
+        assert_eq!(stage.records(server).len(), 4);
+    }
+}
+
+#[test]
+fn a_group_that_lost_power_far_from_the_fleet_opens_on_the_operators_word() {
+    let mut stage = Stage::new(8);
+    let txn = commit(&mut stage);
+    stage.lose(|from, to, _| (from < 4) != (to < 4));
+    (0..4).for_each(|host| stage.crash(host));
+    (0..4).for_each(|host| stage.restart(host));
+    stage.pass_ms(3000);
+    assert!(stage.status(0).standing.contains("fleet vouch"));
+    stage.vouch();
+    stage.pass_ms(1000);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+    assert!(stage.status(0).open);
+}
+
+#[test]
+fn a_second_move_waits_until_most_hosts_know_of_the_first() {
+    let mut stage = Stage::new(12);
+    let is_near = |host| host < 6;
+    stage.lose(move |from, to, _| is_near(from) != is_near(to));
+    for (from, to) in [(3, 4), (2, 5)] {
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+        stage.pass_ms(5000);
+    }
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 1, 2, 4]);
+    commit(&mut stage);
+    stage.heal();
+    stage.pass_ms(3000);
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 1, 5, 4]);
 }

@@ -358,3 +358,25 @@ fn a_last_write_that_the_survivors_never_had_raises_an_alert_only_if_they_were_v
         assert_eq!(stage.host(0).replicas().copies_aside().len(), usize::from(have_restarted));
     }
 }
+
+/// Hosts 2 and 3 never restart, so they vouch for whoever knocks in their epoch.
+#[test]
+fn a_survivor_whose_directory_is_restored_makes_no_majority_with_the_missing() {
+    let mut stage = Stage::new(8);
+    let (backup, map) = (stage.backup(0), stage.config(0).placement.clone());
+    stage.lose(|from, to, _| [2, 3].contains(&from) != [2, 3].contains(&to));
+    let roster = agree(&mut stage, &[0, 1], 10).unwrap();
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(1000);
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 1, 6, 3]);
+    let txn = commit(&mut stage);
+
+    stage.lose(|from, to, _| [0, 2, 3].contains(&from) != [0, 2, 3].contains(&to));
+    stage.restore_directory(0, backup, map);
+    stage.pass_ms(10_000);
+    assert!(!stage.status(0).open);
+    stage.heal();
+    stage.pass_ms(3000);
+    assert!(stage.status(0).open);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}

@@ -179,6 +179,12 @@ impl Stage {
         self.may_be_overruled = Some(host);
     }
 
+    /// The host starts again from this disk and this map.
+    pub fn restore_directory(&mut self, host: HostId, disk: MemoryStorage, map: Placement) {
+        self.configs[host as usize].placement = map;
+        self.swap_disk(host, disk);
+    }
+
     pub fn backup(&self, host: HostId) -> MemoryStorage {
         self.disks[host as usize].clone()
     }

@@ -87,6 +87,10 @@ impl World {
     }
 
     pub(super) fn deliver_map(&mut self, id: MachineId) {
+        let (hosts, until) = &self.nemesis.unmapped;
+        if self.now() < *until && hosts.contains(&self.machines[id].host) {
+            return;
+        }
         self.machines[id].map = self.mix.config.placement.clone();
         self.tell_daemon(id, Input::Map(self.mix.config.placement.clone()));
     }
@@ -297,7 +301,7 @@ impl World {
         (0..self.machines.len()).for_each(|id| self.send_map(id));
     }
 
-    fn send_map(&mut self, id: MachineId) {
+    pub(super) fn send_map(&mut self, id: MachineId) {
         let delay = ms(self.dice.spread(1, SPREAD_MS - 1));
         self.agenda.after(delay, Event::Fault(Action::DeliverMap(id)));
     }

@@ -7,6 +7,7 @@ mod fleet;
 mod mirage;
 mod reopening;
 mod restore;
+mod revival;
 mod set_back;
 
 use std::{
@@ -123,6 +124,8 @@ pub struct Nemesis {
     horizon: Time,
     /// Faults last until the horizon, and are not mended sooner.
     standing: bool,
+    /// These hosts get no new map until then.
+    unmapped: (BTreeSet<HostId>, Time),
     traps: Vec<Trap>,
     fleet: Fleet,
     backups: Vec<(HostId, MemoryStorage, Option<Marker>)>,

@@ -62,7 +62,7 @@ impl World {
     }
 
     /// The operator may go on after the missing hosts are back, without noticing.
-    fn operate(&mut self, missing: &[HostId], survivors: &[HostId], back_at: Time) {
+    pub(super) fn operate(&mut self, missing: &[HostId], survivors: &[HostId], back_at: Time) {
         for _ in 0..self.dice.pick(&[LOOKS, LOOKS, LOOKS, 3]) {
             // What the operator knows is a moment old when the orders arrive.
             let steps =

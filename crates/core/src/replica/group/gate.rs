@@ -18,6 +18,8 @@
 //! So many disks may be lost that one more would make a majority. A single old disk would then go
 //! unnoticed although everybody is heard, so the lost ones are rebuilt only from current replicas.
 //!
+//! All that holds within one epoch. That the epoch has not ended may take a [census](super::census).
+//!
 //! A *replacement* must hear everybody in any case. Its old copy may be current in its own eyes, and
 //! would vouch together with any member that has not heard of the replacement.
 
@@ -245,6 +247,7 @@ impl Group {
     pub(super) fn note_answer(&mut self, from: Seat, answer: Answer) {
         if let Some(gate) = &mut self.gate {
             gate.answers[from] = Some(gate.answers[from].map_or(answer, |it| it.or(answer)));
+            self.note_witness(self.roster().members[from]);
         }
     }
 
@@ -267,6 +270,9 @@ impl Group {
 
     /// The hosts for which it has waited long.
     pub fn awaited(&self, directory: &Directory) -> Vec<HostId> {
+        if self.awaits_census() {
+            return self.unheard(directory);
+        }
         self.stalled_gate().map_or(Vec::new(), |gate| self.silent(gate, directory))
     }
 
@@ -280,6 +286,17 @@ impl Group {
     /// Why it has not passed, and what can be done about that.
     pub fn stall(&self, directory: &Directory) -> Option<String> {
         const VOUCH: &str = "run `amalgam fleet vouch --no-disk-was-restored`";
+        if self.awaits_census() {
+            let lacking = self.witnesses_lacking(directory);
+            let why = format!(
+                "it waits for {lacking} more of the fleet's hosts, which would know if its group has \
+                 other members by now"
+            );
+            return Some(match self.knows_of_bad_disk() {
+                true => why,
+                false => format!("{why}. If that takes too long and no disk was restored, {VOUCH}"),
+            });
+        }
         let gate = self.stalled_gate()?;
         let hosts = |is_meant| in_words(self.hosts_that_said(gate, is_meant));
         let (silent, empty) = (hosts(|it| it.is_none()), hosts(|it| it == Some(Answer::Empty)));
@@ -336,12 +353,36 @@ impl Group {
         let best = self.others().max_by_key(|&seat| gate.last_of(seat));
         let is_vouched_for = vouchers.count() >= needed;
         if is_vouched_for && !self.is_replacement && (gate.is_intact || !self.is_founder()) {
-            self.pass_gate(turn);
+            return self.pass_unless_ended(turn);
         } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own).or(fork) {
             self.start_pull(holder, turn);
         } else if gate.logs_shown() >= self.answers_needed() && !self.awaits_the_rest(gate, turn) {
-            self.pass_gate(turn);
+            return self.pass_unless_ended(turn);
         }
+        self.census.ask_at = None;
+    }
+
+    /// Where nothing has been logged since the group was made or founded anew, everybody may be new, and
+    /// an operator is at work.
+    fn pass_unless_ended(&mut self, turn: &mut Turn) {
+        let is_current = |&seat: &Seat| self.gate.as_ref().is_some_and(|it| it.is_current(seat));
+        let (roster, current) = (self.roster(), self.others().filter(is_current).count());
+        let is_new = roster.epoch == roster.founded && self.node.last() == roster.after;
+        let is_sure = self.is_current || current >= self.majority() || is_new || self.seats() == 1;
+        if is_sure || self.take_census(turn) {
+            self.census.ask_at = None;
+            self.pass_gate(turn);
+        } else if self.census.rounds() == KNOCKS_UNTIL_STALLED && self.census.note_reported() {
+            let stall = self.stall(turn.directory).unwrap_or_default();
+            tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
+        }
+    }
+
+    /// It has all that it needs of the members, and has waited long for the fleet.
+    fn awaits_census(&self) -> bool {
+        self.gate.is_some()
+            && self.census.ask_at.is_some()
+            && self.census.rounds() >= KNOCKS_UNTIL_STALLED
     }
 
     fn awaits_the_rest(&self, gate: &Gate, turn: &Turn) -> bool {

@@ -248,7 +248,7 @@ impl Group {
     fn take_incarnation(&mut self, incarnation: u64, gate: Gate, turn: &mut Turn) {
         self.store.promises.incarnations[self.seat] = incarnation;
         self.write_promises(turn);
-        (self.gate, self.pull) = (Some(gate), None);
+        (self.gate, self.pull, self.census) = (Some(gate), None, Default::default());
     }
 
     fn learn(&mut self, told: &[u64], turn: &mut Turn) {

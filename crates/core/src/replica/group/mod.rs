@@ -3,6 +3,7 @@
 //!
 //! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
 //! - [`incarnation`]: telling its runs apart, and what it does when it hears of a rival;
+//! - [`census`]: asking the fleet whether its epoch has ended;
 //! - [`proof`]: what the machine or the operator can tell it of its disk and its forerunner;
 //! - [`fork`]: a machine that was set back with its memory, and what it wrote since;
 //! - [`election`]: when it campaigns, and whom it hears out;
@@ -16,6 +17,7 @@
 
 mod apprentice;
 mod backfill;
+mod census;
 mod election;
 mod fork;
 mod gate;
@@ -42,8 +44,8 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use self::{
-    backfill::Backfill, election::Election, gate::Gate, holder::KeptCopy, incarnation::Rival,
-    leader::Leader, mover::Mover, post::Post, pull::Pull,
+    backfill::Backfill, census::Census, election::Election, gate::Gate, holder::KeptCopy,
+    incarnation::Rival, leader::Leader, mover::Mover, post::Post, pull::Pull,
 };
 use super::{
     Event, Seat, Standing, Turn, WARD,
@@ -69,6 +71,7 @@ pub struct Group {
     post: Post,
     /// Until it has passed.
     gate: Option<Gate>,
+    census: Census,
     /// The last frame that it had written when it passed.
     passed_with: Option<Location>,
     /// This run has been past the gate of an epoch that had not ended, or has its marker's or the
@@ -131,6 +134,7 @@ impl Group {
             node,
             post: Post::default(),
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
+            census: Census::default(),
             passed_with: None,
             is_current: false,
             is_overruled: false,
@@ -267,6 +271,7 @@ impl Group {
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
         let timers = [
             self.gate.as_ref().and_then(Gate::wake_at),
+            self.census.ask_at.filter(|_| self.gate.is_some()),
             self.rival.as_ref().and_then(Rival::wake_at),
             self.pull.as_ref().map(Pull::wake_at),
             self.backfill.as_ref().and_then(|backfill| backfill.wake_at(disk)),

@@ -279,6 +279,12 @@ impl Group {
         {
             return self.hand_over(ticket, turn);
         }
+        let is_due = self.moving().is_some_and(|moving| moving.invite_at <= now);
+        if is_due && self.roster().epoch > 0 && !self.take_census(turn) {
+            // Two moves that most hosts have missed would leave enough former members to revive an epoch.
+            let ask_at = self.census.ask_at.unwrap_or(now + LOOK_SOON);
+            return self.resume_move(ask_at);
+        }
         let is_held = self.moving().is_some() && self.is_held_by_majority();
         let Some(moving) = self.moving_mut() else { return };
         if moving.held_until.take_if(|until| *until <= now).is_some() {
@@ -306,6 +312,10 @@ impl Group {
         (moving.unanswered, moving.invite_at) = (moving.unanswered + 1, now + INVITE_INTERVAL);
         let invite = Invite { roster: self.roster().clone(), last, applied: Some(applied) };
         self.send(self.seats(), invite, turn);
+    }
+
+    pub(super) fn resume_move(&mut self, at: Time) {
+        self.moving_mut().into_iter().for_each(|moving| moving.invite_at = at);
     }
 
     fn abandon_move(&mut self, turn: &mut Turn) {

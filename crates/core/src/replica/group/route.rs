@@ -61,7 +61,7 @@ impl Group {
 
     fn dispatch(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
         match body {
-            Body::Outdated(_) | Body::Roster(_) => {}
+            Body::Outdated(_) | Body::Roster(_) | Body::AskEpoch(_) | Body::SameEpoch(_) => {}
             Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}
             Body::Knock(_) => self.tell_holding(from, turn),
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
