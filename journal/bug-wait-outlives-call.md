@@ -9,8 +9,8 @@ A handler rejected while one of its tasks stood in a lock's queue. When the hold
 Nothing withdrew a call's requests when its handler returned.
 
 ## The fix
-Both stores, Python's `Locks` and Rust's `Waits::lock` withdraw them at that moment, and the tasks wake to a refusal. A wait that a server reports itself with `Waits::begin` ends when the server has
-no call or vote of that transaction left in hand, since a server that only observes its waits cannot say whose call each is. While a parallel call keeps it in hand, ending the wait is still the server's duty.
+Both stores, Python's `Locks` and Rust's `Waits::lock` withdraw them at that moment, and the tasks wake to a refusal. A wait that a server reports with `Waits::begin` ends then too.
+One that sees its waits from outside, like the adapter for PostgreSQL, uses `Waits::observe`, and those end with the transaction's last call there.
 
 ## Tests
 `a_request_for_a_lock_that_outlives_its_call_makes_no_victim`, `the_waits_of_a_server_with_its_own_state_end_with_their_call_too` and `test_a_request_for_a_lock_that_outlives_its_call_makes_no_victim`.

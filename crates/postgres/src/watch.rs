@@ -158,7 +158,7 @@ impl Reported {
                     waiting.update(Blockers::All(blockers));
                     waiting
                 }
-                None => waits.begin(&part.txn, lock, Blockers::All(blockers)),
+                None => waits.observe(&part.txn, lock, Blockers::All(blockers)),
             };
             self.locks.insert(stance, waiting);
         }
@@ -177,7 +177,7 @@ impl Reported {
         }
         let holders: Vec<_> = holders.iter().map(|(part, _)| part.txn.id()).collect();
         for (part, _) in others.iter().filter(|(_, activity)| activity.busy_since.is_some()) {
-            let begin = || waits.begin(&part.txn, "a connection", Blockers::Any(holders.clone()));
+            let begin = || waits.observe(&part.txn, "a connection", Blockers::Any(holders.clone()));
             self.queued.insert(part.serial, former.remove(&part.serial).unwrap_or_else(begin));
         }
     }

@@ -167,7 +167,16 @@ class Host:
 
 #: The first is this process's. Threads that race may each add one, and only that one runs.
 _loops: list[asyncio.AbstractEventLoop] = []
-os.register_at_fork(after_in_child=_loops.clear)
+#: A parent's, which must not be collected: closing one would change what the parent's watches.
+_inherited_loops: list[asyncio.AbstractEventLoop] = []
+
+
+def _set_loops_aside() -> None:
+    _inherited_loops.extend(_loops)
+    _loops.clear()
+
+
+os.register_at_fork(after_in_child=_set_loops_aside)
 
 
 def _start_loop() -> asyncio.AbstractEventLoop:

@@ -9,7 +9,10 @@ use amalgam::{
     store::{self, Access, Durability},
 };
 use amalgam_lab::faults::Fault;
-use futures::future::{join_all, select_all};
+use futures::{
+    FutureExt,
+    future::{join_all, select_all},
+};
 use tokio::{
     runtime::Handle,
     sync::mpsc,
@@ -93,13 +96,17 @@ async fn a_task_that_waits_for_a_lock_is_woken_when_its_transaction_aborts() {
     assert_refused(&mut ends).await;
 }
 
-/// The younger leaves a wait for the older at `service`, and then the older waits for it.
-async fn assert_no_victim(fleet: &Fleet, service: &str, request: &'static str) {
+/// The younger leaves a wait for the older at `service`, and then the older waits for it. If it
+/// `is_called`, the service has another call of the younger in hand all the while.
+async fn assert_no_victim(fleet: &Fleet, service: &str, is_called: bool) {
     let host = fleet.hosts[0].with_timeout(Duration::from_secs(30));
     let (older, younger) = (host.begin().await.unwrap(), host.begin().await.unwrap());
     older.call(1, service, "hold").await.unwrap();
     younger.call(2, "inventory", "add tea 1").await.unwrap();
-    assert!(matches!(younger.call(1, service, request).await, Err(Error::Rejected(_))));
+    if is_called {
+        assert!(younger.call(1, service, "idle").now_or_never().is_none());
+    }
+    assert!(matches!(younger.call(1, service, "leave").await, Err(Error::Rejected(_))));
     let commit = async {
         sleep(Duration::from_secs(5)).await;
         younger.commit().await
@@ -112,7 +119,7 @@ async fn assert_no_victim(fleet: &Fleet, service: &str, request: &'static str) {
 async fn a_request_for_a_lock_that_outlives_its_call_makes_no_victim() {
     let fleet = Fleet::start(&["inventory"]).await;
     let mut ends = start_spawner(&fleet).await;
-    assert_no_victim(&fleet, "spawner", "leave").await;
+    assert_no_victim(&fleet, "spawner", false).await;
     assert_refused(&mut ends).await;
 }
 
@@ -122,6 +129,10 @@ async fn the_waits_of_a_server_with_its_own_state_end_with_their_call_too() {
 
     impl Server for Bridge {
         async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
+            if request == "idle" {
+                sleep(Duration::from_secs(5)).await;
+                return Ok(Bytes::new());
+            }
             let (locked, holder) = (self.0.lock(&txn, b"bridge"), *self.1.get_or_init(|| txn.id()));
             if request == "hold" {
                 return locked.await.map(|()| Bytes::new());
@@ -143,7 +154,7 @@ async fn the_waits_of_a_server_with_its_own_state_end_with_their_call_too() {
     let recover = |start: Start| ready(Ok(Bridge(start.waits, Default::default())));
     tokio::spawn(server::serve(fleet.cluster.socket(1), "bridge", Style::Standard, recover));
     fleet.wait_for_server(1, "bridge").await;
-    assert_no_victim(&fleet, "bridge", "leave").await;
+    assert_no_victim(&fleet, "bridge", true).await;
 }
 
 /// Makes the calls that follow each `;`, as `HOST SERVICE REQUEST`. It does not wait for one with `&`.
@@ -154,7 +165,7 @@ async fn relay(txn: Caller, request: Bytes) -> Result<Bytes> {
         };
         let called = txn.call(host.trim_matches('&').parse().unwrap(), service, request.to_owned());
         match host.starts_with('&') {
-            true => assert!(futures::FutureExt::now_or_never(called).is_none()),
+            true => assert!(called.now_or_never().is_none()),
             false => _ = called.await?,
         }
     }

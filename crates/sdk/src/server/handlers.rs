@@ -33,7 +33,7 @@ pub(crate) struct Handlers<'a> {
     /// Whether the handlers change nothing without a [note](Caller::note_change).
     notes_changes: bool,
     running: FuturesUnordered<BoxFuture<'a, Option<Key>>>,
-    stoppers: BTreeMap<Key, AbortHandle>,
+    stoppers: BTreeMap<Key, (Caller, AbortHandle)>,
     started: u64,
 }
 
@@ -102,7 +102,11 @@ impl<'a> Handlers<'a> {
 
     /// No handler of `txn` takes another step.
     pub fn stop(&mut self, txn: TxnId) {
-        self.stoppers.range((txn, 0)..=(txn, u64::MAX)).for_each(|(_, stopper)| stopper.abort());
+        for (_, (caller, stopper)) in self.stoppers.range((txn, 0)..=(txn, u64::MAX)) {
+            // Its tasks on other threads must not take a lock between the end and its next poll.
+            caller.finish();
+            stopper.abort();
+        }
     }
 
     /// Lets all that can go on do so.
@@ -127,7 +131,7 @@ impl<'a> Handlers<'a> {
         let finishing = Finishing { caller: caller.clone(), tidy: Some(tidy) };
         let work = catch_unwind(AssertUnwindSafe(work));
         let (work, stopper) = abortable(async { AssertUnwindSafe(work?).catch_unwind().await });
-        self.stoppers.insert(key, stopper);
+        self.stoppers.insert(key, (caller.clone(), stopper));
         self.running.push(Box::pin(async move {
             let result = work.await.ok();
             let result = result.map(|it| it.unwrap_or_else(|_| Err(Error::veto(PANICKED))));

@@ -54,7 +54,8 @@ pub trait Server: Send + Sync {
     }
 
     /// Votes, for a two-phase server, which must override this. It may call other servers first.
-    /// If it is itself called after that, it is asked again.
+    /// If it is itself called after that, it is asked again. So one that only read must find that out and
+    /// let go in one step, with no `await` between.
     fn vote(&self, _txn: Caller) -> impl Future<Output = Vote> + Send {
         async { Vote::Abort }
     }

@@ -1,7 +1,7 @@
 //! How a server with locks or pools of its own takes part in finding deadlocks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, hash_map::Entry},
+    collections::{BTreeMap, hash_map::Entry},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -37,9 +37,11 @@ struct Tables {
     in_hand: FxHashMap<TxnId, InHand>,
 }
 
+/// A handler's call, or `None` for a voter.
+type Within = Option<u64>;
+
 struct Request {
-    /// The call that made it.
-    within: Option<u64>,
+    within: Within,
     granted: oneshot::Sender<()>,
 }
 
@@ -47,7 +49,8 @@ struct Request {
 #[derive(Default)]
 struct InHand {
     handlers: usize,
-    waits: BTreeSet<WaitId>,
+    /// With the handler or voter that each ends with, unless it ends with the last.
+    waits: BTreeMap<WaitId, Option<Within>>,
 }
 
 /// A request for a lock, which is withdrawn when this is dropped.
@@ -73,13 +76,23 @@ impl Waits {
     }
 
     /// `txn` has begun to wait for `what`, which is shown to people. A short wait costs no message.
-    /// It counts only until the server has no call of the transaction left to answer, and no vote.
+    /// It counts only until that call [is over](Caller::is_over).
     pub fn begin(&self, txn: &Caller, what: impl AsRef<[u8]>, blockers: Blockers) -> Waiting {
-        let (now, key) = (self.clock.elapsed(), Bytes::copy_from_slice(what.as_ref()));
+        self.add(txn, Some(txn.within), what.as_ref(), blockers)
+    }
+
+    /// Like [`Self::begin`], for a server that sees a wait from outside, and cannot tell which call it is
+    /// for. Any call of the transaction will do as `txn`. It counts until all of them are over.
+    pub fn observe(&self, txn: &Caller, what: impl AsRef<[u8]>, blockers: Blockers) -> Waiting {
+        self.add(txn, None, what.as_ref(), blockers)
+    }
+
+    fn add(&self, txn: &Caller, owner: Option<Within>, what: &[u8], blockers: Blockers) -> Waiting {
+        let (now, key) = (self.clock.elapsed(), Bytes::copy_from_slice(what));
         let id = self.change(|Tables { own, in_hand, .. }| {
-            let in_hand = in_hand.get_mut(&txn.id())?;
+            let in_hand = in_hand.get_mut(&txn.id()).filter(|_| owner.is_none() || !txn.is_over())?;
             let id = own.begin(now, txn.id(), txn.age(), key, blockers);
-            in_hand.waits.insert(id);
+            in_hand.waits.insert(id, owner);
             Some(id)
         });
         Waiting { waits: self.clone(), txn: txn.id(), id }
@@ -184,15 +197,18 @@ impl Tables {
         }
     }
 
-    fn dismiss(&mut self, txn: TxnId, within: Option<u64>) {
+    fn dismiss(&mut self, txn: TxnId, within: Within) {
         if let Some(requests) = self.requests.get_mut(&txn) {
             let left_behind = requests.extract_if(.., |_, it| it.within == within);
             left_behind.for_each(|(ticket, _)| self.locks.cancel(txn, ticket));
         }
         if let Entry::Occupied(mut in_hand) = self.in_hand.entry(txn) {
-            in_hand.get_mut().handlers -= 1;
-            if in_hand.get().handlers == 0 {
-                in_hand.remove().waits.into_iter().for_each(|id| self.own.end(id));
+            let InHand { handlers, waits } = in_hand.get_mut();
+            *handlers -= 1;
+            let left_behind = waits.extract_if(.., |_, it| *handlers == 0 || *it == Some(within));
+            left_behind.for_each(|(id, _)| self.own.end(id));
+            if *handlers == 0 {
+                in_hand.remove();
             }
         }
     }
