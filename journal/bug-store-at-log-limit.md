@@ -10,16 +10,17 @@ Redo could fill the whole limit. The daemon then asked for a checkpoint, and clo
 
 ## The fix
 - Redo may fill 14/32 of the limit, and small records 15/32. The live data is no more than that, so its checkpoint fits in the rest, and is asked for before redo runs out of room.
+- Both stores say with each reply how much is live, and redo may then fill all but twice that. Without this, a store that was rewritten whole by each transaction was refused at an eighth of its limit.
 - Redo that does not fit aborts its transaction as overload. The record keeps its number, empty and aborted, and the connection stays.
 - If redo is refused while a checkpoint has yet to begin, the open transactions that have written there are aborted.
 - A server with less room than one record is not asked for a checkpoint, so it starts and is read. The Rust `serve` no longer takes being closed for a name that is taken, and Python logs it as a warning.
 
 ## What it costs
-A store can hold 14/32 of `log_mib`. Before, it could hold more until its next checkpoint ended it. One that is full writes a checkpoint after each refusal, one at a time.
+One optional field in `Reply`. A store can hold 14/32 of `log_mib`. Before, it could hold more until its next checkpoint ended it. One that is full writes a checkpoint after each refusal, one at a time.
 
 The records of a checkpoint that a crash cut short stay until the next one is complete. With the advised limit of four times the live data there is room for one such, and in a full store for none.
 A store whose checkpoint no longer fits is read, but takes no writes until the limit is raised.
 
 ## Tests
 `an_idle_transaction_cannot_hold_a_store_at_its_log_limit`, `a_store_that_is_full_refuses_more_and_can_still_be_read_and_emptied`,
-`a_store_whose_checkpoint_cannot_fit_is_read_until_its_limit_is_raised` and `test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit`. The first reproducer now reads its file.
+`a_store_whose_checkpoint_cannot_fit_is_read_until_its_limit_is_raised` and `test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit`. The first reproducer now reads its file, and those with an idle transaction pass.

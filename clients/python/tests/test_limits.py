@@ -80,6 +80,10 @@ def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Clust
     """The store holds 1 MB, and its limit is eight times that."""
     cluster.set_limits(1, "log_mib = 8")
     cluster.serve(1, "bank")
+    with Host(cluster.socket(0), timeout=100, patience=0) as host:
+        # By themselves the writes never meet the limit.
+        for _ in range(30):
+            once(host, 1, "bank", "fill key 10 100000")
     with Host(cluster.socket(0), timeout=100) as host:
         with pytest.raises(Overload), host.transaction() as idle:
             idle.call(1, "bank", "add other 1")

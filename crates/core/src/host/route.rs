@@ -108,6 +108,9 @@ impl Host {
 
             Request::Begin(begin) => admission.handle_begin(cx, session, begin),
             Request::Reply(ref reply) => {
+                if let Some(bytes) = reply.live_bytes {
+                    streams.note_live_bytes(session, bytes);
+                }
                 if reply.has_waited()
                     && let Some((txn, ..)) = txns.outstanding(reply.call)
                     && cx.servers.of(session).is_some_and(|it| txns.table().has_joined(txn, it))

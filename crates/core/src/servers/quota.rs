@@ -1,8 +1,9 @@
 //! How a server's part of the log is shared between redo and the checkpoint that frees it.
 //!
 //! A checkpoint is a second copy of the live data, which is never more than the records so far. So
-//! redo may fill just under half of the quota, and the rest is always there for the checkpoint. A
-//! transaction whose redo does not fit is aborted, and the server goes on.
+//! redo may fill just under half of the quota, and the rest is always there for the checkpoint. It may
+//! fill more if the server says that less is live. A transaction whose redo does not fit is aborted, and
+//! the server goes on.
 
 use amalgam_wire::PAYLOAD_BYTES_MAX;
 
@@ -20,10 +21,12 @@ impl Default for Quota {
 }
 
 impl Quota {
-    /// Of the `used` bytes, `chunks` are those of a checkpoint that is under way.
-    pub fn has_room_for_redo(self, bytes: u64, used: u64, chunks: u64) -> bool {
-        let share = self.0 / 32 * if bytes <= SMALL_BYTES { 15 } else { 14 };
-        used.saturating_sub(chunks) + bytes <= share && used + bytes <= self.0
+    /// Of the `used` bytes, `chunks` are those of a checkpoint that is under way. The server's checkpoints
+    /// are known to need no more than `reserve`.
+    pub fn has_room_for_redo(self, bytes: u64, used: u64, chunks: u64, reserve: u64) -> bool {
+        let share = self.0 / 16 * if bytes <= SMALL_BYTES { 15 } else { 14 };
+        let records = used.saturating_sub(chunks);
+        records + records.min(reserve) + 2 * bytes <= share && used + bytes <= self.0
     }
 
     /// Whether to checkpoint before the records have doubled, so that redo fits until that is done.

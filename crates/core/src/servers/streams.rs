@@ -32,6 +32,8 @@ struct Cursor {
     next: Lsn,
     bytes: u64,
     kept_bytes: u64,
+    /// Twice what it last said was live, since a crash may cut one checkpoint short, and all redo since.
+    reserve_bytes: u64,
     /// The one that it has been asked for.
     checkpoint: Option<Checkpoint>,
     forces: usize,
@@ -83,6 +85,10 @@ impl Streams {
 
     pub fn log_bytes(&self, session: SessionId) -> u64 {
         self.cursors.get(&session).map_or(0, Cursor::used_bytes)
+    }
+
+    pub fn note_live_bytes(&mut self, session: SessionId, bytes: u64) {
+        self.cursors.entry(session).and_modify(|it| it.reserve_bytes = bytes.saturating_mul(2));
     }
 
     pub fn set_quota(&mut self, bytes: u64) {
@@ -140,11 +146,18 @@ impl Streams {
         }
         let chunks = cursor.checkpoint.as_ref().map_or(0, |it| it.written_bytes);
         let is_refused = txn.is_some()
-            && !quota.has_room_for_redo(data.len() as u64, cursor.used_bytes(), chunks);
+            && !quota.has_room_for_redo(
+                data.len() as u64,
+                cursor.used_bytes(),
+                chunks,
+                cursor.reserve_bytes,
+            );
         if is_refused {
             // It still takes its number, since the server has counted it.
             data.clear();
-        } else if let (None, Some(checkpoint)) = (txn, &mut cursor.checkpoint) {
+        } else if txn.is_some() {
+            cursor.reserve_bytes = cursor.reserve_bytes.saturating_add(data.len() as u64);
+        } else if let Some(checkpoint) = &mut cursor.checkpoint {
             checkpoint.written_bytes += data.len() as u64 + RECORD_OVERHEAD_BYTES;
         }
         cursor.next = lsn.saturating_add(1);
@@ -301,7 +314,17 @@ impl Cursor {
         let &Stream { tail, next, bytes, kept_bytes, .. } =
             stream(cx, server).expect("attaching made the stream");
         let server = server.into();
-        Self { server, tail, next, bytes, kept_bytes, checkpoint: None, forces: 0, scans: 0 }
+        Self {
+            server,
+            tail,
+            next,
+            bytes,
+            kept_bytes,
+            reserve_bytes: u64::MAX,
+            checkpoint: None,
+            forces: 0,
+            scans: 0,
+        }
     }
 
     fn used_bytes(&self) -> u64 {

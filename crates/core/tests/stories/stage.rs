@@ -443,7 +443,10 @@ impl Stage {
         let offer = offer.map(|(_, vote)| vote.into());
         let locks_are_logged = Some(!self.readers.contains(&server));
         let has_waited = Some(self.contended.contains(&server));
-        self.ask(server, local::Reply { call, result, offer, locks_are_logged, has_waited });
+        self.ask(
+            server,
+            local::Reply { call, result, offer, locks_are_logged, has_waited, live_bytes: None },
+        );
     }
 
     /// From now on the server offers this vote with its replies.

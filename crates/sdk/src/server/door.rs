@@ -19,7 +19,7 @@ use futures::{
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use super::{Handlers, keep_connected};
+use super::{Afterword, Handlers, keep_connected};
 use crate::{
     Caller, Error, Result,
     link::{Link, Socket, lock, unexpected},
@@ -124,7 +124,7 @@ impl Door<Caller> {
                     };
                     let txn = Caller::for_handler(link.clone(), &invoke);
                     let reply = || visitors.admit(invoke.tag(), txn.clone());
-                    handlers.answer(invoke.call, txn.clone(), reply, || (), || None);
+                    handlers.answer(invoke.call, txn.clone(), reply, || (), Afterword::default);
                 }
                 handlers.poll(context);
                 Poll::Pending

@@ -9,7 +9,9 @@ use amalgam_wire::{
 use bytes::Bytes;
 use futures::FutureExt;
 
-use super::{Door, Handlers, Log, Server, Start, Timer, Visit, Visitors, Waits, keep_connected};
+use super::{
+    Afterword, Door, Handlers, Log, Server, Start, Timer, Visit, Visitors, Waits, keep_connected,
+};
 use crate::{
     Caller, Error, Result,
     link::{Link, Socket, unexpected},
@@ -81,7 +83,8 @@ async fn run<'a, S: Server>(
                         }
                     };
                     let reply = || escalate(&**server, invoke.txn, reply());
-                    let offer = move || server.offer(invoke.txn);
+                    let offer =
+                        move || Afterword { offer: server.offer(invoke.txn), live_bytes: None };
                     handlers.answer(invoke.call, txn.clone(), reply, waits.admit(&txn), offer);
                 }
                 Notice::Prepare(prepare) => {

@@ -11,7 +11,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, Answer, CallResult, Reason, TxnId, Vote,
-    local::{Ballot, Request},
+    local::{Ballot, Reply, Request},
 };
 use bytes::Bytes;
 use futures::{
@@ -28,6 +28,13 @@ const PANICKED: &str = "a handler panicked";
 /// A handler's transaction, and its number among all handlers.
 type Key = (TxnId, u64);
 
+/// What a server adds to a reply that does not abort.
+#[derive(Default)]
+pub(crate) struct Afterword {
+    pub offer: Option<Offer>,
+    pub live_bytes: Option<u64>,
+}
+
 /// The daemon bounds their number, by what it admits.
 pub(crate) struct Handlers<'a> {
     /// Whether the handlers change nothing without a [note](Caller::note_change).
@@ -43,7 +50,7 @@ impl<'a> Handlers<'a> {
         Self { notes_changes, running, stoppers, started: 0 }
     }
 
-    /// Runs `handler`, and replies to `call` with what it returns, and with any `offer` of a vote.
+    /// Runs `handler`, and replies to `call` with what it returns, and with the `afterword`.
     ///
     /// `tidy` runs as soon as the handler [is over](Caller::is_over), however that came about.
     pub fn answer<F: Future<Output = Result<Bytes>> + Send + 'a>(
@@ -52,7 +59,7 @@ impl<'a> Handlers<'a> {
         caller: Caller,
         handler: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
-        offer: impl FnOnce() -> Option<Offer> + Send + 'a,
+        afterword: impl FnOnce() -> Afterword + Send + 'a,
     ) {
         let notes_changes = self.notes_changes;
         self.start(caller, handler, tidy, move |caller, result| {
@@ -64,11 +71,15 @@ impl<'a> Handlers<'a> {
                 }
                 None => Answer::Aborted(Abort::new(Reason::Failure, "it ended during the call")),
             };
-            let offer = if matches!(answer, Answer::Aborted(_)) { None } else { offer() };
+            let Afterword { offer, live_bytes } = if matches!(answer, Answer::Aborted(_)) {
+                Afterword::default()
+            } else {
+                afterword()
+            };
             let is_known = notes_changes || offer.is_some_and(|it| it.vote == Vote::ReadOnly);
             let changed_nothing = (is_known && !caller.has_changed()).then_some(true);
             let result = CallResult { answer: Some(answer), changed_nothing };
-            Some(Offer::reply(call, result, offer).into())
+            Some(Reply { live_bytes, ..Offer::reply(call, result, offer) }.into())
         });
     }
 

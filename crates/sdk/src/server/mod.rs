@@ -23,7 +23,10 @@ pub use self::{
     waits::{Waiting, Waits},
 };
 pub(crate) use self::{
-    door::Visitors, handlers::Handlers, reconnect::keep_connected, timer::Timer,
+    door::Visitors,
+    handlers::{Afterword, Handlers},
+    reconnect::keep_connected,
+    timer::Timer,
 };
 use crate::{Caller, Result};
 
@@ -123,7 +126,7 @@ impl Offer {
         let locks_are_logged = offer.map(|offer| offer.locks_are_logged);
         let has_waited = offer.is_some_and(|offer| offer.has_waited).then_some(true);
         let offer = offer.map(|offer| offer.vote.into());
-        Reply { call, result, offer, locks_are_logged, has_waited }
+        Reply { call, result, offer, locks_are_logged, has_waited, live_bytes: None }
     }
 }
 

@@ -90,7 +90,8 @@ impl Waits {
     fn add(&self, txn: &Caller, owner: Option<Within>, what: &[u8], blockers: Blockers) -> Waiting {
         let (now, key) = (self.clock.elapsed(), Bytes::copy_from_slice(what));
         let id = self.change(|Tables { own, in_hand, .. }| {
-            let in_hand = in_hand.get_mut(&txn.id()).filter(|_| owner.is_none() || !txn.is_over())?;
+            let in_hand =
+                in_hand.get_mut(&txn.id()).filter(|_| owner.is_none() || !txn.is_over())?;
             let id = own.begin(now, txn.id(), txn.age(), key, blockers);
             in_hand.waits.insert(id, owner);
             Some(id)

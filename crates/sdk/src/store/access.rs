@@ -15,7 +15,7 @@ use crate::{
     caller::call_is_over,
     link::{Link, lock},
     locks::Mode,
-    server::Offer,
+    server::Afterword,
 };
 
 /// What a connection's handlers share with its driver.
@@ -104,11 +104,11 @@ impl Access {
         }
     }
 
-    pub(super) fn offer(&self) -> Option<Offer> {
+    pub(super) fn afterword(&self) -> Afterword {
         let mut shared = lock(&self.0.shared);
         let offer = shared.machine.offer(self.id());
         shared.flush(&self.link);
-        offer
+        Afterword { offer, live_bytes: Some(shared.machine.live_bytes()) }
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {

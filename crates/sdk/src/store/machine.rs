@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Durability, Options, Values, Writes,
     recovery::{InDoubt, Recovery},
+    values::entry_bytes,
     writer::{Redo, TAG, Turn, Writer},
 };
 use crate::{
@@ -62,6 +63,8 @@ pub struct Machine {
     phase: Phase,
     values: Values,
     parts: FxHashMap<TxnId, Part>,
+    /// The sum of theirs.
+    growth_bytes: u64,
     locks: LockTable,
     writer: Writer,
     requests: VecDeque<Request>,
@@ -80,6 +83,8 @@ struct Part {
     /// As of its last call.
     rank: Rank,
     writes: Writes,
+    /// The most that its commit would add to the values.
+    growth_bytes: u64,
     redo: Redo,
     /// Votes have been asked for, so readers elsewhere may have let go.
     late: bool,
@@ -107,6 +112,7 @@ impl Machine {
             phase: Phase::Attaching,
             values: Values::default(),
             parts: FxHashMap::default(),
+            growth_bytes: 0,
             locks: LockTable::new(),
             writer: Writer::default(),
             requests: [attach.into()].into(),
@@ -172,6 +178,10 @@ impl Machine {
         if self.durability == Durability::Recoverable {
             part.redo.unwritten.push((key, value.as_deref()));
         }
+        let old_bytes = entry_bytes(key.len(), self.values.get(key));
+        let growth_bytes = entry_bytes(key.len(), value.as_ref()).saturating_sub(old_bytes);
+        part.growth_bytes += growth_bytes;
+        self.growth_bytes += growth_bytes;
         part.writes.insert(key.clone(), value.clone());
         Step::Done(None)
     }
@@ -232,6 +242,11 @@ impl Machine {
         &self.values
     }
 
+    /// The most that a checkpoint would write, whichever open transactions commit.
+    pub fn live_bytes(&self) -> u64 {
+        self.values.bytes() + self.growth_bytes
+    }
+
     /// Who holds and awaits what.
     pub fn locks(&self) -> &LockTable {
         &self.locks
@@ -286,7 +301,11 @@ impl Machine {
             return Err(Error::Unrecoverable(format!("{txn} shares a key with another in doubt")));
         }
         let redo = Redo { first, ..Redo::default() };
-        self.parts.insert(txn, Part { writes, redo, late: true, voted: true, ..Part::default() });
+        let growth_bytes =
+            writes.iter().map(|(key, value)| entry_bytes(key.len(), value.as_ref())).sum();
+        self.growth_bytes += growth_bytes;
+        let part = Part { writes, growth_bytes, redo, late: true, voted: true, ..Part::default() };
+        self.parts.insert(txn, part);
         Ok(())
     }
 
@@ -311,6 +330,7 @@ impl Machine {
 
     fn end(&mut self, txn: TxnId, committed: bool) {
         let Some(part) = self.parts.remove(&txn) else { return };
+        self.growth_bytes -= part.growth_bytes;
         if committed {
             part.writes.into_iter().for_each(|(key, value)| self.values.set(key, value));
         }

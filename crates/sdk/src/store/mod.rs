@@ -188,7 +188,7 @@ impl<'a> Driver<'a> {
             Some((tag, visitors)) => visitors.admit(tag, access.clone()).right_future(),
         };
         let (closer, voter) = (access.clone(), access.clone());
-        let (close, offer) = (move || closer.close(), move || voter.offer());
-        self.handlers.answer(invoke.call, caller, reply, close, offer);
+        let (close, afterword) = (move || closer.close(), move || voter.afterword());
+        self.handlers.answer(invoke.call, caller, reply, close, afterword);
     }
 }

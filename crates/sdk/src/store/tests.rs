@@ -369,3 +369,20 @@ fn a_call_that_is_marked_as_a_blocker_goes_first() {
     rig.end(1, false);
     assert!(matches!(blocker, Step::Wait(hurdle) if rig.machine.poll_cleared() == Some(hurdle)));
 }
+
+#[test]
+fn the_live_bytes_cover_whatever_may_commit_and_no_more_once_it_has_ended() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    assert_eq!(rig.run(1, &put("a", 1, 991)), Step::Done(None));
+    assert_eq!(rig.machine.live_bytes(), 1000);
+    rig.vote(1);
+    assert_eq!(rig.restarted().machine.live_bytes(), 1000);
+    rig.end(1, true);
+    assert_eq!(rig.run(2, &put("a", 2, 91)), Step::Done(None));
+    assert_eq!(rig.run(3, &put("b", 3, 491)), Step::Done(None));
+    assert_eq!(rig.machine.live_bytes(), 1500);
+    rig.vote(2);
+    rig.end(2, true);
+    rig.end(3, false);
+    assert_eq!([&rig, &rig.restarted()].map(|it| it.machine.live_bytes()), [100, 100]);
+}

@@ -4,7 +4,7 @@
 use std::hash::BuildHasher;
 
 use bytes::Bytes;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, map::Entry};
 use rustc_hash::FxBuildHasher;
 
 /// The service stands still while a shard doubles, which takes about 60 ns for each key in it.
@@ -14,7 +14,10 @@ pub(super) const SHARDS: usize = 256;
 ///
 /// Its order depends on the keys and on what was inserted and removed, never on chance.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Values(Box<[IndexMap<Bytes, Bytes>]>);
+pub struct Values {
+    shards: Box<[IndexMap<Bytes, Bytes>]>,
+    bytes: u64,
+}
 
 /// What a walk has yet to visit: the first `left` values of this shard, and all later shards.
 ///
@@ -32,42 +35,58 @@ impl Cursor {
 
 impl Default for Values {
     fn default() -> Self {
-        Self(vec![IndexMap::new(); SHARDS].into())
+        Self { shards: vec![IndexMap::new(); SHARDS].into(), bytes: 0 }
     }
 }
 
 impl Values {
     /// A key's value, if it has one.
     pub fn get(&self, key: &[u8]) -> Option<&Bytes> {
-        self.0[shard_of(key)].get(key)
+        self.shards[shard_of(key)].get(key)
     }
 
     /// Whether no key has a value.
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(IndexMap::is_empty)
+        self.shards.iter().all(IndexMap::is_empty)
+    }
+
+    /// The most that they take in a checkpoint.
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     /// `None` deletes.
     pub(super) fn set(&mut self, key: Bytes, value: Option<Bytes>) {
-        let shard = &mut self.0[shard_of(&key)];
-        match value {
+        let shard = &mut self.shards[shard_of(&key)];
+        let key_bytes = key.len();
+        self.bytes += entry_bytes(key_bytes, value.as_ref());
+        let old = match value {
             Some(value) => shard.insert(key, value),
             None => shard.swap_remove(&key),
         };
+        self.bytes -= entry_bytes(key_bytes, old.as_ref());
     }
 
     pub(super) fn set_if_absent(&mut self, key: Bytes, value: Bytes) {
-        self.0[shard_of(&key)].entry(key).or_insert(value);
+        if let Entry::Vacant(place) = self.shards[shard_of(&key)].entry(key) {
+            self.bytes += entry_bytes(place.key().len(), Some(&value));
+            place.insert(value);
+        }
     }
 
     /// The values that are left to visit, each with the cursor that would begin with it.
     pub(super) fn walk(&self, from: Cursor) -> impl Iterator<Item = (Cursor, &Bytes, &Bytes)> {
-        self.0.iter().enumerate().skip(from.shard).flat_map(move |(shard, values)| {
+        self.shards.iter().enumerate().skip(from.shard).flat_map(move |(shard, values)| {
             let left = if shard == from.shard { from.left.min(values.len()) } else { values.len() };
             let backwards = values[..left].iter().enumerate().rev();
             backwards.map(move |(at, (key, value))| (Cursor { shard, left: at + 1 }, key, value))
         })
     }
+}
+
+/// The most that a key takes in a checkpoint, with the two lengths.
+pub(super) fn entry_bytes(key_bytes: usize, value: Option<&Bytes>) -> u64 {
+    value.map_or(0, |value| (key_bytes + value.len() + 8) as u64)
 }
 
 /// Keys that are made to share a shard only bring the pauses back: its own hash is a secret one.
@@ -93,7 +112,7 @@ mod tests {
 
     #[test]
     fn similar_keys_spread_over_the_shards() {
-        assert!(filled(100 * SHARDS).0.iter().all(|shard| shard.len() < 200));
+        assert!(filled(100 * SHARDS).shards.iter().all(|shard| shard.len() < 200));
     }
 
     #[test]
@@ -107,7 +126,7 @@ mod tests {
             cursor = walk.next().map(|(cursor, ..)| cursor);
             drop(walk);
             // The first of the shard at hand, so that the last moves into its place.
-            let first = cursor.and_then(|at| values.0[at.shard].keys().next().cloned());
+            let first = cursor.and_then(|at| values.shards[at.shard].keys().next().cloned());
             first.into_iter().for_each(|key| values.set(key, None));
             values.set(key(next_key), Some(Bytes::new()));
             next_key += 1;

@@ -4,15 +4,18 @@
 # source: amalgam/_wire/deadlock.proto
 # Protobuf Python Version: 7.35.1
 """Generated protocol buffer code."""
-
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import descriptor_pool as _descriptor_pool
 from google.protobuf import runtime_version as _runtime_version
 from google.protobuf import symbol_database as _symbol_database
 from google.protobuf.internal import builder as _builder
-
 _runtime_version.ValidateProtobufRuntimeVersion(
-    _runtime_version.Domain.PUBLIC, 7, 35, 1, "", "amalgam/_wire/deadlock.proto"
+    _runtime_version.Domain.PUBLIC,
+    7,
+    35,
+    1,
+    '',
+    'amalgam/_wire/deadlock.proto'
 )
 # @@protoc_insertion_point(imports)
 
@@ -22,87 +25,85 @@ _sym_db = _symbol_database.Default()
 from amalgam._wire import txn_pb2 as amalgam_dot___wire_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(
-    b'\n\x1c\x61malgam/_wire/deadlock.proto\x12\x10\x61malgam.deadlock\x1a\x17\x61malgam/_wire/txn.proto"\xa1\x01\n\x05\x43laim\x12\n\n\x02id\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0b\n\x03\x61ge\x18\x03 \x02(\x04\x12\x11\n\texclusive\x18\x04 \x02(\x08\x12,\n\x08standing\x18\x05 \x02(\x0e\x32\x1a.amalgam.deadlock.Standing\x12\x0c\n\x04turn\x18\x06 \x01(\x04\x12\x0f\n\x07is_busy\x18\x07 \x01(\x08"t\n\nToDetector\x12*\n\x06report\x18\x01 \x01(\x0b\x32\x18.amalgam.deadlock.ReportH\x00\x12,\n\x07\x63hecked\x18\x02 \x01(\x0b\x32\x19.amalgam.deadlock.CheckedH\x00\x42\x06\n\x04kindJ\x04\x08\x03\x10\x04"F\n\x0c\x46romDetector\x12(\n\x05\x63heck\x18\x01 \x01(\x0b\x32\x17.amalgam.deadlock.CheckH\x00\x42\x06\n\x04kindJ\x04\x08\x02\x10\x03"B\n\x06Report\x12\r\n\x05table\x18\x01 \x02(\r\x12)\n\x07\x63hanges\x18\x02 \x03(\x0b\x32\x18.amalgam.deadlock.Change"\xab\x01\n\x06\x43hange\x12\r\n\x05queue\x18\x01 \x02(\x04\x12&\n\x04open\x18\x02 \x01(\x0b\x32\x16.amalgam.deadlock.OpenH\x00\x12&\n\x03put\x18\x03 \x01(\x0b\x32\x17.amalgam.deadlock.ClaimH\x00\x12\x10\n\x06remove\x18\x04 \x01(\x04H\x00\x12(\n\x05\x63lose\x18\x05 \x01(\x0b\x32\x17.amalgam.deadlock.CloseH\x00\x42\x06\n\x04kind"!\n\x04Open\x12\x0b\n\x03key\x18\x01 \x02(\x0c\x12\x0c\n\x04pool\x18\x02 \x02(\x08"\x07\n\x05\x43lose"o\n\x04\x45\x64ge\x12\x0c\n\x04wait\x18\x01 \x02(\x04\x12"\n\x06waiter\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x10\n\x08obstacle\x18\x03 \x02(\x04\x12#\n\x07\x62locker\x18\x04 \x02(\x0b\x32\x12.amalgam.txn.TxnId"I\n\x05\x43heck\x12\n\n\x02id\x18\x01 \x02(\x04\x12\r\n\x05table\x18\x02 \x02(\r\x12%\n\x05\x65\x64ges\x18\x03 \x03(\x0b\x32\x16.amalgam.deadlock.Edge"%\n\x07\x43hecked\x12\n\n\x02id\x18\x01 \x02(\x04\x12\x0e\n\x06stands\x18\x02 \x02(\x08"G\n\x07QueueId\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\x10\n\x08reporter\x18\x02 \x02(\x06\x12\r\n\x05table\x18\x03 \x02(\r\x12\r\n\x05queue\x18\x04 \x02(\x04"\x82\x01\n\x05Queue\x12%\n\x02id\x18\x01 \x02(\x0b\x32\x19.amalgam.deadlock.QueueId\x12\x0e\n\x06server\x18\x02 \x02(\t\x12\x0b\n\x03key\x18\x03 \x02(\x0c\x12\x0c\n\x04pool\x18\x04 \x02(\x08\x12\'\n\x06\x63laims\x18\x05 \x03(\x0b\x32\x17.amalgam.deadlock.Claim"^\n\x0f\x44\x65tectorMessage\x12)\n\x07letters\x18\x01 \x03(\x0b\x32\x18.amalgam.deadlock.Letter\x12\x0f\n\x07sent_us\x18\x02 \x01(\x04\x12\x0f\n\x07\x65\x63ho_us\x18\x03 \x01(\x04"\xc0\x04\n\x06Letter\x12\r\n\x05topic\x18\x01 \x02(\x06\x12&\n\x04seek\x18\x02 \x01(\x0b\x32\x16.amalgam.deadlock.SeekH\x00\x12.\n\x08sighting\x18\x03 \x01(\x0b\x32\x1a.amalgam.deadlock.SightingH\x00\x12\x39\n\x0e\x61sk_neighbours\x18\x0e \x01(\x0b\x32\x1f.amalgam.deadlock.AskNeighboursH\x00\x12\x32\n\nneighbours\x18\x0f \x01(\x0b\x32\x1c.amalgam.deadlock.NeighboursH\x00\x12/\n\task_waits\x18\x10 \x01(\x0b\x32\x1a.amalgam.deadlock.AskWaitsH\x00\x12(\n\x05waits\x18\x11 \x01(\x0b\x32\x17.amalgam.deadlock.WaitsH\x00\x12\x32\n\naccusation\x18\x08 \x01(\x0b\x32\x1c.amalgam.deadlock.AccusationH\x00\x12\x31\n\nask_active\x18\t \x01(\x0b\x32\x1b.amalgam.deadlock.AskActiveH\x00\x12\x31\n\nask_stands\x18\n \x01(\x0b\x32\x1b.amalgam.deadlock.AskStandsH\x00\x12\x30\n\ttestimony\x18\x0b \x01(\x0b\x32\x1b.amalgam.deadlock.TestimonyH\x00\x12\x11\n\x05\x61head\x18\x0c \x03(\rB\x02\x10\x01\x12\x12\n\x06\x62\x65hind\x18\r \x03(\rB\x02\x10\x01\x42\x06\n\x04kindJ\x04\x08\x04\x10\x08J\x04\x08\x12\x10\x13"&\n\x05Route\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\x0f\n\x03via\x18\x02 \x03(\rB\x02\x10\x01"W\n\x04Seek\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12"\n\x06origin\x18\x03 \x01(\x0b\x32\x12.amalgam.txn.TxnIdJ\x04\x08\x02\x10\x03J\x04\x08\x04\x10\x05"\x87\x01\n\x08Sighting\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06\x61\x63tive\x18\x02 \x02(\x08\x12\x13\n\x07\x63\x61llees\x18\x03 \x03(\rB\x02\x10\x01\x12)\n\x08\x65xcerpts\x18\x05 \x03(\x0b\x32\x17.amalgam.deadlock.QueueJ\x04\x08\x04\x10\x05J\x04\x08\x06\x10\x07"5\n\x04Rank\x12\r\n\x05round\x18\x01 \x02(\x04\x12\x10\n\x08\x64\x65lay_us\x18\x02 \x02(\r\x12\x0c\n\x04host\x18\x03 \x02(\r"D\n\rAskNeighbours\x12$\n\x04rank\x18\x01 \x02(\x0b\x32\x16.amalgam.deadlock.Rank\x12\r\n\x05tries\x18\x02 \x02(\r"A\n\nNeighbours\x12\r\n\x05tries\x18\x01 \x02(\r\x12\x11\n\x05hosts\x18\x02 \x03(\rB\x02\x10\x01\x12\x11\n\thas_waits\x18\x03 \x02(\x08"?\n\x08\x41skWaits\x12$\n\x04rank\x18\x01 \x02(\x0b\x32\x16.amalgam.deadlock.Rank\x12\r\n\x05tries\x18\x02 \x02(\r"\xb0\x01\n\x05Waits\x12\'\n\x06queues\x18\x01 \x03(\x0b\x32\x17.amalgam.deadlock.Queue\x12(\n\x06\x61\x63tive\x18\x02 \x03(\x0b\x32\x18.amalgam.deadlock.Active\x12\r\n\x05tries\x18\x03 \x02(\r\x12\x0c\n\x04part\x18\x04 \x02(\r\x12\r\n\x05parts\x18\x05 \x02(\r\x12(\n\x06nested\x18\x06 \x03(\x0b\x32\x18.amalgam.deadlock.Nested";\n\x06Nested\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x10\n\x08superior\x18\x02 \x02(\r":\n\x06\x41\x63tive\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0f\n\x07left_ms\x18\x02 \x02(\r"\xcc\x01\n\nAccusation\x12%\n\x05steps\x18\x01 \x03(\x0b\x32\x16.amalgam.deadlock.Step\x12\x14\n\x0c\x63ycle_length\x18\x02 \x02(\r\x12\x30\n\nprecedence\x18\x03 \x02(\x0b\x32\x1c.amalgam.deadlock.Precedence\x12(\n\x07\x64\x65tours\x18\x04 \x03(\x0b\x32\x17.amalgam.deadlock.Route\x12%\n\x05links\x18\x05 \x03(\x0b\x32\x16.amalgam.deadlock.Link"&\n\x04Link\x12\x0e\n\x06\x63\x61ller\x18\x01 \x02(\r\x12\x0e\n\x06\x63\x61llee\x18\x02 \x02(\r"\x98\x01\n\x04Step\x12"\n\x06waiter\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12(\n\x05queue\x18\x02 \x02(\x0b\x32\x19.amalgam.deadlock.QueueId\x12\x0e\n\x06server\x18\x03 \x02(\t\x12\x0b\n\x03key\x18\x04 \x02(\x0c\x12%\n\x05\x65\x64ges\x18\x05 \x03(\x0b\x32\x16.amalgam.deadlock.Edge"O\n\nPrecedence\x12\x10\n\x08youngest\x18\x01 \x02(\x08\x12\x0b\n\x03\x61ge\x18\x02 \x02(\x04\x12"\n\x06victim\x18\x03 \x02(\x0b\x32\x12.amalgam.txn.TxnId"p\n\tAskActive\x12\x10\n\x08question\x18\x01 \x02(\r\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x30\n\nprecedence\x18\x03 \x02(\x0b\x32\x1c.amalgam.deadlock.Precedence"n\n\tAskStands\x12\x10\n\x08question\x18\x01 \x02(\r\x12(\n\x05queue\x18\x02 \x02(\x0b\x32\x19.amalgam.deadlock.QueueId\x12%\n\x05\x65\x64ges\x18\x03 \x03(\x0b\x32\x16.amalgam.deadlock.Edge"*\n\tTestimony\x12\x10\n\x08question\x18\x01 \x02(\r\x12\x0b\n\x03yes\x18\x02 \x02(\x08*M\n\x08Standing\x12\x14\n\x10STANDING_HOLDING\x10\x00\x12\x16\n\x12STANDING_UPGRADING\x10\x01\x12\x13\n\x0fSTANDING_QUEUED\x10\x02'
-)
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1c\x61malgam/_wire/deadlock.proto\x12\x10\x61malgam.deadlock\x1a\x17\x61malgam/_wire/txn.proto\"\xa1\x01\n\x05\x43laim\x12\n\n\x02id\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0b\n\x03\x61ge\x18\x03 \x02(\x04\x12\x11\n\texclusive\x18\x04 \x02(\x08\x12,\n\x08standing\x18\x05 \x02(\x0e\x32\x1a.amalgam.deadlock.Standing\x12\x0c\n\x04turn\x18\x06 \x01(\x04\x12\x0f\n\x07is_busy\x18\x07 \x01(\x08\"t\n\nToDetector\x12*\n\x06report\x18\x01 \x01(\x0b\x32\x18.amalgam.deadlock.ReportH\x00\x12,\n\x07\x63hecked\x18\x02 \x01(\x0b\x32\x19.amalgam.deadlock.CheckedH\x00\x42\x06\n\x04kindJ\x04\x08\x03\x10\x04\"F\n\x0c\x46romDetector\x12(\n\x05\x63heck\x18\x01 \x01(\x0b\x32\x17.amalgam.deadlock.CheckH\x00\x42\x06\n\x04kindJ\x04\x08\x02\x10\x03\"B\n\x06Report\x12\r\n\x05table\x18\x01 \x02(\r\x12)\n\x07\x63hanges\x18\x02 \x03(\x0b\x32\x18.amalgam.deadlock.Change\"\xab\x01\n\x06\x43hange\x12\r\n\x05queue\x18\x01 \x02(\x04\x12&\n\x04open\x18\x02 \x01(\x0b\x32\x16.amalgam.deadlock.OpenH\x00\x12&\n\x03put\x18\x03 \x01(\x0b\x32\x17.amalgam.deadlock.ClaimH\x00\x12\x10\n\x06remove\x18\x04 \x01(\x04H\x00\x12(\n\x05\x63lose\x18\x05 \x01(\x0b\x32\x17.amalgam.deadlock.CloseH\x00\x42\x06\n\x04kind\"!\n\x04Open\x12\x0b\n\x03key\x18\x01 \x02(\x0c\x12\x0c\n\x04pool\x18\x02 \x02(\x08\"\x07\n\x05\x43lose\"o\n\x04\x45\x64ge\x12\x0c\n\x04wait\x18\x01 \x02(\x04\x12\"\n\x06waiter\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x10\n\x08obstacle\x18\x03 \x02(\x04\x12#\n\x07\x62locker\x18\x04 \x02(\x0b\x32\x12.amalgam.txn.TxnId\"I\n\x05\x43heck\x12\n\n\x02id\x18\x01 \x02(\x04\x12\r\n\x05table\x18\x02 \x02(\r\x12%\n\x05\x65\x64ges\x18\x03 \x03(\x0b\x32\x16.amalgam.deadlock.Edge\"%\n\x07\x43hecked\x12\n\n\x02id\x18\x01 \x02(\x04\x12\x0e\n\x06stands\x18\x02 \x02(\x08\"G\n\x07QueueId\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\x10\n\x08reporter\x18\x02 \x02(\x06\x12\r\n\x05table\x18\x03 \x02(\r\x12\r\n\x05queue\x18\x04 \x02(\x04\"\x82\x01\n\x05Queue\x12%\n\x02id\x18\x01 \x02(\x0b\x32\x19.amalgam.deadlock.QueueId\x12\x0e\n\x06server\x18\x02 \x02(\t\x12\x0b\n\x03key\x18\x03 \x02(\x0c\x12\x0c\n\x04pool\x18\x04 \x02(\x08\x12\'\n\x06\x63laims\x18\x05 \x03(\x0b\x32\x17.amalgam.deadlock.Claim\"^\n\x0f\x44\x65tectorMessage\x12)\n\x07letters\x18\x01 \x03(\x0b\x32\x18.amalgam.deadlock.Letter\x12\x0f\n\x07sent_us\x18\x02 \x01(\x04\x12\x0f\n\x07\x65\x63ho_us\x18\x03 \x01(\x04\"\xc0\x04\n\x06Letter\x12\r\n\x05topic\x18\x01 \x02(\x06\x12&\n\x04seek\x18\x02 \x01(\x0b\x32\x16.amalgam.deadlock.SeekH\x00\x12.\n\x08sighting\x18\x03 \x01(\x0b\x32\x1a.amalgam.deadlock.SightingH\x00\x12\x39\n\x0e\x61sk_neighbours\x18\x0e \x01(\x0b\x32\x1f.amalgam.deadlock.AskNeighboursH\x00\x12\x32\n\nneighbours\x18\x0f \x01(\x0b\x32\x1c.amalgam.deadlock.NeighboursH\x00\x12/\n\task_waits\x18\x10 \x01(\x0b\x32\x1a.amalgam.deadlock.AskWaitsH\x00\x12(\n\x05waits\x18\x11 \x01(\x0b\x32\x17.amalgam.deadlock.WaitsH\x00\x12\x32\n\naccusation\x18\x08 \x01(\x0b\x32\x1c.amalgam.deadlock.AccusationH\x00\x12\x31\n\nask_active\x18\t \x01(\x0b\x32\x1b.amalgam.deadlock.AskActiveH\x00\x12\x31\n\nask_stands\x18\n \x01(\x0b\x32\x1b.amalgam.deadlock.AskStandsH\x00\x12\x30\n\ttestimony\x18\x0b \x01(\x0b\x32\x1b.amalgam.deadlock.TestimonyH\x00\x12\x11\n\x05\x61head\x18\x0c \x03(\rB\x02\x10\x01\x12\x12\n\x06\x62\x65hind\x18\r \x03(\rB\x02\x10\x01\x42\x06\n\x04kindJ\x04\x08\x04\x10\x08J\x04\x08\x12\x10\x13\"&\n\x05Route\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\x0f\n\x03via\x18\x02 \x03(\rB\x02\x10\x01\"W\n\x04Seek\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\"\n\x06origin\x18\x03 \x01(\x0b\x32\x12.amalgam.txn.TxnIdJ\x04\x08\x02\x10\x03J\x04\x08\x04\x10\x05\"\x87\x01\n\x08Sighting\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06\x61\x63tive\x18\x02 \x02(\x08\x12\x13\n\x07\x63\x61llees\x18\x03 \x03(\rB\x02\x10\x01\x12)\n\x08\x65xcerpts\x18\x05 \x03(\x0b\x32\x17.amalgam.deadlock.QueueJ\x04\x08\x04\x10\x05J\x04\x08\x06\x10\x07\"5\n\x04Rank\x12\r\n\x05round\x18\x01 \x02(\x04\x12\x10\n\x08\x64\x65lay_us\x18\x02 \x02(\r\x12\x0c\n\x04host\x18\x03 \x02(\r\"D\n\rAskNeighbours\x12$\n\x04rank\x18\x01 \x02(\x0b\x32\x16.amalgam.deadlock.Rank\x12\r\n\x05tries\x18\x02 \x02(\r\"A\n\nNeighbours\x12\r\n\x05tries\x18\x01 \x02(\r\x12\x11\n\x05hosts\x18\x02 \x03(\rB\x02\x10\x01\x12\x11\n\thas_waits\x18\x03 \x02(\x08\"?\n\x08\x41skWaits\x12$\n\x04rank\x18\x01 \x02(\x0b\x32\x16.amalgam.deadlock.Rank\x12\r\n\x05tries\x18\x02 \x02(\r\"\xb0\x01\n\x05Waits\x12\'\n\x06queues\x18\x01 \x03(\x0b\x32\x17.amalgam.deadlock.Queue\x12(\n\x06\x61\x63tive\x18\x02 \x03(\x0b\x32\x18.amalgam.deadlock.Active\x12\r\n\x05tries\x18\x03 \x02(\r\x12\x0c\n\x04part\x18\x04 \x02(\r\x12\r\n\x05parts\x18\x05 \x02(\r\x12(\n\x06nested\x18\x06 \x03(\x0b\x32\x18.amalgam.deadlock.Nested\";\n\x06Nested\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x10\n\x08superior\x18\x02 \x02(\r\":\n\x06\x41\x63tive\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0f\n\x07left_ms\x18\x02 \x02(\r\"\xcc\x01\n\nAccusation\x12%\n\x05steps\x18\x01 \x03(\x0b\x32\x16.amalgam.deadlock.Step\x12\x14\n\x0c\x63ycle_length\x18\x02 \x02(\r\x12\x30\n\nprecedence\x18\x03 \x02(\x0b\x32\x1c.amalgam.deadlock.Precedence\x12(\n\x07\x64\x65tours\x18\x04 \x03(\x0b\x32\x17.amalgam.deadlock.Route\x12%\n\x05links\x18\x05 \x03(\x0b\x32\x16.amalgam.deadlock.Link\"&\n\x04Link\x12\x0e\n\x06\x63\x61ller\x18\x01 \x02(\r\x12\x0e\n\x06\x63\x61llee\x18\x02 \x02(\r\"\x98\x01\n\x04Step\x12\"\n\x06waiter\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12(\n\x05queue\x18\x02 \x02(\x0b\x32\x19.amalgam.deadlock.QueueId\x12\x0e\n\x06server\x18\x03 \x02(\t\x12\x0b\n\x03key\x18\x04 \x02(\x0c\x12%\n\x05\x65\x64ges\x18\x05 \x03(\x0b\x32\x16.amalgam.deadlock.Edge\"O\n\nPrecedence\x12\x10\n\x08youngest\x18\x01 \x02(\x08\x12\x0b\n\x03\x61ge\x18\x02 \x02(\x04\x12\"\n\x06victim\x18\x03 \x02(\x0b\x32\x12.amalgam.txn.TxnId\"p\n\tAskActive\x12\x10\n\x08question\x18\x01 \x02(\r\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x30\n\nprecedence\x18\x03 \x02(\x0b\x32\x1c.amalgam.deadlock.Precedence\"n\n\tAskStands\x12\x10\n\x08question\x18\x01 \x02(\r\x12(\n\x05queue\x18\x02 \x02(\x0b\x32\x19.amalgam.deadlock.QueueId\x12%\n\x05\x65\x64ges\x18\x03 \x03(\x0b\x32\x16.amalgam.deadlock.Edge\"*\n\tTestimony\x12\x10\n\x08question\x18\x01 \x02(\r\x12\x0b\n\x03yes\x18\x02 \x02(\x08*M\n\x08Standing\x12\x14\n\x10STANDING_HOLDING\x10\x00\x12\x16\n\x12STANDING_UPGRADING\x10\x01\x12\x13\n\x0fSTANDING_QUEUED\x10\x02')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
-_builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, "amalgam._wire.deadlock_pb2", _globals)
+_builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'amalgam._wire.deadlock_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
-    DESCRIPTOR._loaded_options = None
-    _globals["_LETTER"].fields_by_name["ahead"]._loaded_options = None
-    _globals["_LETTER"].fields_by_name["ahead"]._serialized_options = b"\020\001"
-    _globals["_LETTER"].fields_by_name["behind"]._loaded_options = None
-    _globals["_LETTER"].fields_by_name["behind"]._serialized_options = b"\020\001"
-    _globals["_ROUTE"].fields_by_name["via"]._loaded_options = None
-    _globals["_ROUTE"].fields_by_name["via"]._serialized_options = b"\020\001"
-    _globals["_SIGHTING"].fields_by_name["callees"]._loaded_options = None
-    _globals["_SIGHTING"].fields_by_name["callees"]._serialized_options = b"\020\001"
-    _globals["_NEIGHBOURS"].fields_by_name["hosts"]._loaded_options = None
-    _globals["_NEIGHBOURS"].fields_by_name["hosts"]._serialized_options = b"\020\001"
-    _globals["_STANDING"]._serialized_start = 3400
-    _globals["_STANDING"]._serialized_end = 3477
-    _globals["_CLAIM"]._serialized_start = 76
-    _globals["_CLAIM"]._serialized_end = 237
-    _globals["_TODETECTOR"]._serialized_start = 239
-    _globals["_TODETECTOR"]._serialized_end = 355
-    _globals["_FROMDETECTOR"]._serialized_start = 357
-    _globals["_FROMDETECTOR"]._serialized_end = 427
-    _globals["_REPORT"]._serialized_start = 429
-    _globals["_REPORT"]._serialized_end = 495
-    _globals["_CHANGE"]._serialized_start = 498
-    _globals["_CHANGE"]._serialized_end = 669
-    _globals["_OPEN"]._serialized_start = 671
-    _globals["_OPEN"]._serialized_end = 704
-    _globals["_CLOSE"]._serialized_start = 706
-    _globals["_CLOSE"]._serialized_end = 713
-    _globals["_EDGE"]._serialized_start = 715
-    _globals["_EDGE"]._serialized_end = 826
-    _globals["_CHECK"]._serialized_start = 828
-    _globals["_CHECK"]._serialized_end = 901
-    _globals["_CHECKED"]._serialized_start = 903
-    _globals["_CHECKED"]._serialized_end = 940
-    _globals["_QUEUEID"]._serialized_start = 942
-    _globals["_QUEUEID"]._serialized_end = 1013
-    _globals["_QUEUE"]._serialized_start = 1016
-    _globals["_QUEUE"]._serialized_end = 1146
-    _globals["_DETECTORMESSAGE"]._serialized_start = 1148
-    _globals["_DETECTORMESSAGE"]._serialized_end = 1242
-    _globals["_LETTER"]._serialized_start = 1245
-    _globals["_LETTER"]._serialized_end = 1821
-    _globals["_ROUTE"]._serialized_start = 1823
-    _globals["_ROUTE"]._serialized_end = 1861
-    _globals["_SEEK"]._serialized_start = 1863
-    _globals["_SEEK"]._serialized_end = 1950
-    _globals["_SIGHTING"]._serialized_start = 1953
-    _globals["_SIGHTING"]._serialized_end = 2088
-    _globals["_RANK"]._serialized_start = 2090
-    _globals["_RANK"]._serialized_end = 2143
-    _globals["_ASKNEIGHBOURS"]._serialized_start = 2145
-    _globals["_ASKNEIGHBOURS"]._serialized_end = 2213
-    _globals["_NEIGHBOURS"]._serialized_start = 2215
-    _globals["_NEIGHBOURS"]._serialized_end = 2280
-    _globals["_ASKWAITS"]._serialized_start = 2282
-    _globals["_ASKWAITS"]._serialized_end = 2345
-    _globals["_WAITS"]._serialized_start = 2348
-    _globals["_WAITS"]._serialized_end = 2524
-    _globals["_NESTED"]._serialized_start = 2526
-    _globals["_NESTED"]._serialized_end = 2585
-    _globals["_ACTIVE"]._serialized_start = 2587
-    _globals["_ACTIVE"]._serialized_end = 2645
-    _globals["_ACCUSATION"]._serialized_start = 2648
-    _globals["_ACCUSATION"]._serialized_end = 2852
-    _globals["_LINK"]._serialized_start = 2854
-    _globals["_LINK"]._serialized_end = 2892
-    _globals["_STEP"]._serialized_start = 2895
-    _globals["_STEP"]._serialized_end = 3047
-    _globals["_PRECEDENCE"]._serialized_start = 3049
-    _globals["_PRECEDENCE"]._serialized_end = 3128
-    _globals["_ASKACTIVE"]._serialized_start = 3130
-    _globals["_ASKACTIVE"]._serialized_end = 3242
-    _globals["_ASKSTANDS"]._serialized_start = 3244
-    _globals["_ASKSTANDS"]._serialized_end = 3354
-    _globals["_TESTIMONY"]._serialized_start = 3356
-    _globals["_TESTIMONY"]._serialized_end = 3398
+  DESCRIPTOR._loaded_options = None
+  _globals['_LETTER'].fields_by_name['ahead']._loaded_options = None
+  _globals['_LETTER'].fields_by_name['ahead']._serialized_options = b'\020\001'
+  _globals['_LETTER'].fields_by_name['behind']._loaded_options = None
+  _globals['_LETTER'].fields_by_name['behind']._serialized_options = b'\020\001'
+  _globals['_ROUTE'].fields_by_name['via']._loaded_options = None
+  _globals['_ROUTE'].fields_by_name['via']._serialized_options = b'\020\001'
+  _globals['_SIGHTING'].fields_by_name['callees']._loaded_options = None
+  _globals['_SIGHTING'].fields_by_name['callees']._serialized_options = b'\020\001'
+  _globals['_NEIGHBOURS'].fields_by_name['hosts']._loaded_options = None
+  _globals['_NEIGHBOURS'].fields_by_name['hosts']._serialized_options = b'\020\001'
+  _globals['_STANDING']._serialized_start=3400
+  _globals['_STANDING']._serialized_end=3477
+  _globals['_CLAIM']._serialized_start=76
+  _globals['_CLAIM']._serialized_end=237
+  _globals['_TODETECTOR']._serialized_start=239
+  _globals['_TODETECTOR']._serialized_end=355
+  _globals['_FROMDETECTOR']._serialized_start=357
+  _globals['_FROMDETECTOR']._serialized_end=427
+  _globals['_REPORT']._serialized_start=429
+  _globals['_REPORT']._serialized_end=495
+  _globals['_CHANGE']._serialized_start=498
+  _globals['_CHANGE']._serialized_end=669
+  _globals['_OPEN']._serialized_start=671
+  _globals['_OPEN']._serialized_end=704
+  _globals['_CLOSE']._serialized_start=706
+  _globals['_CLOSE']._serialized_end=713
+  _globals['_EDGE']._serialized_start=715
+  _globals['_EDGE']._serialized_end=826
+  _globals['_CHECK']._serialized_start=828
+  _globals['_CHECK']._serialized_end=901
+  _globals['_CHECKED']._serialized_start=903
+  _globals['_CHECKED']._serialized_end=940
+  _globals['_QUEUEID']._serialized_start=942
+  _globals['_QUEUEID']._serialized_end=1013
+  _globals['_QUEUE']._serialized_start=1016
+  _globals['_QUEUE']._serialized_end=1146
+  _globals['_DETECTORMESSAGE']._serialized_start=1148
+  _globals['_DETECTORMESSAGE']._serialized_end=1242
+  _globals['_LETTER']._serialized_start=1245
+  _globals['_LETTER']._serialized_end=1821
+  _globals['_ROUTE']._serialized_start=1823
+  _globals['_ROUTE']._serialized_end=1861
+  _globals['_SEEK']._serialized_start=1863
+  _globals['_SEEK']._serialized_end=1950
+  _globals['_SIGHTING']._serialized_start=1953
+  _globals['_SIGHTING']._serialized_end=2088
+  _globals['_RANK']._serialized_start=2090
+  _globals['_RANK']._serialized_end=2143
+  _globals['_ASKNEIGHBOURS']._serialized_start=2145
+  _globals['_ASKNEIGHBOURS']._serialized_end=2213
+  _globals['_NEIGHBOURS']._serialized_start=2215
+  _globals['_NEIGHBOURS']._serialized_end=2280
+  _globals['_ASKWAITS']._serialized_start=2282
+  _globals['_ASKWAITS']._serialized_end=2345
+  _globals['_WAITS']._serialized_start=2348
+  _globals['_WAITS']._serialized_end=2524
+  _globals['_NESTED']._serialized_start=2526
+  _globals['_NESTED']._serialized_end=2585
+  _globals['_ACTIVE']._serialized_start=2587
+  _globals['_ACTIVE']._serialized_end=2645
+  _globals['_ACCUSATION']._serialized_start=2648
+  _globals['_ACCUSATION']._serialized_end=2852
+  _globals['_LINK']._serialized_start=2854
+  _globals['_LINK']._serialized_end=2892
+  _globals['_STEP']._serialized_start=2895
+  _globals['_STEP']._serialized_end=3047
+  _globals['_PRECEDENCE']._serialized_start=3049
+  _globals['_PRECEDENCE']._serialized_end=3128
+  _globals['_ASKACTIVE']._serialized_start=3130
+  _globals['_ASKACTIVE']._serialized_end=3242
+  _globals['_ASKSTANDS']._serialized_start=3244
+  _globals['_ASKSTANDS']._serialized_end=3354
+  _globals['_TESTIMONY']._serialized_start=3356
+  _globals['_TESTIMONY']._serialized_end=3398
 # @@protoc_insertion_point(module_scope)

@@ -13,7 +13,6 @@ class Standing(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     STANDING_HOLDING: _ClassVar[Standing]
     STANDING_UPGRADING: _ClassVar[Standing]
     STANDING_QUEUED: _ClassVar[Standing]
-
 STANDING_HOLDING: Standing
 STANDING_UPGRADING: Standing
 STANDING_QUEUED: Standing
@@ -34,16 +33,7 @@ class Claim(_message.Message):
     standing: Standing
     turn: int
     is_busy: bool
-    def __init__(
-        self,
-        id: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        age: _Optional[int] = ...,
-        exclusive: _Optional[bool] = ...,
-        standing: _Optional[_Union[Standing, str]] = ...,
-        turn: _Optional[int] = ...,
-        is_busy: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ..., is_busy: _Optional[bool] = ...) -> None: ...
 
 class ToDetector(_message.Message):
     __slots__ = ("report", "checked")
@@ -51,11 +41,7 @@ class ToDetector(_message.Message):
     CHECKED_FIELD_NUMBER: _ClassVar[int]
     report: Report
     checked: Checked
-    def __init__(
-        self,
-        report: _Optional[_Union[Report, _Mapping]] = ...,
-        checked: _Optional[_Union[Checked, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, report: _Optional[_Union[Report, _Mapping]] = ..., checked: _Optional[_Union[Checked, _Mapping]] = ...) -> None: ...
 
 class FromDetector(_message.Message):
     __slots__ = ("check",)
@@ -69,11 +55,7 @@ class Report(_message.Message):
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     table: int
     changes: _containers.RepeatedCompositeFieldContainer[Change]
-    def __init__(
-        self,
-        table: _Optional[int] = ...,
-        changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, table: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ("queue", "open", "put", "remove", "close")
@@ -87,14 +69,7 @@ class Change(_message.Message):
     put: Claim
     remove: int
     close: Close
-    def __init__(
-        self,
-        queue: _Optional[int] = ...,
-        open: _Optional[_Union[Open, _Mapping]] = ...,
-        put: _Optional[_Union[Claim, _Mapping]] = ...,
-        remove: _Optional[int] = ...,
-        close: _Optional[_Union[Close, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, queue: _Optional[int] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., put: _Optional[_Union[Claim, _Mapping]] = ..., remove: _Optional[int] = ..., close: _Optional[_Union[Close, _Mapping]] = ...) -> None: ...
 
 class Open(_message.Message):
     __slots__ = ("key", "pool")
@@ -118,13 +93,7 @@ class Edge(_message.Message):
     waiter: _txn_pb2.TxnId
     obstacle: int
     blocker: _txn_pb2.TxnId
-    def __init__(
-        self,
-        wait: _Optional[int] = ...,
-        waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        obstacle: _Optional[int] = ...,
-        blocker: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, wait: _Optional[int] = ..., waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., obstacle: _Optional[int] = ..., blocker: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Check(_message.Message):
     __slots__ = ("id", "table", "edges")
@@ -134,12 +103,7 @@ class Check(_message.Message):
     id: int
     table: int
     edges: _containers.RepeatedCompositeFieldContainer[Edge]
-    def __init__(
-        self,
-        id: _Optional[int] = ...,
-        table: _Optional[int] = ...,
-        edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., table: _Optional[int] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
 
 class Checked(_message.Message):
     __slots__ = ("id", "stands")
@@ -159,13 +123,7 @@ class QueueId(_message.Message):
     reporter: int
     table: int
     queue: int
-    def __init__(
-        self,
-        host: _Optional[int] = ...,
-        reporter: _Optional[int] = ...,
-        table: _Optional[int] = ...,
-        queue: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, host: _Optional[int] = ..., reporter: _Optional[int] = ..., table: _Optional[int] = ..., queue: _Optional[int] = ...) -> None: ...
 
 class Queue(_message.Message):
     __slots__ = ("id", "server", "key", "pool", "claims")
@@ -179,14 +137,7 @@ class Queue(_message.Message):
     key: bytes
     pool: bool
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
-    def __init__(
-        self,
-        id: _Optional[_Union[QueueId, _Mapping]] = ...,
-        server: _Optional[str] = ...,
-        key: _Optional[bytes] = ...,
-        pool: _Optional[bool] = ...,
-        claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...) -> None: ...
 
 class DetectorMessage(_message.Message):
     __slots__ = ("letters", "sent_us", "echo_us")
@@ -196,29 +147,10 @@ class DetectorMessage(_message.Message):
     letters: _containers.RepeatedCompositeFieldContainer[Letter]
     sent_us: int
     echo_us: int
-    def __init__(
-        self,
-        letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ...,
-        sent_us: _Optional[int] = ...,
-        echo_us: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ..., sent_us: _Optional[int] = ..., echo_us: _Optional[int] = ...) -> None: ...
 
 class Letter(_message.Message):
-    __slots__ = (
-        "topic",
-        "seek",
-        "sighting",
-        "ask_neighbours",
-        "neighbours",
-        "ask_waits",
-        "waits",
-        "accusation",
-        "ask_active",
-        "ask_stands",
-        "testimony",
-        "ahead",
-        "behind",
-    )
+    __slots__ = ("topic", "seek", "sighting", "ask_neighbours", "neighbours", "ask_waits", "waits", "accusation", "ask_active", "ask_stands", "testimony", "ahead", "behind")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SIGHTING_FIELD_NUMBER: _ClassVar[int]
@@ -245,22 +177,7 @@ class Letter(_message.Message):
     testimony: Testimony
     ahead: _containers.RepeatedScalarFieldContainer[int]
     behind: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(
-        self,
-        topic: _Optional[int] = ...,
-        seek: _Optional[_Union[Seek, _Mapping]] = ...,
-        sighting: _Optional[_Union[Sighting, _Mapping]] = ...,
-        ask_neighbours: _Optional[_Union[AskNeighbours, _Mapping]] = ...,
-        neighbours: _Optional[_Union[Neighbours, _Mapping]] = ...,
-        ask_waits: _Optional[_Union[AskWaits, _Mapping]] = ...,
-        waits: _Optional[_Union[Waits, _Mapping]] = ...,
-        accusation: _Optional[_Union[Accusation, _Mapping]] = ...,
-        ask_active: _Optional[_Union[AskActive, _Mapping]] = ...,
-        ask_stands: _Optional[_Union[AskStands, _Mapping]] = ...,
-        testimony: _Optional[_Union[Testimony, _Mapping]] = ...,
-        ahead: _Optional[_Iterable[int]] = ...,
-        behind: _Optional[_Iterable[int]] = ...,
-    ) -> None: ...
+    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., ask_neighbours: _Optional[_Union[AskNeighbours, _Mapping]] = ..., neighbours: _Optional[_Union[Neighbours, _Mapping]] = ..., ask_waits: _Optional[_Union[AskWaits, _Mapping]] = ..., waits: _Optional[_Union[Waits, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., ahead: _Optional[_Iterable[int]] = ..., behind: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("host", "via")
@@ -268,9 +185,7 @@ class Route(_message.Message):
     VIA_FIELD_NUMBER: _ClassVar[int]
     host: int
     via: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(
-        self, host: _Optional[int] = ..., via: _Optional[_Iterable[int]] = ...
-    ) -> None: ...
+    def __init__(self, host: _Optional[int] = ..., via: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Seek(_message.Message):
     __slots__ = ("txn", "origin")
@@ -278,11 +193,7 @@ class Seek(_message.Message):
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     origin: _txn_pb2.TxnId
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        origin: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., origin: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Sighting(_message.Message):
     __slots__ = ("txn", "active", "callees", "excerpts")
@@ -294,13 +205,7 @@ class Sighting(_message.Message):
     active: bool
     callees: _containers.RepeatedScalarFieldContainer[int]
     excerpts: _containers.RepeatedCompositeFieldContainer[Queue]
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        active: _Optional[bool] = ...,
-        callees: _Optional[_Iterable[int]] = ...,
-        excerpts: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., active: _Optional[bool] = ..., callees: _Optional[_Iterable[int]] = ..., excerpts: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ...) -> None: ...
 
 class Rank(_message.Message):
     __slots__ = ("round", "delay_us", "host")
@@ -310,12 +215,7 @@ class Rank(_message.Message):
     round: int
     delay_us: int
     host: int
-    def __init__(
-        self,
-        round: _Optional[int] = ...,
-        delay_us: _Optional[int] = ...,
-        host: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, round: _Optional[int] = ..., delay_us: _Optional[int] = ..., host: _Optional[int] = ...) -> None: ...
 
 class AskNeighbours(_message.Message):
     __slots__ = ("rank", "tries")
@@ -323,9 +223,7 @@ class AskNeighbours(_message.Message):
     TRIES_FIELD_NUMBER: _ClassVar[int]
     rank: Rank
     tries: int
-    def __init__(
-        self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...
-    ) -> None: ...
+    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...) -> None: ...
 
 class Neighbours(_message.Message):
     __slots__ = ("tries", "hosts", "has_waits")
@@ -335,12 +233,7 @@ class Neighbours(_message.Message):
     tries: int
     hosts: _containers.RepeatedScalarFieldContainer[int]
     has_waits: bool
-    def __init__(
-        self,
-        tries: _Optional[int] = ...,
-        hosts: _Optional[_Iterable[int]] = ...,
-        has_waits: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, tries: _Optional[int] = ..., hosts: _Optional[_Iterable[int]] = ..., has_waits: _Optional[bool] = ...) -> None: ...
 
 class AskWaits(_message.Message):
     __slots__ = ("rank", "tries")
@@ -348,9 +241,7 @@ class AskWaits(_message.Message):
     TRIES_FIELD_NUMBER: _ClassVar[int]
     rank: Rank
     tries: int
-    def __init__(
-        self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...
-    ) -> None: ...
+    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...) -> None: ...
 
 class Waits(_message.Message):
     __slots__ = ("queues", "active", "tries", "part", "parts", "nested")
@@ -366,15 +257,7 @@ class Waits(_message.Message):
     part: int
     parts: int
     nested: _containers.RepeatedCompositeFieldContainer[Nested]
-    def __init__(
-        self,
-        queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ...,
-        active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ...,
-        tries: _Optional[int] = ...,
-        part: _Optional[int] = ...,
-        parts: _Optional[int] = ...,
-        nested: _Optional[_Iterable[_Union[Nested, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., nested: _Optional[_Iterable[_Union[Nested, _Mapping]]] = ...) -> None: ...
 
 class Nested(_message.Message):
     __slots__ = ("txn", "superior")
@@ -382,9 +265,7 @@ class Nested(_message.Message):
     SUPERIOR_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     superior: int
-    def __init__(
-        self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ...
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ...) -> None: ...
 
 class Active(_message.Message):
     __slots__ = ("txn", "left_ms")
@@ -392,9 +273,7 @@ class Active(_message.Message):
     LEFT_MS_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     left_ms: int
-    def __init__(
-        self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., left_ms: _Optional[int] = ...
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
 
 class Accusation(_message.Message):
     __slots__ = ("steps", "cycle_length", "precedence", "detours", "links")
@@ -408,14 +287,7 @@ class Accusation(_message.Message):
     precedence: Precedence
     detours: _containers.RepeatedCompositeFieldContainer[Route]
     links: _containers.RepeatedCompositeFieldContainer[Link]
-    def __init__(
-        self,
-        steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ...,
-        cycle_length: _Optional[int] = ...,
-        precedence: _Optional[_Union[Precedence, _Mapping]] = ...,
-        detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ...,
-        links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ("caller", "callee")
@@ -437,14 +309,7 @@ class Step(_message.Message):
     server: str
     key: bytes
     edges: _containers.RepeatedCompositeFieldContainer[Edge]
-    def __init__(
-        self,
-        waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        queue: _Optional[_Union[QueueId, _Mapping]] = ...,
-        server: _Optional[str] = ...,
-        key: _Optional[bytes] = ...,
-        edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
 
 class Precedence(_message.Message):
     __slots__ = ("youngest", "age", "victim")
@@ -454,12 +319,7 @@ class Precedence(_message.Message):
     youngest: bool
     age: int
     victim: _txn_pb2.TxnId
-    def __init__(
-        self,
-        youngest: _Optional[bool] = ...,
-        age: _Optional[int] = ...,
-        victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, youngest: _Optional[bool] = ..., age: _Optional[int] = ..., victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class AskActive(_message.Message):
     __slots__ = ("question", "txn", "precedence")
@@ -469,12 +329,7 @@ class AskActive(_message.Message):
     question: int
     txn: _txn_pb2.TxnId
     precedence: Precedence
-    def __init__(
-        self,
-        question: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        precedence: _Optional[_Union[Precedence, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, question: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ...) -> None: ...
 
 class AskStands(_message.Message):
     __slots__ = ("question", "queue", "edges")
@@ -484,12 +339,7 @@ class AskStands(_message.Message):
     question: int
     queue: QueueId
     edges: _containers.RepeatedCompositeFieldContainer[Edge]
-    def __init__(
-        self,
-        question: _Optional[int] = ...,
-        queue: _Optional[_Union[QueueId, _Mapping]] = ...,
-        edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, question: _Optional[int] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
 
 class Testimony(_message.Message):
     __slots__ = ("question", "yes")

@@ -4,15 +4,18 @@
 # source: amalgam/_wire/inspect.proto
 # Protobuf Python Version: 7.35.1
 """Generated protocol buffer code."""
-
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import descriptor_pool as _descriptor_pool
 from google.protobuf import runtime_version as _runtime_version
 from google.protobuf import symbol_database as _symbol_database
 from google.protobuf.internal import builder as _builder
-
 _runtime_version.ValidateProtobufRuntimeVersion(
-    _runtime_version.Domain.PUBLIC, 7, 35, 1, "", "amalgam/_wire/inspect.proto"
+    _runtime_version.Domain.PUBLIC,
+    7,
+    35,
+    1,
+    '',
+    'amalgam/_wire/inspect.proto'
 )
 # @@protoc_insertion_point(imports)
 
@@ -22,63 +25,61 @@ _sym_db = _symbol_database.Default()
 from amalgam._wire import txn_pb2 as amalgam_dot___wire_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(
-    b'\n\x1b\x61malgam/_wire/inspect.proto\x12\x0f\x61malgam.inspect\x1a\x17\x61malgam/_wire/txn.proto"Q\n\x07Inspect\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04host\x18\x02 \x02(\r\x12+\n\x08question\x18\x03 \x02(\x0b\x32\x19.amalgam.inspect.Question"`\n\tInspected\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04host\x18\x02 \x02(\r\x12\'\n\x06report\x18\x03 \x01(\x0b\x32\x17.amalgam.inspect.Report\x12\x0f\n\x07removed\x18\x04 \x02(\x08"@\n\x05\x41sked\x12\n\n\x02id\x18\x01 \x02(\x06\x12+\n\x08question\x18\x02 \x02(\x0b\x32\x19.amalgam.inspect.Question"?\n\x08\x41nswered\x12\n\n\x02id\x18\x01 \x02(\x06\x12\'\n\x06report\x18\x02 \x02(\x0b\x32\x17.amalgam.inspect.Report"\xaa\x01\n\x08Question\x12\x0f\n\x07\x66igures\x18\x01 \x02(\x08\x12\x0e\n\x06oldest\x18\x02 \x02(\r\x12\x10\n\x08in_doubt\x18\x03 \x02(\x08\x12!\n\x05\x61\x62out\x18\x04 \x03(\x0b\x32\x12.amalgam.txn.TxnId\x12\r\n\x05locks\x18\x05 \x02(\x08\x12\x15\n\rbusiest_locks\x18\x06 \x02(\x08\x12\x11\n\tdeadlocks\x18\x07 \x02(\x08\x12\x0f\n\x07streams\x18\x08 \x02(\x08"\xc6\x02\n\x06Report\x12)\n\x07summary\x18\x01 \x02(\x0b\x32\x18.amalgam.inspect.Summary\x12*\n\x08replicas\x18\x02 \x03(\x0b\x32\x18.amalgam.inspect.Replica\x12)\n\x07\x66igures\x18\x03 \x01(\x0b\x32\x18.amalgam.inspect.Figures\x12)\n\x08\x62ranches\x18\x04 \x03(\x0b\x32\x17.amalgam.inspect.Branch\x12$\n\x05locks\x18\x05 \x03(\x0b\x32\x15.amalgam.inspect.Lock\x12,\n\tdeadlocks\x18\x06 \x03(\x0b\x32\x19.amalgam.inspect.Deadlock\x12(\n\x07streams\x18\x07 \x03(\x0b\x32\x17.amalgam.inspect.Stream\x12\x11\n\ttruncated\x18\x08 \x02(\x08"\xbd\x03\n\x07Summary\x12\x0c\n\x04open\x18\x01 \x02(\x08\x12\x10\n\x08standing\x18\x02 \x02(\t\x12\x10\n\x08\x64raining\x18\x03 \x02(\x08\x12\x11\n\tcaught_up\x18\x04 \x02(\x08\x12\x11\n\tdisk_full\x18\x05 \x02(\x08\x12\x10\n\x08strained\x18\x06 \x02(\x08\x12\x11\n\tuptime_ms\x18\x07 \x02(\x04\x12\x0f\n\x07servers\x18\x08 \x03(\t\x12\x14\n\x0ctransactions\x18\t \x02(\x04\x12\x10\n\x08in_doubt\x18\n \x02(\x04\x12\x18\n\x10longest_doubt_ms\x18\x0b \x02(\x04\x12\r\n\x05waits\x18\x0c \x02(\x04\x12\x17\n\x0flongest_wait_ms\x18\r \x02(\x04\x12\x11\n\tlog_bytes\x18\x0e \x02(\x04\x12\x12\n\nlive_bytes\x18\x0f \x02(\x04\x12\x16\n\x0e\x61waited_groups\x18\x1e \x03(\r\x12\x35\n\x0e\x63losed_servers\x18\x1f \x03(\x0b\x32\x1d.amalgam.inspect.ClosedServer\x12\x12\n\nkept_bytes\x18( \x01(\x04\x12\x30\n\x0c\x63opies_aside\x18* \x03(\x0b\x32\x1a.amalgam.inspect.CopyAside"U\n\tCopyAside\x12\r\n\x05group\x18\x01 \x02(\r\x12\x0c\n\x04name\x18\x02 \x02(\r\x12\x0c\n\x04last\x18\x03 \x02(\x04\x12\r\n\x05\x62ytes\x18\x04 \x02(\x04\x12\x0e\n\x06\x65xcess\x18\x05 \x01(\t"?\n\x0c\x43losedServer\x12\x0e\n\x06server\x18\x01 \x02(\t\x12\x1f\n\x03txn\x18\x02 \x01(\x0b\x32\x12.amalgam.txn.TxnId"\xdc\x01\n\x07Replica\x12\r\n\x05group\x18\x01 \x02(\r\x12\x0f\n\x07members\x18\x02 \x03(\r\x12\r\n\x05\x65poch\x18\x08 \x02(\x04\x12\x0c\n\x04term\x18\x03 \x02(\x04\x12\x0c\n\x04last\x18\x04 \x02(\x04\x12\x11\n\tcaught_up\x18\x05 \x02(\x08\x12\x13\n\x0b\x62\x61\x63kfilling\x18\t \x01(\x08\x12\x12\n\nrebuilding\x18\n \x01(\x08\x12\r\n\x05leads\x18\x06 \x02(\x08\x12,\n\tfollowers\x18\x07 \x03(\x0b\x32\x19.amalgam.inspect.Follower\x12\r\n\x05stall\x18\x14 \x01(\t"5\n\x08\x46ollower\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\x0b\n\x03lag\x18\x02 \x02(\x04\x12\x0e\n\x06silent\x18\x03 \x02(\x08"\xcd\x01\n\x07\x46igures\x12\x38\n\x08\x63ounters\x18\x01 \x03(\x0b\x32&.amalgam.inspect.Figures.CountersEntry\x12+\n\x07\x63ommits\x18\x02 \x02(\x0b\x32\x1a.amalgam.inspect.Histogram\x12*\n\x06\x66syncs\x18\x03 \x02(\x0b\x32\x1a.amalgam.inspect.Histogram\x1a/\n\rCountersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01"0\n\tHistogram\x12\x13\n\x07\x62uckets\x18\x01 \x03(\x04\x42\x02\x10\x01\x12\x0e\n\x06sum_us\x18\x02 \x02(\x04"\xa2\x03\n\x06\x42ranch\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x10\n\x08superior\x18\x02 \x01(\r\x12\x11\n\trecovered\x18\x03 \x02(\x08\x12%\n\x05phase\x18\x04 \x02(\x0e\x32\x16.amalgam.inspect.Phase\x12\x0e\n\x06\x61ge_ms\x18\x05 \x02(\x04\x12\x10\n\x08still_ms\x18\x06 \x02(\x04\x12\x12\n\ntimeout_ms\x18\x07 \x01(\x04\x12\x1f\n\x04vote\x18\x08 \x02(\x0e\x32\x11.amalgam.txn.Vote\x12(\n\x07members\x18\t \x03(\x0b\x32\x17.amalgam.inspect.Member\x12\x32\n\x0csubordinates\x18\n \x03(\x0b\x32\x1c.amalgam.inspect.Subordinate\x12\x16\n\x0e\x63\x61lled_servers\x18\x0b \x03(\t\x12\x14\n\x0c\x63\x61lled_hosts\x18\x0c \x03(\r\x12\x0f\n\x07proving\x18\r \x02(\x08\x12\x12\n\nunanswered\x18\x0e \x02(\x08\x12\x13\n\x0b\x62irth_group\x18\x0f \x03(\r\x12\x0e\n\x06tokens\x18\x10 \x02(\r"R\n\x06Member\x12\x0e\n\x06server\x18\x01 \x02(\t\x12)\n\x07polling\x18\x02 \x02(\x0e\x32\x18.amalgam.inspect.Polling\x12\r\n\x05wrote\x18\x03 \x02(\x08"F\n\x0bSubordinate\x12\x0c\n\x04host\x18\x01 \x02(\r\x12)\n\x07polling\x18\x02 \x02(\x0e\x32\x18.amalgam.inspect.Polling"j\n\x04Lock\x12\x0e\n\x06server\x18\x01 \x02(\t\x12\x0b\n\x03key\x18\x02 \x02(\t\x12\x0c\n\x04pool\x18\x03 \x02(\x08\x12\x0f\n\x07waiters\x18\x04 \x02(\r\x12&\n\x06\x63laims\x18\x05 \x03(\x0b\x32\x16.amalgam.inspect.Claim"Z\n\x05\x43laim\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\texclusive\x18\x02 \x02(\x08\x12\r\n\x05holds\x18\x03 \x02(\x08\x12\x0e\n\x06\x66or_ms\x18\x04 \x02(\x04"<\n\x08\x44\x65\x61\x64lock\x12\x0e\n\x06\x61go_ms\x18\x01 \x02(\x04\x12 \n\x05\x63ycle\x18\x02 \x03(\x0b\x32\x11.amalgam.txn.Wait"\x80\x01\n\x06Stream\x12\x0e\n\x06server\x18\x01 \x02(\t\x12\x0c\n\x04tail\x18\x02 \x02(\x04\x12\x0c\n\x04next\x18\x03 \x02(\x04\x12\r\n\x05\x62ytes\x18\x04 \x02(\x04\x12\x12\n\nkept_bytes\x18\x05 \x02(\x04\x12\'\n\x0boldest_open\x18\x06 \x01(\x0b\x32\x12.amalgam.txn.TxnId*f\n\x05Phase\x12\x11\n\rPHASE_WORKING\x10\x00\x12\x10\n\x0cPHASE_VOTING\x10\x01\x12\x0f\n\x0bPHASE_VOTED\x10\x02\x12\x12\n\x0ePHASE_DECIDING\x10\x03\x12\x13\n\x0fPHASE_LINGERING\x10\x04*G\n\x07Polling\x12\x15\n\x11POLLING_NOT_ASKED\x10\x00\x12\x11\n\rPOLLING_ASKED\x10\x01\x12\x12\n\x0ePOLLING_AGREED\x10\x02'
-)
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1b\x61malgam/_wire/inspect.proto\x12\x0f\x61malgam.inspect\x1a\x17\x61malgam/_wire/txn.proto\"Q\n\x07Inspect\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04host\x18\x02 \x02(\r\x12+\n\x08question\x18\x03 \x02(\x0b\x32\x19.amalgam.inspect.Question\"`\n\tInspected\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04host\x18\x02 \x02(\r\x12\'\n\x06report\x18\x03 \x01(\x0b\x32\x17.amalgam.inspect.Report\x12\x0f\n\x07removed\x18\x04 \x02(\x08\"@\n\x05\x41sked\x12\n\n\x02id\x18\x01 \x02(\x06\x12+\n\x08question\x18\x02 \x02(\x0b\x32\x19.amalgam.inspect.Question\"?\n\x08\x41nswered\x12\n\n\x02id\x18\x01 \x02(\x06\x12\'\n\x06report\x18\x02 \x02(\x0b\x32\x17.amalgam.inspect.Report\"\xaa\x01\n\x08Question\x12\x0f\n\x07\x66igures\x18\x01 \x02(\x08\x12\x0e\n\x06oldest\x18\x02 \x02(\r\x12\x10\n\x08in_doubt\x18\x03 \x02(\x08\x12!\n\x05\x61\x62out\x18\x04 \x03(\x0b\x32\x12.amalgam.txn.TxnId\x12\r\n\x05locks\x18\x05 \x02(\x08\x12\x15\n\rbusiest_locks\x18\x06 \x02(\x08\x12\x11\n\tdeadlocks\x18\x07 \x02(\x08\x12\x0f\n\x07streams\x18\x08 \x02(\x08\"\xc6\x02\n\x06Report\x12)\n\x07summary\x18\x01 \x02(\x0b\x32\x18.amalgam.inspect.Summary\x12*\n\x08replicas\x18\x02 \x03(\x0b\x32\x18.amalgam.inspect.Replica\x12)\n\x07\x66igures\x18\x03 \x01(\x0b\x32\x18.amalgam.inspect.Figures\x12)\n\x08\x62ranches\x18\x04 \x03(\x0b\x32\x17.amalgam.inspect.Branch\x12$\n\x05locks\x18\x05 \x03(\x0b\x32\x15.amalgam.inspect.Lock\x12,\n\tdeadlocks\x18\x06 \x03(\x0b\x32\x19.amalgam.inspect.Deadlock\x12(\n\x07streams\x18\x07 \x03(\x0b\x32\x17.amalgam.inspect.Stream\x12\x11\n\ttruncated\x18\x08 \x02(\x08\"\xd3\x03\n\x07Summary\x12\x0c\n\x04open\x18\x01 \x02(\x08\x12\x10\n\x08standing\x18\x02 \x02(\t\x12\x10\n\x08\x64raining\x18\x03 \x02(\x08\x12\x11\n\tcaught_up\x18\x04 \x02(\x08\x12\x11\n\tdisk_full\x18\x05 \x02(\x08\x12\x10\n\x08strained\x18\x06 \x02(\x08\x12\x11\n\tuptime_ms\x18\x07 \x02(\x04\x12\x0f\n\x07servers\x18\x08 \x03(\t\x12\x14\n\x0ctransactions\x18\t \x02(\x04\x12\x10\n\x08in_doubt\x18\n \x02(\x04\x12\x18\n\x10longest_doubt_ms\x18\x0b \x02(\x04\x12\r\n\x05waits\x18\x0c \x02(\x04\x12\x17\n\x0flongest_wait_ms\x18\r \x02(\x04\x12\x11\n\tlog_bytes\x18\x0e \x02(\x04\x12\x12\n\nlive_bytes\x18\x0f \x02(\x04\x12\x16\n\x0e\x61waited_groups\x18\x1e \x03(\r\x12\x35\n\x0e\x63losed_servers\x18\x1f \x03(\x0b\x32\x1d.amalgam.inspect.ClosedServer\x12\x12\n\nkept_bytes\x18( \x01(\x04\x12\x14\n\x0c\x64isk_wait_ms\x18) \x01(\x04\x12\x30\n\x0c\x63opies_aside\x18* \x03(\x0b\x32\x1a.amalgam.inspect.CopyAside\"U\n\tCopyAside\x12\r\n\x05group\x18\x01 \x02(\r\x12\x0c\n\x04name\x18\x02 \x02(\r\x12\x0c\n\x04last\x18\x03 \x02(\x04\x12\r\n\x05\x62ytes\x18\x04 \x02(\x04\x12\x0e\n\x06\x65xcess\x18\x05 \x01(\t\"?\n\x0c\x43losedServer\x12\x0e\n\x06server\x18\x01 \x02(\t\x12\x1f\n\x03txn\x18\x02 \x01(\x0b\x32\x12.amalgam.txn.TxnId\"\x86\x02\n\x07Replica\x12\r\n\x05group\x18\x01 \x02(\r\x12\x0f\n\x07members\x18\x02 \x03(\r\x12\r\n\x05\x65poch\x18\x08 \x02(\x04\x12\x0c\n\x04term\x18\x03 \x02(\x04\x12\x0c\n\x04last\x18\x04 \x02(\x04\x12\x11\n\tcaught_up\x18\x05 \x02(\x08\x12\x13\n\x0b\x62\x61\x63kfilling\x18\t \x01(\x08\x12\x12\n\nrebuilding\x18\n \x01(\x08\x12\r\n\x05leads\x18\x06 \x02(\x08\x12,\n\tfollowers\x18\x07 \x03(\x0b\x32\x19.amalgam.inspect.Follower\x12\r\n\x05stall\x18\x14 \x01(\t\x12\x0f\n\x07\x61waited\x18\x1e \x03(\r\x12\x17\n\x0f\x61waits_operator\x18\x1f \x01(\x08\"5\n\x08\x46ollower\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\x0b\n\x03lag\x18\x02 \x02(\x04\x12\x0e\n\x06silent\x18\x03 \x02(\x08\"\xcd\x01\n\x07\x46igures\x12\x38\n\x08\x63ounters\x18\x01 \x03(\x0b\x32&.amalgam.inspect.Figures.CountersEntry\x12+\n\x07\x63ommits\x18\x02 \x02(\x0b\x32\x1a.amalgam.inspect.Histogram\x12*\n\x06\x66syncs\x18\x03 \x02(\x0b\x32\x1a.amalgam.inspect.Histogram\x1a/\n\rCountersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"0\n\tHistogram\x12\x13\n\x07\x62uckets\x18\x01 \x03(\x04\x42\x02\x10\x01\x12\x0e\n\x06sum_us\x18\x02 \x02(\x04\"\xa2\x03\n\x06\x42ranch\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x10\n\x08superior\x18\x02 \x01(\r\x12\x11\n\trecovered\x18\x03 \x02(\x08\x12%\n\x05phase\x18\x04 \x02(\x0e\x32\x16.amalgam.inspect.Phase\x12\x0e\n\x06\x61ge_ms\x18\x05 \x02(\x04\x12\x10\n\x08still_ms\x18\x06 \x02(\x04\x12\x12\n\ntimeout_ms\x18\x07 \x01(\x04\x12\x1f\n\x04vote\x18\x08 \x02(\x0e\x32\x11.amalgam.txn.Vote\x12(\n\x07members\x18\t \x03(\x0b\x32\x17.amalgam.inspect.Member\x12\x32\n\x0csubordinates\x18\n \x03(\x0b\x32\x1c.amalgam.inspect.Subordinate\x12\x16\n\x0e\x63\x61lled_servers\x18\x0b \x03(\t\x12\x14\n\x0c\x63\x61lled_hosts\x18\x0c \x03(\r\x12\x0f\n\x07proving\x18\r \x02(\x08\x12\x12\n\nunanswered\x18\x0e \x02(\x08\x12\x13\n\x0b\x62irth_group\x18\x0f \x03(\r\x12\x0e\n\x06tokens\x18\x10 \x02(\r\"R\n\x06Member\x12\x0e\n\x06server\x18\x01 \x02(\t\x12)\n\x07polling\x18\x02 \x02(\x0e\x32\x18.amalgam.inspect.Polling\x12\r\n\x05wrote\x18\x03 \x02(\x08\"F\n\x0bSubordinate\x12\x0c\n\x04host\x18\x01 \x02(\r\x12)\n\x07polling\x18\x02 \x02(\x0e\x32\x18.amalgam.inspect.Polling\"j\n\x04Lock\x12\x0e\n\x06server\x18\x01 \x02(\t\x12\x0b\n\x03key\x18\x02 \x02(\t\x12\x0c\n\x04pool\x18\x03 \x02(\x08\x12\x0f\n\x07waiters\x18\x04 \x02(\r\x12&\n\x06\x63laims\x18\x05 \x03(\x0b\x32\x16.amalgam.inspect.Claim\"Z\n\x05\x43laim\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\texclusive\x18\x02 \x02(\x08\x12\r\n\x05holds\x18\x03 \x02(\x08\x12\x0e\n\x06\x66or_ms\x18\x04 \x02(\x04\"<\n\x08\x44\x65\x61\x64lock\x12\x0e\n\x06\x61go_ms\x18\x01 \x02(\x04\x12 \n\x05\x63ycle\x18\x02 \x03(\x0b\x32\x11.amalgam.txn.Wait\"\x80\x01\n\x06Stream\x12\x0e\n\x06server\x18\x01 \x02(\t\x12\x0c\n\x04tail\x18\x02 \x02(\x04\x12\x0c\n\x04next\x18\x03 \x02(\x04\x12\r\n\x05\x62ytes\x18\x04 \x02(\x04\x12\x12\n\nkept_bytes\x18\x05 \x02(\x04\x12\'\n\x0boldest_open\x18\x06 \x01(\x0b\x32\x12.amalgam.txn.TxnId*f\n\x05Phase\x12\x11\n\rPHASE_WORKING\x10\x00\x12\x10\n\x0cPHASE_VOTING\x10\x01\x12\x0f\n\x0bPHASE_VOTED\x10\x02\x12\x12\n\x0ePHASE_DECIDING\x10\x03\x12\x13\n\x0fPHASE_LINGERING\x10\x04*G\n\x07Polling\x12\x15\n\x11POLLING_NOT_ASKED\x10\x00\x12\x11\n\rPOLLING_ASKED\x10\x01\x12\x12\n\x0ePOLLING_AGREED\x10\x02')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
-_builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, "amalgam._wire.inspect_pb2", _globals)
+_builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'amalgam._wire.inspect_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
-    DESCRIPTOR._loaded_options = None
-    _globals["_FIGURES_COUNTERSENTRY"]._loaded_options = None
-    _globals["_FIGURES_COUNTERSENTRY"]._serialized_options = b"8\001"
-    _globals["_HISTOGRAM"].fields_by_name["buckets"]._loaded_options = None
-    _globals["_HISTOGRAM"].fields_by_name["buckets"]._serialized_options = b"\020\001"
-    _globals["_PHASE"]._serialized_start = 2993
-    _globals["_PHASE"]._serialized_end = 3095
-    _globals["_POLLING"]._serialized_start = 3097
-    _globals["_POLLING"]._serialized_end = 3168
-    _globals["_INSPECT"]._serialized_start = 73
-    _globals["_INSPECT"]._serialized_end = 154
-    _globals["_INSPECTED"]._serialized_start = 156
-    _globals["_INSPECTED"]._serialized_end = 252
-    _globals["_ASKED"]._serialized_start = 254
-    _globals["_ASKED"]._serialized_end = 318
-    _globals["_ANSWERED"]._serialized_start = 320
-    _globals["_ANSWERED"]._serialized_end = 383
-    _globals["_QUESTION"]._serialized_start = 386
-    _globals["_QUESTION"]._serialized_end = 556
-    _globals["_REPORT"]._serialized_start = 559
-    _globals["_REPORT"]._serialized_end = 885
-    _globals["_SUMMARY"]._serialized_start = 888
-    _globals["_SUMMARY"]._serialized_end = 1333
-    _globals["_COPYASIDE"]._serialized_start = 1335
-    _globals["_COPYASIDE"]._serialized_end = 1420
-    _globals["_CLOSEDSERVER"]._serialized_start = 1422
-    _globals["_CLOSEDSERVER"]._serialized_end = 1485
-    _globals["_REPLICA"]._serialized_start = 1488
-    _globals["_REPLICA"]._serialized_end = 1708
-    _globals["_FOLLOWER"]._serialized_start = 1710
-    _globals["_FOLLOWER"]._serialized_end = 1763
-    _globals["_FIGURES"]._serialized_start = 1766
-    _globals["_FIGURES"]._serialized_end = 1971
-    _globals["_FIGURES_COUNTERSENTRY"]._serialized_start = 1924
-    _globals["_FIGURES_COUNTERSENTRY"]._serialized_end = 1971
-    _globals["_HISTOGRAM"]._serialized_start = 1973
-    _globals["_HISTOGRAM"]._serialized_end = 2021
-    _globals["_BRANCH"]._serialized_start = 2024
-    _globals["_BRANCH"]._serialized_end = 2442
-    _globals["_MEMBER"]._serialized_start = 2444
-    _globals["_MEMBER"]._serialized_end = 2526
-    _globals["_SUBORDINATE"]._serialized_start = 2528
-    _globals["_SUBORDINATE"]._serialized_end = 2598
-    _globals["_LOCK"]._serialized_start = 2600
-    _globals["_LOCK"]._serialized_end = 2706
-    _globals["_CLAIM"]._serialized_start = 2708
-    _globals["_CLAIM"]._serialized_end = 2798
-    _globals["_DEADLOCK"]._serialized_start = 2800
-    _globals["_DEADLOCK"]._serialized_end = 2860
-    _globals["_STREAM"]._serialized_start = 2863
-    _globals["_STREAM"]._serialized_end = 2991
+  DESCRIPTOR._loaded_options = None
+  _globals['_FIGURES_COUNTERSENTRY']._loaded_options = None
+  _globals['_FIGURES_COUNTERSENTRY']._serialized_options = b'8\001'
+  _globals['_HISTOGRAM'].fields_by_name['buckets']._loaded_options = None
+  _globals['_HISTOGRAM'].fields_by_name['buckets']._serialized_options = b'\020\001'
+  _globals['_PHASE']._serialized_start=3057
+  _globals['_PHASE']._serialized_end=3159
+  _globals['_POLLING']._serialized_start=3161
+  _globals['_POLLING']._serialized_end=3232
+  _globals['_INSPECT']._serialized_start=73
+  _globals['_INSPECT']._serialized_end=154
+  _globals['_INSPECTED']._serialized_start=156
+  _globals['_INSPECTED']._serialized_end=252
+  _globals['_ASKED']._serialized_start=254
+  _globals['_ASKED']._serialized_end=318
+  _globals['_ANSWERED']._serialized_start=320
+  _globals['_ANSWERED']._serialized_end=383
+  _globals['_QUESTION']._serialized_start=386
+  _globals['_QUESTION']._serialized_end=556
+  _globals['_REPORT']._serialized_start=559
+  _globals['_REPORT']._serialized_end=885
+  _globals['_SUMMARY']._serialized_start=888
+  _globals['_SUMMARY']._serialized_end=1355
+  _globals['_COPYASIDE']._serialized_start=1357
+  _globals['_COPYASIDE']._serialized_end=1442
+  _globals['_CLOSEDSERVER']._serialized_start=1444
+  _globals['_CLOSEDSERVER']._serialized_end=1507
+  _globals['_REPLICA']._serialized_start=1510
+  _globals['_REPLICA']._serialized_end=1772
+  _globals['_FOLLOWER']._serialized_start=1774
+  _globals['_FOLLOWER']._serialized_end=1827
+  _globals['_FIGURES']._serialized_start=1830
+  _globals['_FIGURES']._serialized_end=2035
+  _globals['_FIGURES_COUNTERSENTRY']._serialized_start=1988
+  _globals['_FIGURES_COUNTERSENTRY']._serialized_end=2035
+  _globals['_HISTOGRAM']._serialized_start=2037
+  _globals['_HISTOGRAM']._serialized_end=2085
+  _globals['_BRANCH']._serialized_start=2088
+  _globals['_BRANCH']._serialized_end=2506
+  _globals['_MEMBER']._serialized_start=2508
+  _globals['_MEMBER']._serialized_end=2590
+  _globals['_SUBORDINATE']._serialized_start=2592
+  _globals['_SUBORDINATE']._serialized_end=2662
+  _globals['_LOCK']._serialized_start=2664
+  _globals['_LOCK']._serialized_end=2770
+  _globals['_CLAIM']._serialized_start=2772
+  _globals['_CLAIM']._serialized_end=2862
+  _globals['_DEADLOCK']._serialized_start=2864
+  _globals['_DEADLOCK']._serialized_end=2924
+  _globals['_STREAM']._serialized_start=2927
+  _globals['_STREAM']._serialized_end=3055
 # @@protoc_insertion_point(module_scope)

@@ -21,7 +21,6 @@ class Polling(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     POLLING_NOT_ASKED: _ClassVar[Polling]
     POLLING_ASKED: _ClassVar[Polling]
     POLLING_AGREED: _ClassVar[Polling]
-
 PHASE_WORKING: Phase
 PHASE_VOTING: Phase
 PHASE_VOTED: Phase
@@ -39,12 +38,7 @@ class Inspect(_message.Message):
     tag: int
     host: int
     question: Question
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        host: _Optional[int] = ...,
-        question: _Optional[_Union[Question, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ..., question: _Optional[_Union[Question, _Mapping]] = ...) -> None: ...
 
 class Inspected(_message.Message):
     __slots__ = ("tag", "host", "report", "removed")
@@ -56,13 +50,7 @@ class Inspected(_message.Message):
     host: int
     report: Report
     removed: bool
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        host: _Optional[int] = ...,
-        report: _Optional[_Union[Report, _Mapping]] = ...,
-        removed: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., removed: _Optional[bool] = ...) -> None: ...
 
 class Asked(_message.Message):
     __slots__ = ("id", "question")
@@ -70,9 +58,7 @@ class Asked(_message.Message):
     QUESTION_FIELD_NUMBER: _ClassVar[int]
     id: int
     question: Question
-    def __init__(
-        self, id: _Optional[int] = ..., question: _Optional[_Union[Question, _Mapping]] = ...
-    ) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., question: _Optional[_Union[Question, _Mapping]] = ...) -> None: ...
 
 class Answered(_message.Message):
     __slots__ = ("id", "report")
@@ -80,21 +66,10 @@ class Answered(_message.Message):
     REPORT_FIELD_NUMBER: _ClassVar[int]
     id: int
     report: Report
-    def __init__(
-        self, id: _Optional[int] = ..., report: _Optional[_Union[Report, _Mapping]] = ...
-    ) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., report: _Optional[_Union[Report, _Mapping]] = ...) -> None: ...
 
 class Question(_message.Message):
-    __slots__ = (
-        "figures",
-        "oldest",
-        "in_doubt",
-        "about",
-        "locks",
-        "busiest_locks",
-        "deadlocks",
-        "streams",
-    )
+    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams")
     FIGURES_FIELD_NUMBER: _ClassVar[int]
     OLDEST_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
@@ -111,29 +86,10 @@ class Question(_message.Message):
     busiest_locks: bool
     deadlocks: bool
     streams: bool
-    def __init__(
-        self,
-        figures: _Optional[bool] = ...,
-        oldest: _Optional[int] = ...,
-        in_doubt: _Optional[bool] = ...,
-        about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...,
-        locks: _Optional[bool] = ...,
-        busiest_locks: _Optional[bool] = ...,
-        deadlocks: _Optional[bool] = ...,
-        streams: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = (
-        "summary",
-        "replicas",
-        "figures",
-        "branches",
-        "locks",
-        "deadlocks",
-        "streams",
-        "truncated",
-    )
+    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated")
     SUMMARY_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     FIGURES_FIELD_NUMBER: _ClassVar[int]
@@ -150,40 +106,10 @@ class Report(_message.Message):
     deadlocks: _containers.RepeatedCompositeFieldContainer[Deadlock]
     streams: _containers.RepeatedCompositeFieldContainer[Stream]
     truncated: bool
-    def __init__(
-        self,
-        summary: _Optional[_Union[Summary, _Mapping]] = ...,
-        replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ...,
-        figures: _Optional[_Union[Figures, _Mapping]] = ...,
-        branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ...,
-        locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ...,
-        deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ...,
-        streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ...,
-        truncated: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ...) -> None: ...
 
 class Summary(_message.Message):
-    __slots__ = (
-        "open",
-        "standing",
-        "draining",
-        "caught_up",
-        "disk_full",
-        "strained",
-        "uptime_ms",
-        "servers",
-        "transactions",
-        "in_doubt",
-        "longest_doubt_ms",
-        "waits",
-        "longest_wait_ms",
-        "log_bytes",
-        "live_bytes",
-        "awaited_groups",
-        "closed_servers",
-        "kept_bytes",
-        "copies_aside",
-    )
+    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside")
     OPEN_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
@@ -202,6 +128,7 @@ class Summary(_message.Message):
     AWAITED_GROUPS_FIELD_NUMBER: _ClassVar[int]
     CLOSED_SERVERS_FIELD_NUMBER: _ClassVar[int]
     KEPT_BYTES_FIELD_NUMBER: _ClassVar[int]
+    DISK_WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     COPIES_ASIDE_FIELD_NUMBER: _ClassVar[int]
     open: bool
     standing: str
@@ -221,29 +148,9 @@ class Summary(_message.Message):
     awaited_groups: _containers.RepeatedScalarFieldContainer[int]
     closed_servers: _containers.RepeatedCompositeFieldContainer[ClosedServer]
     kept_bytes: int
+    disk_wait_ms: int
     copies_aside: _containers.RepeatedCompositeFieldContainer[CopyAside]
-    def __init__(
-        self,
-        open: _Optional[bool] = ...,
-        standing: _Optional[str] = ...,
-        draining: _Optional[bool] = ...,
-        caught_up: _Optional[bool] = ...,
-        disk_full: _Optional[bool] = ...,
-        strained: _Optional[bool] = ...,
-        uptime_ms: _Optional[int] = ...,
-        servers: _Optional[_Iterable[str]] = ...,
-        transactions: _Optional[int] = ...,
-        in_doubt: _Optional[int] = ...,
-        longest_doubt_ms: _Optional[int] = ...,
-        waits: _Optional[int] = ...,
-        longest_wait_ms: _Optional[int] = ...,
-        log_bytes: _Optional[int] = ...,
-        live_bytes: _Optional[int] = ...,
-        awaited_groups: _Optional[_Iterable[int]] = ...,
-        closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ...,
-        kept_bytes: _Optional[int] = ...,
-        copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ...) -> None: ...
 
 class CopyAside(_message.Message):
     __slots__ = ("group", "name", "last", "bytes", "excess")
@@ -257,14 +164,7 @@ class CopyAside(_message.Message):
     last: int
     bytes: int
     excess: str
-    def __init__(
-        self,
-        group: _Optional[int] = ...,
-        name: _Optional[int] = ...,
-        last: _Optional[int] = ...,
-        bytes: _Optional[int] = ...,
-        excess: _Optional[str] = ...,
-    ) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., name: _Optional[int] = ..., last: _Optional[int] = ..., bytes: _Optional[int] = ..., excess: _Optional[str] = ...) -> None: ...
 
 class ClosedServer(_message.Message):
     __slots__ = ("server", "txn")
@@ -272,24 +172,10 @@ class ClosedServer(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     server: str
     txn: _txn_pb2.TxnId
-    def __init__(
-        self, server: _Optional[str] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...
-    ) -> None: ...
+    def __init__(self, server: _Optional[str] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Replica(_message.Message):
-    __slots__ = (
-        "group",
-        "members",
-        "epoch",
-        "term",
-        "last",
-        "caught_up",
-        "backfilling",
-        "rebuilding",
-        "leads",
-        "followers",
-        "stall",
-    )
+    __slots__ = ("group", "members", "epoch", "term", "last", "caught_up", "backfilling", "rebuilding", "leads", "followers", "stall", "awaited", "awaits_operator")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -301,6 +187,8 @@ class Replica(_message.Message):
     LEADS_FIELD_NUMBER: _ClassVar[int]
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     STALL_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_FIELD_NUMBER: _ClassVar[int]
+    AWAITS_OPERATOR_FIELD_NUMBER: _ClassVar[int]
     group: int
     members: _containers.RepeatedScalarFieldContainer[int]
     epoch: int
@@ -312,20 +200,9 @@ class Replica(_message.Message):
     leads: bool
     followers: _containers.RepeatedCompositeFieldContainer[Follower]
     stall: str
-    def __init__(
-        self,
-        group: _Optional[int] = ...,
-        members: _Optional[_Iterable[int]] = ...,
-        epoch: _Optional[int] = ...,
-        term: _Optional[int] = ...,
-        last: _Optional[int] = ...,
-        caught_up: _Optional[bool] = ...,
-        backfilling: _Optional[bool] = ...,
-        rebuilding: _Optional[bool] = ...,
-        leads: _Optional[bool] = ...,
-        followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ...,
-        stall: _Optional[str] = ...,
-    ) -> None: ...
+    awaited: _containers.RepeatedScalarFieldContainer[int]
+    awaits_operator: bool
+    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., backfilling: _Optional[bool] = ..., rebuilding: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ..., stall: _Optional[str] = ..., awaited: _Optional[_Iterable[int]] = ..., awaits_operator: _Optional[bool] = ...) -> None: ...
 
 class Follower(_message.Message):
     __slots__ = ("host", "lag", "silent")
@@ -335,9 +212,7 @@ class Follower(_message.Message):
     host: int
     lag: int
     silent: bool
-    def __init__(
-        self, host: _Optional[int] = ..., lag: _Optional[int] = ..., silent: _Optional[bool] = ...
-    ) -> None: ...
+    def __init__(self, host: _Optional[int] = ..., lag: _Optional[int] = ..., silent: _Optional[bool] = ...) -> None: ...
 
 class Figures(_message.Message):
     __slots__ = ("counters", "commits", "fsyncs")
@@ -348,19 +223,13 @@ class Figures(_message.Message):
         key: str
         value: int
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
-
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     COMMITS_FIELD_NUMBER: _ClassVar[int]
     FSYNCS_FIELD_NUMBER: _ClassVar[int]
     counters: _containers.ScalarMap[str, int]
     commits: Histogram
     fsyncs: Histogram
-    def __init__(
-        self,
-        counters: _Optional[_Mapping[str, int]] = ...,
-        commits: _Optional[_Union[Histogram, _Mapping]] = ...,
-        fsyncs: _Optional[_Union[Histogram, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, counters: _Optional[_Mapping[str, int]] = ..., commits: _Optional[_Union[Histogram, _Mapping]] = ..., fsyncs: _Optional[_Union[Histogram, _Mapping]] = ...) -> None: ...
 
 class Histogram(_message.Message):
     __slots__ = ("buckets", "sum_us")
@@ -368,29 +237,10 @@ class Histogram(_message.Message):
     SUM_US_FIELD_NUMBER: _ClassVar[int]
     buckets: _containers.RepeatedScalarFieldContainer[int]
     sum_us: int
-    def __init__(
-        self, buckets: _Optional[_Iterable[int]] = ..., sum_us: _Optional[int] = ...
-    ) -> None: ...
+    def __init__(self, buckets: _Optional[_Iterable[int]] = ..., sum_us: _Optional[int] = ...) -> None: ...
 
 class Branch(_message.Message):
-    __slots__ = (
-        "txn",
-        "superior",
-        "recovered",
-        "phase",
-        "age_ms",
-        "still_ms",
-        "timeout_ms",
-        "vote",
-        "members",
-        "subordinates",
-        "called_servers",
-        "called_hosts",
-        "proving",
-        "unanswered",
-        "birth_group",
-        "tokens",
-    )
+    __slots__ = ("txn", "superior", "recovered", "phase", "age_ms", "still_ms", "timeout_ms", "vote", "members", "subordinates", "called_servers", "called_hosts", "proving", "unanswered", "birth_group", "tokens")
     TXN_FIELD_NUMBER: _ClassVar[int]
     SUPERIOR_FIELD_NUMBER: _ClassVar[int]
     RECOVERED_FIELD_NUMBER: _ClassVar[int]
@@ -423,25 +273,7 @@ class Branch(_message.Message):
     unanswered: bool
     birth_group: _containers.RepeatedScalarFieldContainer[int]
     tokens: int
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        superior: _Optional[int] = ...,
-        recovered: _Optional[bool] = ...,
-        phase: _Optional[_Union[Phase, str]] = ...,
-        age_ms: _Optional[int] = ...,
-        still_ms: _Optional[int] = ...,
-        timeout_ms: _Optional[int] = ...,
-        vote: _Optional[_Union[_txn_pb2.Vote, str]] = ...,
-        members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ...,
-        subordinates: _Optional[_Iterable[_Union[Subordinate, _Mapping]]] = ...,
-        called_servers: _Optional[_Iterable[str]] = ...,
-        called_hosts: _Optional[_Iterable[int]] = ...,
-        proving: _Optional[bool] = ...,
-        unanswered: _Optional[bool] = ...,
-        birth_group: _Optional[_Iterable[int]] = ...,
-        tokens: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ..., recovered: _Optional[bool] = ..., phase: _Optional[_Union[Phase, str]] = ..., age_ms: _Optional[int] = ..., still_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., subordinates: _Optional[_Iterable[_Union[Subordinate, _Mapping]]] = ..., called_servers: _Optional[_Iterable[str]] = ..., called_hosts: _Optional[_Iterable[int]] = ..., proving: _Optional[bool] = ..., unanswered: _Optional[bool] = ..., birth_group: _Optional[_Iterable[int]] = ..., tokens: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("server", "polling", "wrote")
@@ -451,12 +283,7 @@ class Member(_message.Message):
     server: str
     polling: Polling
     wrote: bool
-    def __init__(
-        self,
-        server: _Optional[str] = ...,
-        polling: _Optional[_Union[Polling, str]] = ...,
-        wrote: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, server: _Optional[str] = ..., polling: _Optional[_Union[Polling, str]] = ..., wrote: _Optional[bool] = ...) -> None: ...
 
 class Subordinate(_message.Message):
     __slots__ = ("host", "polling")
@@ -464,9 +291,7 @@ class Subordinate(_message.Message):
     POLLING_FIELD_NUMBER: _ClassVar[int]
     host: int
     polling: Polling
-    def __init__(
-        self, host: _Optional[int] = ..., polling: _Optional[_Union[Polling, str]] = ...
-    ) -> None: ...
+    def __init__(self, host: _Optional[int] = ..., polling: _Optional[_Union[Polling, str]] = ...) -> None: ...
 
 class Lock(_message.Message):
     __slots__ = ("server", "key", "pool", "waiters", "claims")
@@ -480,14 +305,7 @@ class Lock(_message.Message):
     pool: bool
     waiters: int
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
-    def __init__(
-        self,
-        server: _Optional[str] = ...,
-        key: _Optional[str] = ...,
-        pool: _Optional[bool] = ...,
-        waiters: _Optional[int] = ...,
-        claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, server: _Optional[str] = ..., key: _Optional[str] = ..., pool: _Optional[bool] = ..., waiters: _Optional[int] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...) -> None: ...
 
 class Claim(_message.Message):
     __slots__ = ("txn", "exclusive", "holds", "for_ms")
@@ -499,13 +317,7 @@ class Claim(_message.Message):
     exclusive: bool
     holds: bool
     for_ms: int
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        exclusive: _Optional[bool] = ...,
-        holds: _Optional[bool] = ...,
-        for_ms: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., exclusive: _Optional[bool] = ..., holds: _Optional[bool] = ..., for_ms: _Optional[int] = ...) -> None: ...
 
 class Deadlock(_message.Message):
     __slots__ = ("ago_ms", "cycle")
@@ -513,11 +325,7 @@ class Deadlock(_message.Message):
     CYCLE_FIELD_NUMBER: _ClassVar[int]
     ago_ms: int
     cycle: _containers.RepeatedCompositeFieldContainer[_txn_pb2.Wait]
-    def __init__(
-        self,
-        ago_ms: _Optional[int] = ...,
-        cycle: _Optional[_Iterable[_Union[_txn_pb2.Wait, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, ago_ms: _Optional[int] = ..., cycle: _Optional[_Iterable[_Union[_txn_pb2.Wait, _Mapping]]] = ...) -> None: ...
 
 class Stream(_message.Message):
     __slots__ = ("server", "tail", "next", "bytes", "kept_bytes", "oldest_open")
@@ -533,12 +341,4 @@ class Stream(_message.Message):
     bytes: int
     kept_bytes: int
     oldest_open: _txn_pb2.TxnId
-    def __init__(
-        self,
-        server: _Optional[str] = ...,
-        tail: _Optional[int] = ...,
-        next: _Optional[int] = ...,
-        bytes: _Optional[int] = ...,
-        kept_bytes: _Optional[int] = ...,
-        oldest_open: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, server: _Optional[str] = ..., tail: _Optional[int] = ..., next: _Optional[int] = ..., bytes: _Optional[int] = ..., kept_bytes: _Optional[int] = ..., oldest_open: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...

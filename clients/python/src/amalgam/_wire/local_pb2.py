@@ -4,15 +4,18 @@
 # source: amalgam/_wire/local.proto
 # Protobuf Python Version: 7.35.1
 """Generated protocol buffer code."""
-
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import descriptor_pool as _descriptor_pool
 from google.protobuf import runtime_version as _runtime_version
 from google.protobuf import symbol_database as _symbol_database
 from google.protobuf.internal import builder as _builder
-
 _runtime_version.ValidateProtobufRuntimeVersion(
-    _runtime_version.Domain.PUBLIC, 7, 35, 1, "", "amalgam/_wire/local.proto"
+    _runtime_version.Domain.PUBLIC,
+    7,
+    35,
+    1,
+    '',
+    'amalgam/_wire/local.proto'
 )
 # @@protoc_insertion_point(imports)
 
@@ -24,111 +27,109 @@ from amalgam._wire import inspect_pb2 as amalgam_dot___wire_dot_inspect__pb2
 from amalgam._wire import txn_pb2 as amalgam_dot___wire_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(
-    b'\n\x19\x61malgam/_wire/local.proto\x12\ramalgam.local\x1a\x1c\x61malgam/_wire/deadlock.proto\x1a\x1b\x61malgam/_wire/inspect.proto\x1a\x17\x61malgam/_wire/txn.proto"\x86\t\n\x0cRequestFrame\x12%\n\x05hello\x18\x01 \x01(\x0b\x32\x14.amalgam.local.HelloH\x00\x12%\n\x05\x62\x65gin\x18\x02 \x01(\x0b\x32\x14.amalgam.local.BeginH\x00\x12#\n\x04\x63\x61ll\x18\x03 \x01(\x0b\x32\x13.amalgam.local.CallH\x00\x12\'\n\x06\x63ommit\x18\x04 \x01(\x0b\x32\x15.amalgam.local.CommitH\x00\x12\'\n\x06\x63\x61ncel\x18\x05 \x01(\x0b\x32\x15.amalgam.local.CancelH\x00\x12\x30\n\x0b\x61sk_outcome\x18\x06 \x01(\x0b\x32\x19.amalgam.local.AskOutcomeH\x00\x12)\n\x07\x63onfirm\x18\x1a \x01(\x0b\x32\x16.amalgam.local.ConfirmH\x00\x12/\n\ncheckpoint\x18\x14 \x01(\x0b\x32\x19.amalgam.local.CheckpointH\x00\x12,\n\thand_over\x18\x15 \x01(\x0b\x32\x17.amalgam.local.HandOverH\x00\x12,\n\ttake_over\x18\x16 \x01(\x0b\x32\x17.amalgam.local.TakeOverH\x00\x12%\n\x05issue\x18\x17 \x01(\x0b\x32\x14.amalgam.local.IssueH\x00\x12\'\n\x06recall\x18\x18 \x01(\x0b\x32\x15.amalgam.local.RecallH\x00\x12\'\n\x06redeem\x18\x19 \x01(\x0b\x32\x15.amalgam.local.RedeemH\x00\x12\'\n\x06\x61ttach\x18\x07 \x01(\x0b\x32\x15.amalgam.local.AttachH\x00\x12%\n\x05ready\x18\x08 \x01(\x0b\x32\x14.amalgam.local.ReadyH\x00\x12%\n\x05reply\x18\t \x01(\x0b\x32\x14.amalgam.local.ReplyH\x00\x12\'\n\x06\x62\x61llot\x18\n \x01(\x0b\x32\x15.amalgam.local.BallotH\x00\x12#\n\x04quit\x18\x11 \x01(\x0b\x32\x13.amalgam.local.QuitH\x00\x12%\n\x05write\x18\x0b \x01(\x0b\x32\x14.amalgam.local.WriteH\x00\x12%\n\x05\x66orce\x18\x0c \x01(\x0b\x32\x14.amalgam.local.ForceH\x00\x12#\n\x04scan\x18\r \x01(\x0b\x32\x13.amalgam.local.ScanH\x00\x12,\n\tmove_tail\x18\x0e \x01(\x0b\x32\x17.amalgam.local.MoveTailH\x00\x12\x30\n\x08\x64\x65\x61\x64lock\x18\x0f \x01(\x0b\x32\x1c.amalgam.deadlock.ToDetectorH\x00\x12.\n\nask_status\x18\x10 \x01(\x0b\x32\x18.amalgam.local.AskStatusH\x00\x12+\n\x07inspect\x18( \x01(\x0b\x32\x18.amalgam.inspect.InspectH\x00\x12\'\n\x06reload\x18\x32 \x01(\x0b\x32\x15.amalgam.local.ReloadH\x00\x12%\n\x05seize\x18\x33 \x01(\x0b\x32\x14.amalgam.local.SeizeH\x00\x42\t\n\x07request"\xdc\x06\n\x0bNoticeFrame\x12)\n\x07welcome\x18\x01 \x01(\x0b\x32\x16.amalgam.local.WelcomeH\x00\x12)\n\x07refused\x18\x02 \x01(\x0b\x32\x16.amalgam.local.RefusedH\x00\x12%\n\x05\x62\x65gun\x18\x03 \x01(\x0b\x32\x14.amalgam.local.BegunH\x00\x12+\n\x08returned\x18\x04 \x01(\x0b\x32\x17.amalgam.local.ReturnedH\x00\x12+\n\x08\x66inished\x18\x05 \x01(\x0b\x32\x17.amalgam.local.FinishedH\x00\x12%\n\x05known\x18\x06 \x01(\x0b\x32\x14.amalgam.local.KnownH\x00\x12\'\n\x06issued\x18\x14 \x01(\x0b\x32\x15.amalgam.local.IssuedH\x00\x12+\n\x08\x61ttached\x18\x07 \x01(\x0b\x32\x17.amalgam.local.AttachedH\x00\x12\'\n\x06invoke\x18\x08 \x01(\x0b\x32\x15.amalgam.local.InvokeH\x00\x12)\n\x07prepare\x18\t \x01(\x0b\x32\x16.amalgam.local.PrepareH\x00\x12!\n\x03\x65nd\x18\n \x01(\x0b\x32\x12.amalgam.local.EndH\x00\x12+\n\x08\x62\x65queath\x18\x15 \x01(\x0b\x32\x17.amalgam.local.BequeathH\x00\x12\'\n\x06\x66orced\x18\x0b \x01(\x0b\x32\x15.amalgam.local.ForcedH\x00\x12)\n\x07scanned\x18\x0c \x01(\x0b\x32\x16.amalgam.local.ScannedH\x00\x12<\n\x11\x63heckpoint_wanted\x18\r \x01(\x0b\x32\x1f.amalgam.local.CheckpointWantedH\x00\x12\x32\n\x08\x64\x65\x61\x64lock\x18\x0e \x01(\x0b\x32\x1e.amalgam.deadlock.FromDetectorH\x00\x12\'\n\x06status\x18\x0f \x01(\x0b\x32\x15.amalgam.local.StatusH\x00\x12/\n\tinspected\x18( \x01(\x0b\x32\x1a.amalgam.inspect.InspectedH\x00\x12+\n\x08reloaded\x18\x32 \x01(\x0b\x32\x17.amalgam.local.ReloadedH\x00\x42\x08\n\x06notice"\x18\n\x05Hello\x12\x0f\n\x07version\x18\x01 \x02(\r"&\n\x07Welcome\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\r\n\x05hosts\x18\x02 \x02(\r"#\n\x07Refused\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0b\n\x03why\x18\x02 \x02(\t"H\n\x05\x42\x65gin\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x02(\r\x12\x0b\n\x03\x61ge\x18\x03 \x01(\x04\x12\x11\n\tcan_yield\x18\x04 \x01(\x08"V\n\x05\x42\x65gun\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0b\n\x03\x61ge\x18\x03 \x02(\x04\x12\x12\n\ntimeout_ms\x18\x04 \x01(\r"t\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04host\x18\x03 \x02(\r\x12\x0f\n\x07service\x18\x04 \x02(\t\x12\x0f\n\x07payload\x18\x05 \x02(\x0c\x12\x0e\n\x06within\x18\x06 \x01(\x04"@\n\x08Returned\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\'\n\x06result\x18\x02 \x02(\x0b\x32\x17.amalgam.txn.CallResult"6\n\x06\x43ommit\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId"a\n\x08\x46inished\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12%\n\x07outcome\x18\x02 \x02(\x0e\x32\x14.amalgam.txn.Outcome\x12!\n\x05\x61\x62ort\x18\x03 \x01(\x0b\x32\x12.amalgam.txn.Abort"7\n\x07\x43onfirm\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId")\n\x06\x43\x61ncel\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId":\n\nAskOutcome\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId";\n\x05Known\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12%\n\x07outcome\x18\x02 \x02(\x0e\x32\x14.amalgam.txn.Outcome"N\n\nCheckpoint\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x12\n\ntimeout_ms\x18\x03 \x02(\r"H\n\x08HandOver\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06secret\x18\x03 \x02(\x0c"&\n\x08TakeOver\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\r\n\x05token\x18\x02 \x02(\t"k\n\x05Issue\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x14\n\x0creturned_tag\x18\x02 \x02(\x04\x12\x1f\n\x03txn\x18\x03 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06secret\x18\x04 \x02(\x0c\x12\x0e\n\x06within\x18\x05 \x01(\x04"$\n\x06Issued\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\r\n\x05token\x18\x02 \x02(\t"N\n\x06Recall\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06secret\x18\x02 \x02(\x0c\x12\x13\n\x0bhas_receipt\x18\x03 \x02(\x08"$\n\x06Redeem\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\r\n\x05token\x18\x02 \x02(\t"\x8c\x01\n\x06\x41ttach\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04name\x18\x02 \x02(\t\x12!\n\x05style\x18\x03 \x02(\x0e\x32\x12.amalgam.txn.Style\x12\x15\n\rends_can_wait\x18\x04 \x01(\x08\x12\x14\n\x0c\x63\x61n_bequeath\x18\x08 \x01(\x08\x12\x17\n\x0f\x63oordinator_log\x18\t \x01(\x08"Y\n\x08\x41ttached\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04tail\x18\x02 \x02(\x04\x12\x0c\n\x04next\x18\x03 \x02(\x04\x12$\n\x08in_doubt\x18\x04 \x03(\x0b\x32\x12.amalgam.txn.TxnId"\x07\n\x05Ready"\xbc\x01\n\x06Invoke\x12\x0c\n\x04\x63\x61ll\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0b\n\x03\x61ge\x18\x03 \x02(\x04\x12\x0f\n\x07payload\x18\x04 \x02(\x0c\x12\x0c\n\x04late\x18\x05 \x02(\x08\x12\'\n\x07\x63\x61ution\x18\x07 \x01(\x0e\x32\x16.amalgam.local.Caution\x12\x12\n\ntimeout_ms\x18\t \x01(\r\x12\x0b\n\x03tag\x18\x0c \x01(\x04\x12\r\n\x05marks\x18\r \x01(\r"\x8e\x01\n\x05Reply\x12\x0c\n\x04\x63\x61ll\x18\x01 \x02(\x04\x12\'\n\x06result\x18\x02 \x02(\x0b\x32\x17.amalgam.txn.CallResult\x12 \n\x05offer\x18\x03 \x01(\x0e\x32\x11.amalgam.txn.Vote\x12\x18\n\x10locks_are_logged\x18\x04 \x01(\x08\x12\x12\n\nhas_waited\x18\x07 \x01(\x08">\n\x07Prepare\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x12\n\nkeep_locks\x18\x02 \x01(\x08"J\n\x06\x42\x61llot\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x1f\n\x04vote\x18\x02 \x02(\x0e\x32\x11.amalgam.txn.Vote"J\n\x04Quit\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12!\n\x05\x61\x62ort\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.Abort"^\n\x03\x45nd\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\tcommitted\x18\x02 \x02(\x08\x12#\n\x06reason\x18\x03 \x01(\x0e\x32\x13.amalgam.txn.Reason"`\n\x08\x42\x65queath\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\tcommitted\x18\x02 \x02(\x08\x12 \n\x04heir\x18\x03 \x02(\x0b\x32\x12.amalgam.txn.TxnId"C\n\x05Write\x12\x0b\n\x03lsn\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x01(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04\x64\x61ta\x18\x03 \x02(\x0c"\x14\n\x05\x46orce\x12\x0b\n\x03tag\x18\x01 \x02(\x04"\x15\n\x06\x46orced\x12\x0b\n\x03tag\x18\x01 \x02(\x04"Q\n\x04Scan\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04\x66rom\x18\x02 \x02(\x04\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x1f\n\x03txn\x18\x04 \x01(\x0b\x32\x12.amalgam.txn.TxnId"O\n\x07Scanned\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12)\n\x07records\x18\x02 \x03(\x0b\x32\x18.amalgam.local.LogRecord\x12\x0c\n\x04next\x18\x03 \x01(\x04"X\n\tLogRecord\x12\x0b\n\x03lsn\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x01(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04\x64\x61ta\x18\x03 \x02(\x0c\x12\x0f\n\x07\x61\x62orted\x18\x04 \x02(\x08"\x17\n\x08MoveTail\x12\x0b\n\x03lsn\x18\x01 \x02(\x04"\x12\n\x10\x43heckpointWanted"\x15\n\x06Reload\x12\x0b\n\x03tag\x18\x01 \x02(\x04"(\n\x08Reloaded\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0f\n\x07unknown\x18\x02 \x03(\t""\n\x05Seize\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04name\x18\x02 \x02(\t"\x18\n\tAskStatus\x12\x0b\n\x03tag\x18\x01 \x02(\x04"\xab\x02\n\x06Status\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04open\x18\x02 \x02(\x08\x12\x10\n\x08standing\x18\x03 \x02(\t\x12\x10\n\x08replicas\x18\x04 \x02(\r\x12\x0f\n\x07servers\x18\x05 \x03(\t\x12\x14\n\x0ctransactions\x18\x06 \x02(\x04\x12(\n\x08in_doubt\x18\x07 \x03(\x0b\x32\x16.amalgam.local.InDoubt\x12\x35\n\x08\x63ounters\x18\x08 \x03(\x0b\x32#.amalgam.local.Status.CountersEntry\x12\x11\n\tcaught_up\x18\t \x01(\x08\x12\x16\n\x0e\x61waited_groups\x18\n \x03(\r\x1a/\n\rCountersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01"J\n\x07InDoubt\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\twaited_ms\x18\x02 \x02(\x04\x12\x0b\n\x03why\x18\x03 \x02(\t*A\n\x07\x43\x61ution\x12\x10\n\x0c\x43\x41UTION_CALM\x10\x00\x12\x10\n\x0c\x43\x41UTION_WARY\x10\x01\x12\x12\n\x0e\x43\x41UTION_JAMMED\x10\x02'
-)
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19\x61malgam/_wire/local.proto\x12\ramalgam.local\x1a\x1c\x61malgam/_wire/deadlock.proto\x1a\x1b\x61malgam/_wire/inspect.proto\x1a\x17\x61malgam/_wire/txn.proto\"\x86\t\n\x0cRequestFrame\x12%\n\x05hello\x18\x01 \x01(\x0b\x32\x14.amalgam.local.HelloH\x00\x12%\n\x05\x62\x65gin\x18\x02 \x01(\x0b\x32\x14.amalgam.local.BeginH\x00\x12#\n\x04\x63\x61ll\x18\x03 \x01(\x0b\x32\x13.amalgam.local.CallH\x00\x12\'\n\x06\x63ommit\x18\x04 \x01(\x0b\x32\x15.amalgam.local.CommitH\x00\x12\'\n\x06\x63\x61ncel\x18\x05 \x01(\x0b\x32\x15.amalgam.local.CancelH\x00\x12\x30\n\x0b\x61sk_outcome\x18\x06 \x01(\x0b\x32\x19.amalgam.local.AskOutcomeH\x00\x12)\n\x07\x63onfirm\x18\x1a \x01(\x0b\x32\x16.amalgam.local.ConfirmH\x00\x12/\n\ncheckpoint\x18\x14 \x01(\x0b\x32\x19.amalgam.local.CheckpointH\x00\x12,\n\thand_over\x18\x15 \x01(\x0b\x32\x17.amalgam.local.HandOverH\x00\x12,\n\ttake_over\x18\x16 \x01(\x0b\x32\x17.amalgam.local.TakeOverH\x00\x12%\n\x05issue\x18\x17 \x01(\x0b\x32\x14.amalgam.local.IssueH\x00\x12\'\n\x06recall\x18\x18 \x01(\x0b\x32\x15.amalgam.local.RecallH\x00\x12\'\n\x06redeem\x18\x19 \x01(\x0b\x32\x15.amalgam.local.RedeemH\x00\x12\'\n\x06\x61ttach\x18\x07 \x01(\x0b\x32\x15.amalgam.local.AttachH\x00\x12%\n\x05ready\x18\x08 \x01(\x0b\x32\x14.amalgam.local.ReadyH\x00\x12%\n\x05reply\x18\t \x01(\x0b\x32\x14.amalgam.local.ReplyH\x00\x12\'\n\x06\x62\x61llot\x18\n \x01(\x0b\x32\x15.amalgam.local.BallotH\x00\x12#\n\x04quit\x18\x11 \x01(\x0b\x32\x13.amalgam.local.QuitH\x00\x12%\n\x05write\x18\x0b \x01(\x0b\x32\x14.amalgam.local.WriteH\x00\x12%\n\x05\x66orce\x18\x0c \x01(\x0b\x32\x14.amalgam.local.ForceH\x00\x12#\n\x04scan\x18\r \x01(\x0b\x32\x13.amalgam.local.ScanH\x00\x12,\n\tmove_tail\x18\x0e \x01(\x0b\x32\x17.amalgam.local.MoveTailH\x00\x12\x30\n\x08\x64\x65\x61\x64lock\x18\x0f \x01(\x0b\x32\x1c.amalgam.deadlock.ToDetectorH\x00\x12.\n\nask_status\x18\x10 \x01(\x0b\x32\x18.amalgam.local.AskStatusH\x00\x12+\n\x07inspect\x18( \x01(\x0b\x32\x18.amalgam.inspect.InspectH\x00\x12\'\n\x06reload\x18\x32 \x01(\x0b\x32\x15.amalgam.local.ReloadH\x00\x12%\n\x05seize\x18\x33 \x01(\x0b\x32\x14.amalgam.local.SeizeH\x00\x42\t\n\x07request\"\xdc\x06\n\x0bNoticeFrame\x12)\n\x07welcome\x18\x01 \x01(\x0b\x32\x16.amalgam.local.WelcomeH\x00\x12)\n\x07refused\x18\x02 \x01(\x0b\x32\x16.amalgam.local.RefusedH\x00\x12%\n\x05\x62\x65gun\x18\x03 \x01(\x0b\x32\x14.amalgam.local.BegunH\x00\x12+\n\x08returned\x18\x04 \x01(\x0b\x32\x17.amalgam.local.ReturnedH\x00\x12+\n\x08\x66inished\x18\x05 \x01(\x0b\x32\x17.amalgam.local.FinishedH\x00\x12%\n\x05known\x18\x06 \x01(\x0b\x32\x14.amalgam.local.KnownH\x00\x12\'\n\x06issued\x18\x14 \x01(\x0b\x32\x15.amalgam.local.IssuedH\x00\x12+\n\x08\x61ttached\x18\x07 \x01(\x0b\x32\x17.amalgam.local.AttachedH\x00\x12\'\n\x06invoke\x18\x08 \x01(\x0b\x32\x15.amalgam.local.InvokeH\x00\x12)\n\x07prepare\x18\t \x01(\x0b\x32\x16.amalgam.local.PrepareH\x00\x12!\n\x03\x65nd\x18\n \x01(\x0b\x32\x12.amalgam.local.EndH\x00\x12+\n\x08\x62\x65queath\x18\x15 \x01(\x0b\x32\x17.amalgam.local.BequeathH\x00\x12\'\n\x06\x66orced\x18\x0b \x01(\x0b\x32\x15.amalgam.local.ForcedH\x00\x12)\n\x07scanned\x18\x0c \x01(\x0b\x32\x16.amalgam.local.ScannedH\x00\x12<\n\x11\x63heckpoint_wanted\x18\r \x01(\x0b\x32\x1f.amalgam.local.CheckpointWantedH\x00\x12\x32\n\x08\x64\x65\x61\x64lock\x18\x0e \x01(\x0b\x32\x1e.amalgam.deadlock.FromDetectorH\x00\x12\'\n\x06status\x18\x0f \x01(\x0b\x32\x15.amalgam.local.StatusH\x00\x12/\n\tinspected\x18( \x01(\x0b\x32\x1a.amalgam.inspect.InspectedH\x00\x12+\n\x08reloaded\x18\x32 \x01(\x0b\x32\x17.amalgam.local.ReloadedH\x00\x42\x08\n\x06notice\"\x18\n\x05Hello\x12\x0f\n\x07version\x18\x01 \x02(\r\"&\n\x07Welcome\x12\x0c\n\x04host\x18\x01 \x02(\r\x12\r\n\x05hosts\x18\x02 \x02(\r\"#\n\x07Refused\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0b\n\x03why\x18\x02 \x02(\t\"H\n\x05\x42\x65gin\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x02(\r\x12\x0b\n\x03\x61ge\x18\x03 \x01(\x04\x12\x11\n\tcan_yield\x18\x04 \x01(\x08\"V\n\x05\x42\x65gun\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0b\n\x03\x61ge\x18\x03 \x02(\x04\x12\x12\n\ntimeout_ms\x18\x04 \x01(\r\"t\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04host\x18\x03 \x02(\r\x12\x0f\n\x07service\x18\x04 \x02(\t\x12\x0f\n\x07payload\x18\x05 \x02(\x0c\x12\x0e\n\x06within\x18\x06 \x01(\x04\"@\n\x08Returned\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\'\n\x06result\x18\x02 \x02(\x0b\x32\x17.amalgam.txn.CallResult\"6\n\x06\x43ommit\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\"a\n\x08\x46inished\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12%\n\x07outcome\x18\x02 \x02(\x0e\x32\x14.amalgam.txn.Outcome\x12!\n\x05\x61\x62ort\x18\x03 \x01(\x0b\x32\x12.amalgam.txn.Abort\"7\n\x07\x43onfirm\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\")\n\x06\x43\x61ncel\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\":\n\nAskOutcome\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\";\n\x05Known\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12%\n\x07outcome\x18\x02 \x02(\x0e\x32\x14.amalgam.txn.Outcome\"N\n\nCheckpoint\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x12\n\ntimeout_ms\x18\x03 \x02(\r\"H\n\x08HandOver\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06secret\x18\x03 \x02(\x0c\"&\n\x08TakeOver\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\r\n\x05token\x18\x02 \x02(\t\"k\n\x05Issue\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x14\n\x0creturned_tag\x18\x02 \x02(\x04\x12\x1f\n\x03txn\x18\x03 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06secret\x18\x04 \x02(\x0c\x12\x0e\n\x06within\x18\x05 \x01(\x04\"$\n\x06Issued\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\r\n\x05token\x18\x02 \x02(\t\"N\n\x06Recall\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0e\n\x06secret\x18\x02 \x02(\x0c\x12\x13\n\x0bhas_receipt\x18\x03 \x02(\x08\"$\n\x06Redeem\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\r\n\x05token\x18\x02 \x02(\t\"\x8c\x01\n\x06\x41ttach\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04name\x18\x02 \x02(\t\x12!\n\x05style\x18\x03 \x02(\x0e\x32\x12.amalgam.txn.Style\x12\x15\n\rends_can_wait\x18\x04 \x01(\x08\x12\x14\n\x0c\x63\x61n_bequeath\x18\x08 \x01(\x08\x12\x17\n\x0f\x63oordinator_log\x18\t \x01(\x08\"Y\n\x08\x41ttached\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04tail\x18\x02 \x02(\x04\x12\x0c\n\x04next\x18\x03 \x02(\x04\x12$\n\x08in_doubt\x18\x04 \x03(\x0b\x32\x12.amalgam.txn.TxnId\"\x07\n\x05Ready\"\xbc\x01\n\x06Invoke\x12\x0c\n\x04\x63\x61ll\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0b\n\x03\x61ge\x18\x03 \x02(\x04\x12\x0f\n\x07payload\x18\x04 \x02(\x0c\x12\x0c\n\x04late\x18\x05 \x02(\x08\x12\'\n\x07\x63\x61ution\x18\x07 \x01(\x0e\x32\x16.amalgam.local.Caution\x12\x12\n\ntimeout_ms\x18\t \x01(\r\x12\x0b\n\x03tag\x18\x0c \x01(\x04\x12\r\n\x05marks\x18\r \x01(\r\"\xa2\x01\n\x05Reply\x12\x0c\n\x04\x63\x61ll\x18\x01 \x02(\x04\x12\'\n\x06result\x18\x02 \x02(\x0b\x32\x17.amalgam.txn.CallResult\x12 \n\x05offer\x18\x03 \x01(\x0e\x32\x11.amalgam.txn.Vote\x12\x18\n\x10locks_are_logged\x18\x04 \x01(\x08\x12\x12\n\nhas_waited\x18\x07 \x01(\x08\x12\x12\n\nlive_bytes\x18\x14 \x01(\x04\">\n\x07Prepare\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x12\n\nkeep_locks\x18\x02 \x01(\x08\"J\n\x06\x42\x61llot\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x1f\n\x04vote\x18\x02 \x02(\x0e\x32\x11.amalgam.txn.Vote\"J\n\x04Quit\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12!\n\x05\x61\x62ort\x18\x02 \x02(\x0b\x32\x12.amalgam.txn.Abort\"^\n\x03\x45nd\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\tcommitted\x18\x02 \x02(\x08\x12#\n\x06reason\x18\x03 \x01(\x0e\x32\x13.amalgam.txn.Reason\"`\n\x08\x42\x65queath\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\tcommitted\x18\x02 \x02(\x08\x12 \n\x04heir\x18\x03 \x02(\x0b\x32\x12.amalgam.txn.TxnId\"C\n\x05Write\x12\x0b\n\x03lsn\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x01(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04\x64\x61ta\x18\x03 \x02(\x0c\"\x14\n\x05\x46orce\x12\x0b\n\x03tag\x18\x01 \x02(\x04\"\x15\n\x06\x46orced\x12\x0b\n\x03tag\x18\x01 \x02(\x04\"Q\n\x04Scan\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04\x66rom\x18\x02 \x02(\x04\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x1f\n\x03txn\x18\x04 \x01(\x0b\x32\x12.amalgam.txn.TxnId\"O\n\x07Scanned\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12)\n\x07records\x18\x02 \x03(\x0b\x32\x18.amalgam.local.LogRecord\x12\x0c\n\x04next\x18\x03 \x01(\x04\"X\n\tLogRecord\x12\x0b\n\x03lsn\x18\x01 \x02(\x04\x12\x1f\n\x03txn\x18\x02 \x01(\x0b\x32\x12.amalgam.txn.TxnId\x12\x0c\n\x04\x64\x61ta\x18\x03 \x02(\x0c\x12\x0f\n\x07\x61\x62orted\x18\x04 \x02(\x08\"\x17\n\x08MoveTail\x12\x0b\n\x03lsn\x18\x01 \x02(\x04\"\x12\n\x10\x43heckpointWanted\"\x15\n\x06Reload\x12\x0b\n\x03tag\x18\x01 \x02(\x04\"(\n\x08Reloaded\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0f\n\x07unknown\x18\x02 \x03(\t\"\"\n\x05Seize\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04name\x18\x02 \x02(\t\"\x18\n\tAskStatus\x12\x0b\n\x03tag\x18\x01 \x02(\x04\"\xab\x02\n\x06Status\x12\x0b\n\x03tag\x18\x01 \x02(\x04\x12\x0c\n\x04open\x18\x02 \x02(\x08\x12\x10\n\x08standing\x18\x03 \x02(\t\x12\x10\n\x08replicas\x18\x04 \x02(\r\x12\x0f\n\x07servers\x18\x05 \x03(\t\x12\x14\n\x0ctransactions\x18\x06 \x02(\x04\x12(\n\x08in_doubt\x18\x07 \x03(\x0b\x32\x16.amalgam.local.InDoubt\x12\x35\n\x08\x63ounters\x18\x08 \x03(\x0b\x32#.amalgam.local.Status.CountersEntry\x12\x11\n\tcaught_up\x18\t \x01(\x08\x12\x16\n\x0e\x61waited_groups\x18\n \x03(\r\x1a/\n\rCountersEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"J\n\x07InDoubt\x12\x1f\n\x03txn\x18\x01 \x02(\x0b\x32\x12.amalgam.txn.TxnId\x12\x11\n\twaited_ms\x18\x02 \x02(\x04\x12\x0b\n\x03why\x18\x03 \x02(\t*A\n\x07\x43\x61ution\x12\x10\n\x0c\x43\x41UTION_CALM\x10\x00\x12\x10\n\x0c\x43\x41UTION_WARY\x10\x01\x12\x12\n\x0e\x43\x41UTION_JAMMED\x10\x02')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
-_builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, "amalgam._wire.local_pb2", _globals)
+_builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'amalgam._wire.local_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
-    DESCRIPTOR._loaded_options = None
-    _globals["_STATUS_COUNTERSENTRY"]._loaded_options = None
-    _globals["_STATUS_COUNTERSENTRY"]._serialized_options = b"8\001"
-    _globals["_CAUTION"]._serialized_start = 5343
-    _globals["_CAUTION"]._serialized_end = 5408
-    _globals["_REQUESTFRAME"]._serialized_start = 129
-    _globals["_REQUESTFRAME"]._serialized_end = 1287
-    _globals["_NOTICEFRAME"]._serialized_start = 1290
-    _globals["_NOTICEFRAME"]._serialized_end = 2150
-    _globals["_HELLO"]._serialized_start = 2152
-    _globals["_HELLO"]._serialized_end = 2176
-    _globals["_WELCOME"]._serialized_start = 2178
-    _globals["_WELCOME"]._serialized_end = 2216
-    _globals["_REFUSED"]._serialized_start = 2218
-    _globals["_REFUSED"]._serialized_end = 2253
-    _globals["_BEGIN"]._serialized_start = 2255
-    _globals["_BEGIN"]._serialized_end = 2327
-    _globals["_BEGUN"]._serialized_start = 2329
-    _globals["_BEGUN"]._serialized_end = 2415
-    _globals["_CALL"]._serialized_start = 2417
-    _globals["_CALL"]._serialized_end = 2533
-    _globals["_RETURNED"]._serialized_start = 2535
-    _globals["_RETURNED"]._serialized_end = 2599
-    _globals["_COMMIT"]._serialized_start = 2601
-    _globals["_COMMIT"]._serialized_end = 2655
-    _globals["_FINISHED"]._serialized_start = 2657
-    _globals["_FINISHED"]._serialized_end = 2754
-    _globals["_CONFIRM"]._serialized_start = 2756
-    _globals["_CONFIRM"]._serialized_end = 2811
-    _globals["_CANCEL"]._serialized_start = 2813
-    _globals["_CANCEL"]._serialized_end = 2854
-    _globals["_ASKOUTCOME"]._serialized_start = 2856
-    _globals["_ASKOUTCOME"]._serialized_end = 2914
-    _globals["_KNOWN"]._serialized_start = 2916
-    _globals["_KNOWN"]._serialized_end = 2975
-    _globals["_CHECKPOINT"]._serialized_start = 2977
-    _globals["_CHECKPOINT"]._serialized_end = 3055
-    _globals["_HANDOVER"]._serialized_start = 3057
-    _globals["_HANDOVER"]._serialized_end = 3129
-    _globals["_TAKEOVER"]._serialized_start = 3131
-    _globals["_TAKEOVER"]._serialized_end = 3169
-    _globals["_ISSUE"]._serialized_start = 3171
-    _globals["_ISSUE"]._serialized_end = 3278
-    _globals["_ISSUED"]._serialized_start = 3280
-    _globals["_ISSUED"]._serialized_end = 3316
-    _globals["_RECALL"]._serialized_start = 3318
-    _globals["_RECALL"]._serialized_end = 3396
-    _globals["_REDEEM"]._serialized_start = 3398
-    _globals["_REDEEM"]._serialized_end = 3434
-    _globals["_ATTACH"]._serialized_start = 3437
-    _globals["_ATTACH"]._serialized_end = 3577
-    _globals["_ATTACHED"]._serialized_start = 3579
-    _globals["_ATTACHED"]._serialized_end = 3668
-    _globals["_READY"]._serialized_start = 3670
-    _globals["_READY"]._serialized_end = 3677
-    _globals["_INVOKE"]._serialized_start = 3680
-    _globals["_INVOKE"]._serialized_end = 3868
-    _globals["_REPLY"]._serialized_start = 3871
-    _globals["_REPLY"]._serialized_end = 4013
-    _globals["_PREPARE"]._serialized_start = 4015
-    _globals["_PREPARE"]._serialized_end = 4077
-    _globals["_BALLOT"]._serialized_start = 4079
-    _globals["_BALLOT"]._serialized_end = 4153
-    _globals["_QUIT"]._serialized_start = 4155
-    _globals["_QUIT"]._serialized_end = 4229
-    _globals["_END"]._serialized_start = 4231
-    _globals["_END"]._serialized_end = 4325
-    _globals["_BEQUEATH"]._serialized_start = 4327
-    _globals["_BEQUEATH"]._serialized_end = 4423
-    _globals["_WRITE"]._serialized_start = 4425
-    _globals["_WRITE"]._serialized_end = 4492
-    _globals["_FORCE"]._serialized_start = 4494
-    _globals["_FORCE"]._serialized_end = 4514
-    _globals["_FORCED"]._serialized_start = 4516
-    _globals["_FORCED"]._serialized_end = 4537
-    _globals["_SCAN"]._serialized_start = 4539
-    _globals["_SCAN"]._serialized_end = 4620
-    _globals["_SCANNED"]._serialized_start = 4622
-    _globals["_SCANNED"]._serialized_end = 4701
-    _globals["_LOGRECORD"]._serialized_start = 4703
-    _globals["_LOGRECORD"]._serialized_end = 4791
-    _globals["_MOVETAIL"]._serialized_start = 4793
-    _globals["_MOVETAIL"]._serialized_end = 4816
-    _globals["_CHECKPOINTWANTED"]._serialized_start = 4818
-    _globals["_CHECKPOINTWANTED"]._serialized_end = 4836
-    _globals["_RELOAD"]._serialized_start = 4838
-    _globals["_RELOAD"]._serialized_end = 4859
-    _globals["_RELOADED"]._serialized_start = 4861
-    _globals["_RELOADED"]._serialized_end = 4901
-    _globals["_SEIZE"]._serialized_start = 4903
-    _globals["_SEIZE"]._serialized_end = 4937
-    _globals["_ASKSTATUS"]._serialized_start = 4939
-    _globals["_ASKSTATUS"]._serialized_end = 4963
-    _globals["_STATUS"]._serialized_start = 4966
-    _globals["_STATUS"]._serialized_end = 5265
-    _globals["_STATUS_COUNTERSENTRY"]._serialized_start = 5218
-    _globals["_STATUS_COUNTERSENTRY"]._serialized_end = 5265
-    _globals["_INDOUBT"]._serialized_start = 5267
-    _globals["_INDOUBT"]._serialized_end = 5341
+  DESCRIPTOR._loaded_options = None
+  _globals['_STATUS_COUNTERSENTRY']._loaded_options = None
+  _globals['_STATUS_COUNTERSENTRY']._serialized_options = b'8\001'
+  _globals['_CAUTION']._serialized_start=5363
+  _globals['_CAUTION']._serialized_end=5428
+  _globals['_REQUESTFRAME']._serialized_start=129
+  _globals['_REQUESTFRAME']._serialized_end=1287
+  _globals['_NOTICEFRAME']._serialized_start=1290
+  _globals['_NOTICEFRAME']._serialized_end=2150
+  _globals['_HELLO']._serialized_start=2152
+  _globals['_HELLO']._serialized_end=2176
+  _globals['_WELCOME']._serialized_start=2178
+  _globals['_WELCOME']._serialized_end=2216
+  _globals['_REFUSED']._serialized_start=2218
+  _globals['_REFUSED']._serialized_end=2253
+  _globals['_BEGIN']._serialized_start=2255
+  _globals['_BEGIN']._serialized_end=2327
+  _globals['_BEGUN']._serialized_start=2329
+  _globals['_BEGUN']._serialized_end=2415
+  _globals['_CALL']._serialized_start=2417
+  _globals['_CALL']._serialized_end=2533
+  _globals['_RETURNED']._serialized_start=2535
+  _globals['_RETURNED']._serialized_end=2599
+  _globals['_COMMIT']._serialized_start=2601
+  _globals['_COMMIT']._serialized_end=2655
+  _globals['_FINISHED']._serialized_start=2657
+  _globals['_FINISHED']._serialized_end=2754
+  _globals['_CONFIRM']._serialized_start=2756
+  _globals['_CONFIRM']._serialized_end=2811
+  _globals['_CANCEL']._serialized_start=2813
+  _globals['_CANCEL']._serialized_end=2854
+  _globals['_ASKOUTCOME']._serialized_start=2856
+  _globals['_ASKOUTCOME']._serialized_end=2914
+  _globals['_KNOWN']._serialized_start=2916
+  _globals['_KNOWN']._serialized_end=2975
+  _globals['_CHECKPOINT']._serialized_start=2977
+  _globals['_CHECKPOINT']._serialized_end=3055
+  _globals['_HANDOVER']._serialized_start=3057
+  _globals['_HANDOVER']._serialized_end=3129
+  _globals['_TAKEOVER']._serialized_start=3131
+  _globals['_TAKEOVER']._serialized_end=3169
+  _globals['_ISSUE']._serialized_start=3171
+  _globals['_ISSUE']._serialized_end=3278
+  _globals['_ISSUED']._serialized_start=3280
+  _globals['_ISSUED']._serialized_end=3316
+  _globals['_RECALL']._serialized_start=3318
+  _globals['_RECALL']._serialized_end=3396
+  _globals['_REDEEM']._serialized_start=3398
+  _globals['_REDEEM']._serialized_end=3434
+  _globals['_ATTACH']._serialized_start=3437
+  _globals['_ATTACH']._serialized_end=3577
+  _globals['_ATTACHED']._serialized_start=3579
+  _globals['_ATTACHED']._serialized_end=3668
+  _globals['_READY']._serialized_start=3670
+  _globals['_READY']._serialized_end=3677
+  _globals['_INVOKE']._serialized_start=3680
+  _globals['_INVOKE']._serialized_end=3868
+  _globals['_REPLY']._serialized_start=3871
+  _globals['_REPLY']._serialized_end=4033
+  _globals['_PREPARE']._serialized_start=4035
+  _globals['_PREPARE']._serialized_end=4097
+  _globals['_BALLOT']._serialized_start=4099
+  _globals['_BALLOT']._serialized_end=4173
+  _globals['_QUIT']._serialized_start=4175
+  _globals['_QUIT']._serialized_end=4249
+  _globals['_END']._serialized_start=4251
+  _globals['_END']._serialized_end=4345
+  _globals['_BEQUEATH']._serialized_start=4347
+  _globals['_BEQUEATH']._serialized_end=4443
+  _globals['_WRITE']._serialized_start=4445
+  _globals['_WRITE']._serialized_end=4512
+  _globals['_FORCE']._serialized_start=4514
+  _globals['_FORCE']._serialized_end=4534
+  _globals['_FORCED']._serialized_start=4536
+  _globals['_FORCED']._serialized_end=4557
+  _globals['_SCAN']._serialized_start=4559
+  _globals['_SCAN']._serialized_end=4640
+  _globals['_SCANNED']._serialized_start=4642
+  _globals['_SCANNED']._serialized_end=4721
+  _globals['_LOGRECORD']._serialized_start=4723
+  _globals['_LOGRECORD']._serialized_end=4811
+  _globals['_MOVETAIL']._serialized_start=4813
+  _globals['_MOVETAIL']._serialized_end=4836
+  _globals['_CHECKPOINTWANTED']._serialized_start=4838
+  _globals['_CHECKPOINTWANTED']._serialized_end=4856
+  _globals['_RELOAD']._serialized_start=4858
+  _globals['_RELOAD']._serialized_end=4879
+  _globals['_RELOADED']._serialized_start=4881
+  _globals['_RELOADED']._serialized_end=4921
+  _globals['_SEIZE']._serialized_start=4923
+  _globals['_SEIZE']._serialized_end=4957
+  _globals['_ASKSTATUS']._serialized_start=4959
+  _globals['_ASKSTATUS']._serialized_end=4983
+  _globals['_STATUS']._serialized_start=4986
+  _globals['_STATUS']._serialized_end=5285
+  _globals['_STATUS_COUNTERSENTRY']._serialized_start=5238
+  _globals['_STATUS_COUNTERSENTRY']._serialized_end=5285
+  _globals['_INDOUBT']._serialized_start=5287
+  _globals['_INDOUBT']._serialized_end=5361
 # @@protoc_insertion_point(module_scope)

@@ -15,41 +15,12 @@ class Caution(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     CAUTION_CALM: _ClassVar[Caution]
     CAUTION_WARY: _ClassVar[Caution]
     CAUTION_JAMMED: _ClassVar[Caution]
-
 CAUTION_CALM: Caution
 CAUTION_WARY: Caution
 CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
-    __slots__ = (
-        "hello",
-        "begin",
-        "call",
-        "commit",
-        "cancel",
-        "ask_outcome",
-        "confirm",
-        "checkpoint",
-        "hand_over",
-        "take_over",
-        "issue",
-        "recall",
-        "redeem",
-        "attach",
-        "ready",
-        "reply",
-        "ballot",
-        "quit",
-        "write",
-        "force",
-        "scan",
-        "move_tail",
-        "deadlock",
-        "ask_status",
-        "inspect",
-        "reload",
-        "seize",
-    )
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "deadlock", "ask_status", "inspect", "reload", "seize")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -104,59 +75,10 @@ class RequestFrame(_message.Message):
     inspect: _inspect_pb2.Inspect
     reload: Reload
     seize: Seize
-    def __init__(
-        self,
-        hello: _Optional[_Union[Hello, _Mapping]] = ...,
-        begin: _Optional[_Union[Begin, _Mapping]] = ...,
-        call: _Optional[_Union[Call, _Mapping]] = ...,
-        commit: _Optional[_Union[Commit, _Mapping]] = ...,
-        cancel: _Optional[_Union[Cancel, _Mapping]] = ...,
-        ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ...,
-        confirm: _Optional[_Union[Confirm, _Mapping]] = ...,
-        checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ...,
-        hand_over: _Optional[_Union[HandOver, _Mapping]] = ...,
-        take_over: _Optional[_Union[TakeOver, _Mapping]] = ...,
-        issue: _Optional[_Union[Issue, _Mapping]] = ...,
-        recall: _Optional[_Union[Recall, _Mapping]] = ...,
-        redeem: _Optional[_Union[Redeem, _Mapping]] = ...,
-        attach: _Optional[_Union[Attach, _Mapping]] = ...,
-        ready: _Optional[_Union[Ready, _Mapping]] = ...,
-        reply: _Optional[_Union[Reply, _Mapping]] = ...,
-        ballot: _Optional[_Union[Ballot, _Mapping]] = ...,
-        quit: _Optional[_Union[Quit, _Mapping]] = ...,
-        write: _Optional[_Union[Write, _Mapping]] = ...,
-        force: _Optional[_Union[Force, _Mapping]] = ...,
-        scan: _Optional[_Union[Scan, _Mapping]] = ...,
-        move_tail: _Optional[_Union[MoveTail, _Mapping]] = ...,
-        deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ...,
-        ask_status: _Optional[_Union[AskStatus, _Mapping]] = ...,
-        inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ...,
-        reload: _Optional[_Union[Reload, _Mapping]] = ...,
-        seize: _Optional[_Union[Seize, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = (
-        "welcome",
-        "refused",
-        "begun",
-        "returned",
-        "finished",
-        "known",
-        "issued",
-        "attached",
-        "invoke",
-        "prepare",
-        "end",
-        "bequeath",
-        "forced",
-        "scanned",
-        "checkpoint_wanted",
-        "deadlock",
-        "status",
-        "inspected",
-        "reloaded",
-    )
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "issued", "attached", "invoke", "prepare", "end", "bequeath", "forced", "scanned", "checkpoint_wanted", "deadlock", "status", "inspected", "reloaded")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
@@ -195,28 +117,7 @@ class NoticeFrame(_message.Message):
     status: Status
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
-    def __init__(
-        self,
-        welcome: _Optional[_Union[Welcome, _Mapping]] = ...,
-        refused: _Optional[_Union[Refused, _Mapping]] = ...,
-        begun: _Optional[_Union[Begun, _Mapping]] = ...,
-        returned: _Optional[_Union[Returned, _Mapping]] = ...,
-        finished: _Optional[_Union[Finished, _Mapping]] = ...,
-        known: _Optional[_Union[Known, _Mapping]] = ...,
-        issued: _Optional[_Union[Issued, _Mapping]] = ...,
-        attached: _Optional[_Union[Attached, _Mapping]] = ...,
-        invoke: _Optional[_Union[Invoke, _Mapping]] = ...,
-        prepare: _Optional[_Union[Prepare, _Mapping]] = ...,
-        end: _Optional[_Union[End, _Mapping]] = ...,
-        bequeath: _Optional[_Union[Bequeath, _Mapping]] = ...,
-        forced: _Optional[_Union[Forced, _Mapping]] = ...,
-        scanned: _Optional[_Union[Scanned, _Mapping]] = ...,
-        checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ...,
-        deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ...,
-        status: _Optional[_Union[Status, _Mapping]] = ...,
-        inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ...,
-        reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version",)
@@ -250,13 +151,7 @@ class Begin(_message.Message):
     timeout_ms: int
     age: int
     can_yield: bool
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        timeout_ms: _Optional[int] = ...,
-        age: _Optional[int] = ...,
-        can_yield: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ...) -> None: ...
 
 class Begun(_message.Message):
     __slots__ = ("tag", "txn", "age", "timeout_ms")
@@ -268,13 +163,7 @@ class Begun(_message.Message):
     txn: _txn_pb2.TxnId
     age: int
     timeout_ms: int
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        age: _Optional[int] = ...,
-        timeout_ms: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "txn", "host", "service", "payload", "within")
@@ -290,15 +179,7 @@ class Call(_message.Message):
     service: str
     payload: bytes
     within: int
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        host: _Optional[int] = ...,
-        service: _Optional[str] = ...,
-        payload: _Optional[bytes] = ...,
-        within: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., host: _Optional[int] = ..., service: _Optional[str] = ..., payload: _Optional[bytes] = ..., within: _Optional[int] = ...) -> None: ...
 
 class Returned(_message.Message):
     __slots__ = ("tag", "result")
@@ -306,11 +187,7 @@ class Returned(_message.Message):
     RESULT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     result: _txn_pb2.CallResult
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("tag", "txn")
@@ -318,9 +195,7 @@ class Commit(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
-    def __init__(
-        self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Finished(_message.Message):
     __slots__ = ("tag", "outcome", "abort")
@@ -330,12 +205,7 @@ class Finished(_message.Message):
     tag: int
     outcome: _txn_pb2.Outcome
     abort: _txn_pb2.Abort
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ...,
-        abort: _Optional[_Union[_txn_pb2.Abort, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ..., abort: _Optional[_Union[_txn_pb2.Abort, _Mapping]] = ...) -> None: ...
 
 class Confirm(_message.Message):
     __slots__ = ("tag", "txn")
@@ -343,9 +213,7 @@ class Confirm(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
-    def __init__(
-        self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Cancel(_message.Message):
     __slots__ = ("txn",)
@@ -359,9 +227,7 @@ class AskOutcome(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
-    def __init__(
-        self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Known(_message.Message):
     __slots__ = ("tag", "outcome")
@@ -369,9 +235,7 @@ class Known(_message.Message):
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     tag: int
     outcome: _txn_pb2.Outcome
-    def __init__(
-        self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ...
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ...) -> None: ...
 
 class Checkpoint(_message.Message):
     __slots__ = ("tag", "txn", "timeout_ms")
@@ -381,12 +245,7 @@ class Checkpoint(_message.Message):
     tag: int
     txn: _txn_pb2.TxnId
     timeout_ms: int
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        timeout_ms: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
 
 class HandOver(_message.Message):
     __slots__ = ("tag", "txn", "secret")
@@ -396,12 +255,7 @@ class HandOver(_message.Message):
     tag: int
     txn: _txn_pb2.TxnId
     secret: bytes
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        secret: _Optional[bytes] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ...) -> None: ...
 
 class TakeOver(_message.Message):
     __slots__ = ("tag", "token")
@@ -423,14 +277,7 @@ class Issue(_message.Message):
     txn: _txn_pb2.TxnId
     secret: bytes
     within: int
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        returned_tag: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        secret: _Optional[bytes] = ...,
-        within: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., returned_tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ..., within: _Optional[int] = ...) -> None: ...
 
 class Issued(_message.Message):
     __slots__ = ("tag", "token")
@@ -448,12 +295,7 @@ class Recall(_message.Message):
     txn: _txn_pb2.TxnId
     secret: bytes
     has_receipt: bool
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        secret: _Optional[bytes] = ...,
-        has_receipt: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ..., has_receipt: _Optional[bool] = ...) -> None: ...
 
 class Redeem(_message.Message):
     __slots__ = ("tag", "token")
@@ -477,15 +319,7 @@ class Attach(_message.Message):
     ends_can_wait: bool
     can_bequeath: bool
     coordinator_log: bool
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        name: _Optional[str] = ...,
-        style: _Optional[_Union[_txn_pb2.Style, str]] = ...,
-        ends_can_wait: _Optional[bool] = ...,
-        can_bequeath: _Optional[bool] = ...,
-        coordinator_log: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ...) -> None: ...
 
 class Attached(_message.Message):
     __slots__ = ("tag", "tail", "next", "in_doubt")
@@ -497,13 +331,7 @@ class Attached(_message.Message):
     tail: int
     next: int
     in_doubt: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        tail: _Optional[int] = ...,
-        next: _Optional[int] = ...,
-        in_doubt: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., tail: _Optional[int] = ..., next: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
 
 class Ready(_message.Message):
     __slots__ = ()
@@ -529,39 +357,23 @@ class Invoke(_message.Message):
     timeout_ms: int
     tag: int
     marks: int
-    def __init__(
-        self,
-        call: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        age: _Optional[int] = ...,
-        payload: _Optional[bytes] = ...,
-        late: _Optional[bool] = ...,
-        caution: _Optional[_Union[Caution, str]] = ...,
-        timeout_ms: _Optional[int] = ...,
-        tag: _Optional[int] = ...,
-        marks: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited")
+    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes")
     CALL_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     LOCKS_ARE_LOGGED_FIELD_NUMBER: _ClassVar[int]
     HAS_WAITED_FIELD_NUMBER: _ClassVar[int]
+    LIVE_BYTES_FIELD_NUMBER: _ClassVar[int]
     call: int
     result: _txn_pb2.CallResult
     offer: _txn_pb2.Vote
     locks_are_logged: bool
     has_waited: bool
-    def __init__(
-        self,
-        call: _Optional[int] = ...,
-        result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ...,
-        offer: _Optional[_Union[_txn_pb2.Vote, str]] = ...,
-        locks_are_logged: _Optional[bool] = ...,
-        has_waited: _Optional[bool] = ...,
-    ) -> None: ...
+    live_bytes: int
+    def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ..., live_bytes: _Optional[int] = ...) -> None: ...
 
 class Prepare(_message.Message):
     __slots__ = ("txn", "keep_locks")
@@ -569,11 +381,7 @@ class Prepare(_message.Message):
     KEEP_LOCKS_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     keep_locks: bool
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        keep_locks: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., keep_locks: _Optional[bool] = ...) -> None: ...
 
 class Ballot(_message.Message):
     __slots__ = ("txn", "vote")
@@ -581,11 +389,7 @@ class Ballot(_message.Message):
     VOTE_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     vote: _txn_pb2.Vote
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        vote: _Optional[_Union[_txn_pb2.Vote, str]] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ...) -> None: ...
 
 class Quit(_message.Message):
     __slots__ = ("txn", "abort")
@@ -593,11 +397,7 @@ class Quit(_message.Message):
     ABORT_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     abort: _txn_pb2.Abort
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        abort: _Optional[_Union[_txn_pb2.Abort, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., abort: _Optional[_Union[_txn_pb2.Abort, _Mapping]] = ...) -> None: ...
 
 class End(_message.Message):
     __slots__ = ("txn", "committed", "reason")
@@ -607,12 +407,7 @@ class End(_message.Message):
     txn: _txn_pb2.TxnId
     committed: bool
     reason: _txn_pb2.Reason
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        committed: _Optional[bool] = ...,
-        reason: _Optional[_Union[_txn_pb2.Reason, str]] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., committed: _Optional[bool] = ..., reason: _Optional[_Union[_txn_pb2.Reason, str]] = ...) -> None: ...
 
 class Bequeath(_message.Message):
     __slots__ = ("txn", "committed", "heir")
@@ -622,12 +417,7 @@ class Bequeath(_message.Message):
     txn: _txn_pb2.TxnId
     committed: bool
     heir: _txn_pb2.TxnId
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        committed: _Optional[bool] = ...,
-        heir: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., committed: _Optional[bool] = ..., heir: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("lsn", "txn", "data")
@@ -637,12 +427,7 @@ class Write(_message.Message):
     lsn: int
     txn: _txn_pb2.TxnId
     data: bytes
-    def __init__(
-        self,
-        lsn: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        data: _Optional[bytes] = ...,
-    ) -> None: ...
+    def __init__(self, lsn: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., data: _Optional[bytes] = ...) -> None: ...
 
 class Force(_message.Message):
     __slots__ = ("tag",)
@@ -665,13 +450,7 @@ class Scan(_message.Message):
     tag: int
     limit: int
     txn: _txn_pb2.TxnId
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        limit: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        **kwargs,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., limit: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Scanned(_message.Message):
     __slots__ = ("tag", "records", "next")
@@ -681,12 +460,7 @@ class Scanned(_message.Message):
     tag: int
     records: _containers.RepeatedCompositeFieldContainer[LogRecord]
     next: int
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        records: _Optional[_Iterable[_Union[LogRecord, _Mapping]]] = ...,
-        next: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., records: _Optional[_Iterable[_Union[LogRecord, _Mapping]]] = ..., next: _Optional[int] = ...) -> None: ...
 
 class LogRecord(_message.Message):
     __slots__ = ("lsn", "txn", "data", "aborted")
@@ -698,13 +472,7 @@ class LogRecord(_message.Message):
     txn: _txn_pb2.TxnId
     data: bytes
     aborted: bool
-    def __init__(
-        self,
-        lsn: _Optional[int] = ...,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        data: _Optional[bytes] = ...,
-        aborted: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, lsn: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., data: _Optional[bytes] = ..., aborted: _Optional[bool] = ...) -> None: ...
 
 class MoveTail(_message.Message):
     __slots__ = ("lsn",)
@@ -728,9 +496,7 @@ class Reloaded(_message.Message):
     UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     tag: int
     unknown: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(
-        self, tag: _Optional[int] = ..., unknown: _Optional[_Iterable[str]] = ...
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., unknown: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Seize(_message.Message):
     __slots__ = ("tag", "name")
@@ -747,18 +513,7 @@ class AskStatus(_message.Message):
     def __init__(self, tag: _Optional[int] = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = (
-        "tag",
-        "open",
-        "standing",
-        "replicas",
-        "servers",
-        "transactions",
-        "in_doubt",
-        "counters",
-        "caught_up",
-        "awaited_groups",
-    )
+    __slots__ = ("tag", "open", "standing", "replicas", "servers", "transactions", "in_doubt", "counters", "caught_up", "awaited_groups")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -766,7 +521,6 @@ class Status(_message.Message):
         key: str
         value: int
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
-
     TAG_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
@@ -787,19 +541,7 @@ class Status(_message.Message):
     counters: _containers.ScalarMap[str, int]
     caught_up: bool
     awaited_groups: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(
-        self,
-        tag: _Optional[int] = ...,
-        open: _Optional[bool] = ...,
-        standing: _Optional[str] = ...,
-        replicas: _Optional[int] = ...,
-        servers: _Optional[_Iterable[str]] = ...,
-        transactions: _Optional[int] = ...,
-        in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ...,
-        counters: _Optional[_Mapping[str, int]] = ...,
-        caught_up: _Optional[bool] = ...,
-        awaited_groups: _Optional[_Iterable[int]] = ...,
-    ) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., open: _Optional[bool] = ..., standing: _Optional[str] = ..., replicas: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., caught_up: _Optional[bool] = ..., awaited_groups: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class InDoubt(_message.Message):
     __slots__ = ("txn", "waited_ms", "why")
@@ -809,9 +551,4 @@ class InDoubt(_message.Message):
     txn: _txn_pb2.TxnId
     waited_ms: int
     why: str
-    def __init__(
-        self,
-        txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...,
-        waited_ms: _Optional[int] = ...,
-        why: _Optional[str] = ...,
-    ) -> None: ...
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., waited_ms: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...

@@ -38,7 +38,6 @@ class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     OUTCOME_COMMITTED: _ClassVar[Outcome]
     OUTCOME_ABORTED: _ClassVar[Outcome]
     OUTCOME_FORGOTTEN: _ClassVar[Outcome]
-
 STYLE_STATELESS: Style
 STYLE_IMMEDIATE: Style
 STYLE_STANDARD: Style
@@ -68,12 +67,7 @@ class TxnId(_message.Message):
     birth: int
     term: int
     sequence: int
-    def __init__(
-        self,
-        birth: _Optional[int] = ...,
-        term: _Optional[int] = ...,
-        sequence: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, birth: _Optional[int] = ..., term: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class Stamp(_message.Message):
     __slots__ = ("term", "sequence")
@@ -93,13 +87,7 @@ class Wait(_message.Message):
     host: int
     server: str
     key: bytes
-    def __init__(
-        self,
-        waiter: _Optional[_Union[TxnId, _Mapping]] = ...,
-        host: _Optional[int] = ...,
-        server: _Optional[str] = ...,
-        key: _Optional[bytes] = ...,
-    ) -> None: ...
+    def __init__(self, waiter: _Optional[_Union[TxnId, _Mapping]] = ..., host: _Optional[int] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ...) -> None: ...
 
 class Abort(_message.Message):
     __slots__ = ("reason", "detail", "cycle", "lost_host")
@@ -111,13 +99,7 @@ class Abort(_message.Message):
     detail: str
     cycle: _containers.RepeatedCompositeFieldContainer[Wait]
     lost_host: int
-    def __init__(
-        self,
-        reason: _Optional[_Union[Reason, str]] = ...,
-        detail: _Optional[str] = ...,
-        cycle: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ...,
-        lost_host: _Optional[int] = ...,
-    ) -> None: ...
+    def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., detail: _Optional[str] = ..., cycle: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., lost_host: _Optional[int] = ...) -> None: ...
 
 class CallResult(_message.Message):
     __slots__ = ("reply", "rejected", "aborted", "changed_nothing")
@@ -129,10 +111,4 @@ class CallResult(_message.Message):
     rejected: str
     aborted: Abort
     changed_nothing: bool
-    def __init__(
-        self,
-        reply: _Optional[bytes] = ...,
-        rejected: _Optional[str] = ...,
-        aborted: _Optional[_Union[Abort, _Mapping]] = ...,
-        changed_nothing: _Optional[bool] = ...,
-    ) -> None: ...
+    def __init__(self, reply: _Optional[bytes] = ..., rejected: _Optional[str] = ..., aborted: _Optional[_Union[Abort, _Mapping]] = ..., changed_nothing: _Optional[bool] = ...) -> None: ...

@@ -55,6 +55,8 @@ class Server(abc.ABC):
 
     #: Whether it changes nothing without a note on the call.
     _notes_changes = False
+    #: The most that a checkpoint would write, whichever open transactions commit, if it knows.
+    _live_bytes: int | None = None
 
     @abc.abstractmethod
     async def handle(self, call: Call, request: bytes) -> bytes | str:

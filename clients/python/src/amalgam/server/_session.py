@@ -179,6 +179,8 @@ class Session:
         if (self._sees_changes or offer == Vote.READ_ONLY.value) and not call._has_changed:
             result.changed_nothing = True
         reply = local.Reply(call=number, result=result, offer=offer)
+        if self.server._live_bytes is not None:
+            reply.live_bytes = self.server._live_bytes
         if offer == Vote.RECOVERABLE.value and self.server.locks_are_logged(call.id):
             reply.locks_are_logged = True
         if call._has_waited:

@@ -35,9 +35,16 @@ class Part:
     first: int | None = None
     #: What `size` was when it last wrote one.
     logged_size: int = 0
+    #: The most that its commit would add to a checkpoint.
+    growth: int = 0
 
     def has_full_batch(self) -> bool:
         return self.size - self.logged_size >= _BATCH_BYTES
+
+
+def entry_size(key: bytes, value: bytes | None) -> int:
+    """What a key takes in a checkpoint."""
+    return 0 if value is None else HEADER_BYTES + len(key) + len(value)
 
 
 def encode(writes: Mapping[bytes, bytes | None]) -> Iterator[bytes]:

@@ -10,7 +10,7 @@ from .._link import Link, Path
 from ..server import Call, Door, Server, Start, Style, Vote
 from ..server._serve import attach
 from ..server._session import Session
-from ._records import ENTRY_BYTES_MAX, HEADER_BYTES, Part, encode, replay
+from ._records import ENTRY_BYTES_MAX, HEADER_BYTES, Part, encode, entry_size, replay
 
 #: So much of a transaction's redo is written with its replies. More goes in batches.
 _SMALL_BYTES = 128 << 10
@@ -103,6 +103,7 @@ class Access:
         await self._store.make_room(self.tx, part)
         part.writes[key] = part.unlogged[key] = value
         part.size += size + HEADER_BYTES
+        self._store.note_write(part, key, value)
         self.tx._has_changed = True
 
 
@@ -112,6 +113,7 @@ def _bytes(data: bytes | str) -> bytes:
 
 class _Store(Server):
     _notes_changes = True
+    _live_bytes: int
 
     def __init__(
         self,
@@ -125,10 +127,12 @@ class _Store(Server):
         self._log, self._handler, self._recoverable = start.log, handler, recoverable
         self._ended = asyncio.Event()
         self._turn_at_log = asyncio.Lock()
+        self._live_bytes = sum(entry_size(key, value) for key, value in values.items())
         # Read locks need not come back: a transaction that has voted reads nothing new.
         for txn, part in parts.items():
-            for key in part.writes:
+            for key, value in part.writes.items():
                 self.locks.restore(txn, key)
+                self.note_write(part, key, value)
 
     async def handle(self, call: Call, request: bytes) -> bytes | str:
         if (handler := self._handler) is None:
@@ -137,6 +141,11 @@ class _Store(Server):
 
     async def run(self, call: Call, work: Callable[[Access], Awaitable[T]]) -> T:
         return await work(Access(self, call))
+
+    def note_write(self, part: Part, key: bytes, value: bytes | None) -> None:
+        growth = max(0, self._growth(key, value))
+        part.growth += growth
+        self._live_bytes += growth
 
     async def make_room(self, call: Call, part: Part) -> None:
         """A large transaction is written as it goes, since there is little time for its vote."""
@@ -162,8 +171,10 @@ class _Store(Server):
 
     def end(self, txn: TxnId, committed: bool) -> None:
         part = self.parts.pop(txn, None)
+        self._live_bytes -= part.growth if part else 0
         if part and committed:
             for key, value in part.writes.items():
+                self._live_bytes += self._growth(key, value)
                 if value is None:
                     self.values.pop(key, None)
                 else:
@@ -184,6 +195,9 @@ class _Store(Server):
             self._log.write(None, chunk)
             await self._log.force()
         self._log.move_tail(base)
+
+    def _growth(self, key: bytes, value: bytes | None) -> int:
+        return entry_size(key, value) - entry_size(key, self.values.get(key))
 
     def _first_undecided(self) -> int:
         firsts = (part.first for part in self.parts.values() if part.first is not None)
