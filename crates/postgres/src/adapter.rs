@@ -59,7 +59,7 @@ impl Adapter {
         if open.is_empty() {
             return Ok(());
         }
-        let _waiting = self.watch.waits().begin(txn, "an earlier outcome", Blockers::All(open));
+        let _waiting = self.watch.waits().observe(txn, "an earlier outcome", Blockers::All(open));
         self.promises.catch_up().await
     }
 

@@ -184,7 +184,10 @@ async fn an_upload_leaves_other_files_alone() {
         assert!(upload(name, "ten of rum").await.is_err(), "{name:?}");
     }
     let txn = fleet.hosts[0].begin().await.unwrap();
-    assert!(txn.call(1, "files", "remove manifest 2").await.is_err());
+    for request in ["remove manifest 2", "help"] {
+        let error = txn.call(1, "files", request).await.unwrap_err();
+        assert!(error.to_string().contains("try: append"), "{error}");
+    }
     let text = freight::files::download(&txn, 1, "manifest").await.unwrap();
     assert_eq!(text, b"forty crates of tea");
 }
