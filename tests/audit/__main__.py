@@ -3,8 +3,8 @@
     scripts/audit --seed 1                        # builds, and runs every scenario
     python3 tests/audit --history merged.jsonl    # judges what `amalgam merge --history` wrote
 
-It shares no code with Amalgam or `amalgam check`. It wants about 12 idle cores, exits with 1 if a rule was broken, and
-then keeps the trace and the history. docs/guarantees.md says which rule holds which promise, and the last lines give a
+It shares no code with Amalgam or `amalgam check`. It wants about 12 idle cores, exits with 1 if a rule was broken, known issues apart, and
+keeps the trace and the history. docs/guarantees.md says which rule holds which promise, and the last lines give a
 verdict for each number of docs/promises.md. Run it as root, or the scenarios that mount disks and cut links are left out.
 """
 
@@ -145,7 +145,8 @@ def main():
     print("", *verdicts.lines(), sep="\n")
     if not options.history:
         print("", *promises.lines(verdicts), sep="\n")
-    sys.exit(bool(verdicts.broken))
+    if surprises := verdicts.surprises():
+        sys.exit(f"Not as expected: {', '.join(surprises)}")
 
 
 if __name__ == "__main__":

@@ -64,10 +64,16 @@ def play(binary, scenario, seed, directory):
     trace = SCENARIOS[scenario](f"{scenario} {seed}", groups)
     if "round_trip_ms" in trace.header:
         return trace.lines(), replay(binary, trace.lines(), directory, "--round-trip-ms", trace.header["round_trip_ms"])
-    if not trace.header.get("fleet_changes"):
+    if not trace.header.keys() & {"fleet_changes", "settings"}:
         return trace.lines(), replay(binary, trace.lines(), directory)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
     subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts)], check=True, capture_output=True)
+    if settings := trace.header.get("settings"):
+        for config in fleet.glob("host-*/amalgam.toml"):
+            config.write_text(config.read_text() + settings)
+        history = replay(binary, trace.lines(), directory, "--cluster", fleet)
+        assert history[0]["replica_groups"] == groups(hosts), "the faults were aimed at other groups"
+        return trace.lines(), history
     start = int(time.time()) + START_UP_S
     operator = threading.Thread(target=lambda: orders.extend(shuffle_guardians(binary, fleet, trace, start)))
     operator.start()

@@ -30,6 +30,7 @@ from traffic import (
 )
 
 SCENARIOS = {}
+NEVER_RESTORED = "disks_are_never_restored = true\n"  # Without it, the groups of some scenarios wait for a host or an operator.
 PASSING_FAULTS = ["kill", "kill_manager", "kill_service", "pause", "cut", "cut", "power_loss", "slow_disk"]
 
 
@@ -364,7 +365,7 @@ def learners_outlive_replicas(seed, groups):
     With two slow ones no decision of the last moments is left, so none may have been learnt. With fewer, the guardians
     outlive the birth host just long enough to tell of decisions that it never knew to be stored, and those must last.
     """
-    trace = Trace(seed, 8, 33, needs={"waiters left in doubt": 100})
+    trace = Trace(seed, 8, 33, settings=NEVER_RESTORED, needs={"waiters left in doubt": 100})
     draw, placement = trace.random, groups(8)
     slow = "power_loss"
     ways = [  # What befalls the birth host, and its guardians.
@@ -424,7 +425,7 @@ def long_logs_restart(seed, groups):
 @scenario
 def blackout_leaves_one_down(seed, groups):
     """Every host loses power, and one of each group stays down with the redo that it holds for the others."""
-    trace, placement = Trace(seed, 8, 20, needs={"commits just before a crash": 50}), groups(8)
+    trace, placement = Trace(seed, 8, 20, settings=NEVER_RESTORED, needs={"commits just before a crash": 50}), groups(8)
     for at in (2 * SECOND, 12 * SECOND):
         one, other = apart(trace, placement)
         down = [one[0], other[-1]]
@@ -436,6 +437,13 @@ def blackout_leaves_one_down(seed, groups):
         caught_in_flight(trace, one[0], at, rest)
     mixed_load(trace, 600)
     roll_call(trace)
+    return trace
+
+
+@scenario
+def blackout_leaves_one_down_by_default(seed, groups):
+    trace = blackout_leaves_one_down(seed, groups)
+    del trace.header["settings"]
     return trace
 
 

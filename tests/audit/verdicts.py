@@ -37,6 +37,12 @@ PROMISES = {
     ),
 }
 
+# These rules must fail in these scenarios until the bug is fixed. They still count against their promises.
+KNOWN_ISSUES = {
+    # journal/bug-power-loss-with-a-host-down.md
+    "blackout_leaves_one_down_by_default": {"decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"},
+}
+
 
 class Verdicts:
     def __init__(self):
@@ -47,6 +53,11 @@ class Verdicts:
         self.scenarios.append(scenario)
         for rule, violations in broken.items():
             self.broken[rule][scenario] = len(violations)
+
+    def surprises(self):
+        """The scenarios that broke other rules than their known issue's, or fewer."""
+        rules = {each: {rule for rule, where in self.broken.items() if each in where} for each in self.scenarios}
+        return [each for each, broken in rules.items() if broken != KNOWN_ISSUES.get(each, set())]
 
     def lines(self):
         for promise, (kinds, rules) in PROMISES.items():

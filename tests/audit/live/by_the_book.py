@@ -13,7 +13,7 @@ from record import SECOND
 from traffic import Trace, add, read, strangers
 
 from .cluster import DAEMON, Machine
-from .harms import lose_power, members
+from .harms import lose_power, members, wipe
 from .hazards import hazard, loaded
 from .odd_requests import alone
 from .scenarios import KILLS, LONG_ENOUGH, WITH_TOWER, hail, scenario
@@ -165,6 +165,40 @@ def a_restart_waits_and_says_why(seed):
         await asyncio.sleep(3)
 
     return trace, script
+
+
+def waits_for_a_word(seed, down, wiped):
+    """After a power loss the group waits, and says why. It goes on within 5 s of the operator's word, and has lost nothing."""
+    trace = loaded(seed, 4)
+    up = [host for host in trace.hosts if host not in down]
+
+    async def script(cluster):
+        await asyncio.sleep(4)
+        outage = await lose_power(cluster, trace.hosts)
+        for host in wiped:
+            wipe(cluster.machines[host])
+        outage.start(up)
+        cluster.expect("whether the group goes on unasked", False, await works_within(cluster, 0, 4))
+        shown = await cluster.amalgam("status", "--socket", cluster.socket(0))
+        cluster.expect("whether status fails, and names the cure", [1, True], [shown.returncode, "fleet vouch" in shown.stdout])
+        vouching = asyncio.create_task(cluster.order("vouch", "--no-disk-was-restored"))
+        cluster.expect("which work again", [True] * len(up), await asyncio.gather(*(works_within(cluster, each, 5) for each in up)))
+        cluster.expect("the exit code of vouch", 0, (await vouching).returncode)
+        await asyncio.sleep(2)
+        await outage.end()
+        await asyncio.sleep(4)
+
+    return trace, script
+
+
+@hazard
+def a_power_loss_leaves_one_down(seed):
+    return waits_for_a_word(seed, down=[3], wiped=[])
+
+
+@hazard
+def a_power_loss_takes_two_disks(seed):
+    return waits_for_a_word(seed, down=[], wiped=[0, 1])
 
 
 @scenario

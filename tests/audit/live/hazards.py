@@ -282,7 +282,7 @@ def harms_at_random(seed, hosts, replicas=4, **header):
         for host in draw.sample([behind, *stopped], len(stopped) + 1):
             outage.start([host])
             await asyncio.sleep(draw.choice([0, 0, 0, 0.1, 0.1, 2.5]))
-        await outage.end()
+        await outage.end(may_vouch=True)
 
     async def script(cluster):
         copies = {}

@@ -45,6 +45,7 @@ class Installed(Machine):
             run("mount", "--rbind", f"/{name}", self.root / name)
         shutil.copy(self.memory.home / "machine-id", self.root / "etc")
         (self.root / "usr/sbin/policy-rc.d").unlink(missing_ok=True)
+        run("mount", "-t", "tmpfs", "-o", "mode=755", "run", self.root / "run")
         (self.root / "run/systemd/system").mkdir(parents=True, exist_ok=True)
         (self.root / "usr/bin/systemctl").write_text(SYSTEMCTL)
         shutil.copy(cluster.package, self.root / "amalgam.deb")
