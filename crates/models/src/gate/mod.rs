@@ -1,11 +1,14 @@
 //! The restart gate of four replicas: what may happen to them, and what must hold.
+//!
+//! The tests that begin with `by_default` are of the gate as it is without `disks_are_never_restored`.
+//! The others are of the rules that both gates share, and of what the one with the timeout survives.
 
 mod protocol;
 
 use stateright::{Model, Property};
 
 use self::protocol::{
-    Fault::{self, *},
+    Fault::{self, Replace, Restart, Resume, Revert, RollBack, Wipe},
     Group, HOSTS, OLD_COPY, Replica, Role, Step,
 };
 use crate::broken_property;
@@ -57,6 +60,22 @@ enum Rule {
     OneForgetter,
     /// Of the fault model: a replaced copy counts as that one for as long as it runs.
     OldCopyIsForgetter,
+    /// Only a current replica leaves proof in its marker.
+    MarkOnlyIfCurrent,
+    /// A run that resumes ranks just above its forerunner, and so below any successor of that.
+    ResumeKeepsCount,
+    /// It vouches at once, but votes only after the gate.
+    ResumePassesGate,
+    /// A start on another machine must be noted by everybody.
+    ReplacementHearsAll,
+    /// So must the starts after it, until one has passed.
+    ReplacementUntilPassed,
+    /// Any restart that it learns of voids all its answers, even those of current replicas.
+    ReplacementAsksAgain,
+    /// The want of a marker does not make a start a replacement.
+    RebootIsNoReplacement,
+    /// An empty replica that has heard of only two logs needs both to be current.
+    LastTwoMustBeCurrent,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +83,8 @@ struct Gate {
     without: Option<Rule>,
     /// The faults of a run, in order. Each may strike any replica at any moment.
     faults: Vec<Fault>,
+    /// Whom each of them strikes, where that has to be narrowed.
+    victims: Vec<usize>,
     campaigns_max: u8,
     check_progress: bool,
     /// A host outside the group hears every acknowledgement too, however long ago its leader gave up.
@@ -72,6 +93,8 @@ struct Gate {
     everybody_is_heard: bool,
     /// An old copy may take its successor for a dead rival, once, whatever its poll would have shown.
     old_copy_outbids: bool,
+    /// It has markers and replacements, and no timeout.
+    has_defaults: bool,
 }
 
 impl Gate {
@@ -80,11 +103,13 @@ impl Gate {
         Self {
             without: None,
             faults,
+            victims: Vec::new(),
             campaigns_max,
             check_progress: false,
             has_learner: false,
             everybody_is_heard: false,
             old_copy_outbids: false,
+            has_defaults: false,
         }
     }
 
@@ -122,13 +147,22 @@ impl Gate {
             (RollBack, 0, 1) => self.everybody_is_heard,
             _ => false,
         };
+        if self.has_defaults {
+            // Any two bad disks, or any number of which at most one is not known to be bad.
+            let unknown = old.len() + usize::from(fault != Wipe);
+            return matches!(fault, Restart | Resume) || unknown < 2 || empty.len() + old.len() < 2;
+        }
         let clash = !is_bearable || old_copy_runs && self.keeps(Rule::OldCopyIsForgetter);
         fault == Restart || !clash || !self.keeps(Rule::OneForgetter)
     }
 
-    /// Whether an empty replica has only `dead` and replicas at the gate to ask for a second voucher.
-    fn must_wait_for(group: &Group, dead: usize) -> bool {
+    /// Whether some replica has only `dead` and those that may be old to ask for a second voucher.
+    fn must_wait_for(&self, group: &Group, dead: usize) -> bool {
         let live = || (0..HOSTS).filter(|&it| it != dead).map(|it| &group.replicas[it]);
+        if self.has_defaults {
+            let is_replaced = self.faults.contains(&Replace) && live().any(|it| it.replaces);
+            return is_replaced || live().filter(|it| !it.vouches()).count() > 1;
+        }
         live().any(|it| it.disk.empty) && live().filter(|it| it.role == Role::AtGate).count() > 1
     }
 
@@ -199,7 +233,11 @@ impl Model for Gate {
             if group.campaigns < self.campaigns_max {
                 offer(Step::Campaign);
             }
-            match self.faults.get(group.faults as usize) {
+            let is_victim = self.victims.get(group.faults as usize).is_none_or(|&it| it == me);
+            match self.faults.get(group.faults as usize).filter(|_| is_victim) {
+                Some(Resume) if me == OLD_COPY && replica.vouches() => {
+                    [Step::Stop, Step::Suffer(Resume)].into_iter().for_each(offer);
+                }
                 _ if me == OLD_COPY => offer(Step::Stop),
                 Some(&fault) if self.tolerates(group, me, fault) => offer(Step::Suffer(fault)),
                 _ => {}
@@ -223,7 +261,7 @@ impl Model for Gate {
             Property::always(ONE_LEADER, |_, group: &Group| !group.two_leaders),
             Property::always(PROGRESS, |gate: &Gate, group| {
                 let can_spare = |dead| {
-                    let awaited = Self::must_wait_for(group, dead);
+                    let awaited = gate.must_wait_for(group, dead);
                     gate.can_commit_without(group, (!awaited).then_some(dead))
                 };
                 !gate.check_progress || (0..HOSTS).all(can_spare)
@@ -362,5 +400,74 @@ fn every_rule_for_progress_is_needed() {
     for rule in [Rule::CopyDirectly, Rule::AnswerAtGate, Rule::StartOverWhenOutranked] {
         let gate = Gate::new(&[Restart, RollBack], 0).with_progress().without(rule);
         assert_eq!(broken_property(gate), Some(PROGRESS), "{rule:?}");
+    }
+}
+
+fn by_default(faults: &[Fault], campaigns_max: u8) -> Gate {
+    Gate { has_defaults: true, ..Gate::new(faults, campaigns_max).with_everybody_heard() }
+}
+
+#[test]
+fn by_default_any_two_faults_are_safe_and_it_waits_only_where_it_must() {
+    let pairs = [
+        [RollBack, RollBack],
+        [RollBack, Resume],
+        [Resume, Resume],
+        [Resume, Restart],
+        [Resume, Wipe],
+        [Replace, RollBack],
+        [Replace, Wipe],
+        [Replace, Resume],
+    ];
+    for faults in pairs {
+        assert_eq!(broken_property(by_default(&faults, 0).with_progress()), None, "{faults:?}");
+    }
+    assert_eq!(broken_property(by_default(&[Revert], 1)), None);
+}
+
+#[test]
+fn by_default_every_rule_is_needed() {
+    let cases: [(Rule, &[Fault], &[usize]); 7] = [
+        (Rule::MarkOnlyIfCurrent, &[RollBack, Resume, RollBack], &[1, 1, 3]),
+        (Rule::ResumeKeepsCount, &[Replace, Resume, RollBack], &[1, OLD_COPY, 3]),
+        (Rule::ResumePassesGate, &[Revert], &[]),
+        (Rule::ReplacementHearsAll, &[Replace, RollBack], &[0, 3]),
+        (Rule::ReplacementUntilPassed, &[Replace, Restart, RollBack], &[0, 0, 3]),
+        (Rule::ReplacementAsksAgain, &[Replace, RollBack, RollBack], &[0, 1, 3]),
+        (Rule::LastTwoMustBeCurrent, &[RollBack, Wipe, Wipe], &[0, 1, 2]),
+    ];
+    for (rule, faults, victims) in cases {
+        let gate = Gate { victims: victims.to_vec(), ..by_default(faults, 0) };
+        assert_eq!(broken_property(gate.clone()), None, "{rule:?}");
+        assert_eq!(broken_property(gate.without(rule)), Some(DURABLE), "{rule:?}");
+    }
+    let gate = by_default(&[Restart], 0).with_progress();
+    assert_eq!(broken_property(gate.clone()), None);
+    assert_eq!(broken_property(gate.without(Rule::RebootIsNoReplacement)), Some(PROGRESS));
+}
+
+/// See journal/bug-cloned-machine-beside-a-bad-disk.md.
+#[test]
+fn by_default_a_machine_that_is_cloned_or_set_back_is_not_safe_beside_a_bad_disk() {
+    for first in [Fault::Clone, Revert] {
+        assert_eq!(broken_property(by_default(&[first, RollBack], 0)), Some(DURABLE));
+    }
+}
+
+#[test]
+#[ignore = "it takes several minutes"]
+fn by_default_it_is_safe_with_a_third_fault_or_an_election() {
+    let gates = [
+        by_default(&[Resume, RollBack, RollBack], 0),
+        by_default(&[RollBack, Resume, RollBack], 0),
+        by_default(&[RollBack, RollBack, Resume], 0),
+        by_default(&[Resume, RollBack, Wipe], 0),
+        by_default(&[Wipe, RollBack, Wipe], 0),
+        by_default(&[Resume, Resume, Restart], 0).with_progress(),
+        by_default(&[Resume, RollBack], 1),
+        by_default(&[RollBack, Resume], 1),
+    ];
+    for gate in gates {
+        assert_eq!(broken_property(gate), None);
     }
 }

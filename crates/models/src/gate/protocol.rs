@@ -18,7 +18,9 @@ type Log = u16;
 type Incarnations = [u8; HOSTS];
 
 /// An incarnation is a count of starts, followed by a number below this that no other run has.
-const RUNS: u8 = 4;
+const RUNS: u8 = 4 * RESUMES;
+/// Those numbers are so far apart, since a start with a marker only adds one.
+const RESUMES: u8 = 4;
 
 fn above(incarnation: u8, random: u8) -> u8 {
     (incarnation / RUNS + 1) * RUNS + random
@@ -61,6 +63,10 @@ pub struct Replica {
     outbid_in: Option<u8>,
     /// A later copy of its host has led.
     succeeded: bool,
+    /// It vouches while it is at the gate, since it found its marker.
+    marked: bool,
+    /// It may have a living forerunner, and is not yet through the gate.
+    pub replaces: bool,
 }
 
 /// What a peer said to a replica at the gate.
@@ -69,6 +75,8 @@ struct Answer {
     disk: Disk,
     /// Kept only by a replica that would wait for everybody.
     proof: Option<Proof>,
+    /// Kept only by an empty one.
+    vouches: bool,
 }
 
 /// The real answer shows when it was made by the incarnations that it carries.
@@ -119,6 +127,12 @@ pub enum Fault {
     Wipe,
     /// A backup is started while the host still runs.
     Replace,
+    /// The same with a whole image, so that the start looks like a reboot.
+    Clone,
+    /// Only the daemon restarts, so its marker is still there. An old copy may do that too.
+    Resume,
+    /// The marker goes back together with the disk, and then the daemon starts.
+    Revert,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -291,22 +305,50 @@ impl Group {
 
     fn suffer(&mut self, rules: &Gate, me: usize, fault: Fault) {
         let old = self.replicas[me];
-        if fault == Fault::Replace {
+        if matches!(fault, Fault::Replace | Fault::Clone) {
             self.replicas[OLD_COPY] = old;
         }
+        let keeps_disk = matches!(fault, Fault::Restart | Fault::Resume);
         let mut disk = match fault {
-            Fault::Restart => old.disk,
+            _ if keeps_disk => old.disk,
             _ => Disk { empty: fault == Fault::Wipe, ..Disk::default() },
         };
         // Later runs draw lower numbers, which is the harder case.
-        let random = if rules.keeps(Rule::UniqueIncarnation) { RUNS - 1 - self.faults } else { 0 };
-        disk.known[old.host as usize] = above(disk.known[old.host as usize], random);
-        let role = if rules.keeps(Rule::Gate) { Role::AtGate } else { Role::Follower };
-        let forgot = role == Role::AtGate && (old.forgot || fault != Fault::Restart);
+        let random = if rules.keeps(Rule::UniqueIncarnation) { 3 - self.faults } else { 0 };
+        let has_marker = old.vouches() || !rules.keeps(Rule::MarkOnlyIfCurrent);
+        let marked = fault == Fault::Resume && has_marker || fault == Fault::Revert;
+        let host = old.host as usize;
+        let newest = self.replicas[host].disk.known[host];
+        disk.known[host] = match marked {
+            true if rules.keeps(Rule::ResumeKeepsCount) => disk.known[host] + 1,
+            // By the clock.
+            true => above(newest, random * RESUMES),
+            false => above(disk.known[host], random * RESUMES),
+        };
+        let skips = !rules.keeps(Rule::Gate) || marked && !rules.keeps(Rule::ResumePassesGate);
+        let role = if skips { Role::Follower } else { Role::AtGate };
+        disk.vote_spent |= marked && skips;
+        let forgot = role == Role::AtGate && (old.forgot || !keeps_disk);
+        let replaces = rules.has_defaults
+            && (fault == Fault::Replace && rules.keeps(Rule::ReplacementHearsAll)
+                || old.replaces && rules.keeps(Rule::ReplacementUntilPassed)
+                || !marked && !rules.keeps(Rule::RebootIsNoReplacement));
         self.faults += 1;
-        let started = self.faults;
-        self.replicas[me] =
-            Replica { host: old.host, role, disk, forgot, started, ..Replica::default() };
+        let (started, marked) = (self.faults, marked && !skips);
+        self.replicas[me] = Replica {
+            host: old.host,
+            role,
+            disk,
+            forgot,
+            started,
+            marked,
+            replaces,
+            ..Replica::default()
+        };
+        if me == OLD_COPY && disk.known[host] > newest {
+            self.replicas[me].forgot = !skips;
+            self.replicas.swap(host, OLD_COPY);
+        }
     }
 
     /// The peer notes the incarnation and answers, or says that the number is too low.
@@ -326,11 +368,14 @@ impl Group {
                 _ => rules.keeps(Rule::StartOverWhenOutranked),
             };
             (at_gate && asker.outbid_in.is_none() || !at_gate && may_start_over).then_some(())?;
+            // An old copy that is outranked stops. If it came back, that would be a `Clone`.
+            (me != OLD_COPY || !rules.has_defaults).then_some(())?;
+            asker.marked = false;
             if me == OLD_COPY && !at_gate {
                 (asker.outbid_in, self.has_outbid) = (Some(asker.disk.term), true);
             }
             // Its rival may have made promises in its seat.
-            asker.forgot |= rules.old_copy_outbids && me != OLD_COPY;
+            asker.forgot |= (rules.old_copy_outbids || rules.has_defaults) && me != OLD_COPY;
             *mine = above(*noted, *mine % RUNS);
             (asker.answers, asker.role) = (Default::default(), Role::AtGate);
             return Some(());
@@ -339,14 +384,16 @@ impl Group {
         *noted = (*noted).max(*mine);
         let is_patient = asker.disk.empty && rules.keeps(Rule::EmptyWaitsForAll)
             || rules.everybody_is_heard && rules.keeps(Rule::AllWaitForAll);
-        let proof = is_patient.then_some(match peer.role {
-            Role::AtGate => Proof::MayBeOld { started: peer.started, made: self.faults },
-            _ => Proof::Current { started: peer.started },
+        let doubts = asker.replaces && rules.keeps(Rule::ReplacementAsksAgain);
+        let proof = is_patient.then_some(match peer.vouches() && !doubts {
+            false => Proof::MayBeOld { started: peer.started, made: self.faults },
+            true => Proof::Current { started: peer.started },
         });
+        let vouches = rules.has_defaults && asker.disk.empty && peer.vouches();
         let mut disk = peer.disk;
         disk.empty &= rules.keeps(Rule::IgnoreEmpty);
         if is_patient || !disk.empty {
-            asker.answers[peer.host as usize] = Some(Answer { disk, proof });
+            asker.answers[peer.host as usize] = Some(Answer { disk, proof, vouches });
         }
         let before = *asker;
         if asker.try_to_pass(rules, self.committed).is_some() && me == OLD_COPY {
@@ -379,8 +426,13 @@ impl Replica {
         let logs = || valid.iter().filter(|it| !it.disk.empty);
         let vouchers = logs().filter(|it| !matches!(it.proof, Some(Proof::MayBeOld { .. })));
         let needed = if rules.keeps(Rule::HearTwo) { 2 } else { 1 };
-        let is_enough =
-            vouchers.count() >= needed || valid.len() == HOSTS - 1 && logs().count() >= needed;
+        let rests_on_one_disk = rules.has_defaults
+            && rules.keeps(Rule::LastTwoMustBeCurrent)
+            && disk.empty
+            && logs().count() == needed
+            && logs().any(|it| !it.vouches);
+        let is_enough = vouchers.count() >= needed && !self.replaces
+            || valid.len() == HOSTS - 1 && logs().count() >= needed && !rests_on_one_disk;
         let best = logs().map(|it| it.disk.log).max()?;
         let term = valid.iter().map(|it| it.disk.term).fold(disk.term, u8::max);
         let is_succeeded = self.outbid_in.is_some_and(|it| it < term);
@@ -403,6 +455,10 @@ impl Replica {
         };
         *self = Self { host, role: Role::Follower, disk, started, ..Self::default() };
         Some(())
+    }
+
+    pub fn vouches(&self) -> bool {
+        self.role != Role::AtGate || self.marked
     }
 
     pub fn starts(&self) -> u8 {
