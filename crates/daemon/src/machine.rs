@@ -76,7 +76,10 @@ impl Machine {
         }
         self.is_replacement = !self.is_replacement;
         if self.is_replacement {
-            return durably::write(&self.file, &"", SECRET);
+            // Unlike a write, this works on a full disk.
+            remove(&self.file)
+                .and_then(|()| File::open(self.file.with_file_name("."))?.sync_all())?;
+            return Ok(());
         }
         if let Err(error) = durably::write(&self.file, &self.name, SECRET) {
             tracing::warn!("after a reboot this host will count as a replacement: {error:#}");
@@ -98,7 +101,8 @@ pub fn marker_path(authority: &Path, host: HostId, log: &Path) -> Result<PathBuf
 
 /// Deletes the markers of hosts whose directories are gone, such as those of clusters for tests.
 pub fn sweep() {
-    for link in fs::read_dir(directory()).into_iter().flatten().flatten().map(|it| it.path()) {
+    let Ok(directory) = private_directory() else { return };
+    for link in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
         let age = || fs::symlink_metadata(&link).ok()?.modified().ok()?.elapsed().ok();
         if link.extension().is_some_and(|it| it == OWNER)
             && matches!(fs::exists(&link), Ok(false))
@@ -111,10 +115,14 @@ pub fn sweep() {
 
 /// Does to a marker what a reboot does.
 pub fn lose_marker(marker: &Path) -> io::Result<()> {
-    [marker, &marker.with_extension(OWNER)].into_iter().try_for_each(|path| {
-        fs::remove_file(path)
-            .or_else(|it| (it.kind() == ErrorKind::NotFound).then_some(()).ok_or(it))
-    })
+    remove(marker).and_then(|()| remove(&marker.with_extension(OWNER)))
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }
 
 /// systemd empties `/dev/shm` of a service's files when it stops, but can keep its own directory.
@@ -123,7 +131,8 @@ fn directory() -> PathBuf {
     of_service.unwrap_or_else(|| format!("/dev/shm/amalgam-{}", geteuid()).into())
 }
 
-fn open(path: &Path, config: &HostConfig) -> Result<File> {
+/// Anybody may have made a directory of that name first, or a link.
+fn private_directory() -> Result<PathBuf> {
     let directory = directory();
     let name = directory.display();
     _ = DirBuilder::new().mode(0o700).create(&directory);
@@ -132,8 +141,13 @@ fn open(path: &Path, config: &HostConfig) -> Result<File> {
         found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
     ensure!(is_private, "others can write to {name}");
     ensure!(statfs(&directory)?.filesystem_type() == TMPFS_MAGIC, "{name} is not on a tmpfs");
+    Ok(directory)
+}
+
+fn open(path: &Path, config: &HostConfig) -> Result<File> {
+    private_directory()?;
     let owner = path.with_extension(OWNER);
-    _ = fs::remove_file(&owner);
+    remove(&owner)?;
     symlink(std::path::absolute(&config.path)?, owner)?;
     let file = File::options().write(true).create(true).truncate(false).mode(SECRET).open(path)?;
     // A tmpfs that fills up later must not stop the daemon.

@@ -36,6 +36,7 @@ impl Replicas {
         let is_shown = |it: &Group| !it.store.promises.rebuilding && !it.is_halted;
         let is_news = is_behind && self.groups.iter().any(is_shown);
         self.was_behind = is_news || marker.is_some_and(|it| it.behind);
+        self.has_forerunner = is_replacement && !self.groups[OWN].is_unused();
         let turn = &mut self.shared.turn(now, out);
         if is_news {
             if self.groups[OWN].roster().members.len() == 1 {

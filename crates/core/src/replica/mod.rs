@@ -90,6 +90,8 @@ pub struct Replicas {
     checked_with: Option<Location>,
     /// The log was found behind its marker.
     was_behind: bool,
+    /// This run has taken over from another machine, whose replicas it may not all know of yet.
+    has_forerunner: bool,
     /// The last force and the last confirmation that the host has been told of.
     forced: Ticket,
     confirmed: Ticket,
@@ -131,6 +133,7 @@ impl Replicas {
             refounded: Vec::new(),
             checked_with: None,
             was_behind: false,
+            has_forerunner: false,
             forced: Ticket::default(),
             confirmed: Ticket::default(),
             kept_bytes: 0,

@@ -125,6 +125,7 @@ impl Replicas {
 
     /// Takes the operator's word, and returns for how many replicas that was news.
     pub fn assure(&mut self, now: Time, word: Assurance, out: &mut Outbox) -> usize {
+        self.has_forerunner &= !word.old_machines_are_off;
         let turn = &mut self.shared.turn(now, out);
         let members = self.groups.iter_mut().filter(|group| !group.is_halted);
         members.map(|group| usize::from(group.assure(word, turn))).sum()

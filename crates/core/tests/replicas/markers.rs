@@ -140,3 +140,21 @@ fn a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk() {
     let is_rebuilt = reports.any(|it| it.roster.group == 0 && it.caught_up);
     assert!(!is_rebuilt, "the empty disk was rebuilt without the commit");
 }
+
+/// Its own later run holds the seat, and is dead. So it must not leave the host to that one.
+#[test]
+fn a_machine_that_goes_back_to_before_a_restart_of_its_daemon_starts_over_by_itself() {
+    for seed in 0..8 {
+        let mut world = open(seed, 4);
+        let (disk, marker) = (world.process(0).storage.clone(), world.process(0).replicas.marker());
+        for _ in 0..4 {
+            world.restart_daemon(0);
+            world.reopen().unwrap();
+        }
+        world.force(100);
+        world.kill(world.runs[0]);
+        world.markers.insert(0, marker);
+        world.start_from(0, disk);
+        assert_nothing_lost(&mut world);
+    }
+}

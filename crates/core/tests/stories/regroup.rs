@@ -587,3 +587,27 @@ fn a_first_disk_beside_an_empty_one_waits_for_the_guardian_that_knows_better() {
     stage.pass_ms(3000);
     assert_eq!(stage.outcome(4, txn), Outcome::Committed);
 }
+
+#[test]
+fn a_replacement_must_also_be_heard_in_a_group_that_it_learns_of_late() {
+    let mut stage = Stage::new(12);
+    move_guardian(&mut stage, 1, 8);
+    stage.crash(3);
+    stage.lose(|_, to, message| {
+        to == 8 && matches!(message, Message::Replica(GroupMessage { group: 0, .. }))
+    });
+    stage.supplant(8, |stage| {
+        stage.pass_ms(1000);
+        assert!(
+            !stage.host(8).replicas().is_replacement(),
+            "it has passed all gates that it knows"
+        );
+        stage.heal();
+        stage.pass_ms(20_000);
+        let stall = stage.host(8).replicas().stall(0).expect("it waits");
+        assert!(stall.contains("waits for host 3"), "{stall}");
+        stage.restart(3);
+        stage.pass_ms(1000);
+        assert!(stage.host(8).replicas().is_caught_up());
+    });
+}

@@ -6,7 +6,7 @@ use amalgam_core::{Time, log::MemoryStorage};
 use amalgam_wire::{HostId, replica::Marker};
 
 use super::{Action, Kind};
-use crate::world::{Event, MachineId, Soundness, World, trace};
+use crate::world::{Event, Machine, MachineId, Soundness, World, trace};
 
 impl World {
     pub(super) fn fill_disk(&mut self, id: MachineId, until: Time) {
@@ -47,7 +47,7 @@ impl World {
         if self.is_founding(host) {
             return trace!(self, id, "FAULT withheld");
         }
-        let is_paired = self.would_pair_old_with_empty(kind, host);
+        let is_paired = self.would_make_a_bearable_pair(kind, host);
         let bearable = is_paired || self.are_partners_sound(host);
         if !(bearable || self.mix.weather.reckless)
             || self.current[host as usize] != id
@@ -57,6 +57,9 @@ impl World {
         }
         self.nemesis.is_reckless |= !bearable;
         self.count("sim_disks_spoilt_in_pairs", is_paired.into());
+        let mut partners = self.unsound_partners(host).into_iter();
+        let is_beside_copy = is_paired && partners.any(|it| self.has_other_copy(it));
+        self.count("sim_disks_spoilt_beside_old_copies", is_beside_copy.into());
         (self.machines[id].was_wiped, self.machines[id].is_unshaken) = (false, false);
         self.note_spoilt(host);
         let (disk, old_marker) = match kind {
@@ -98,17 +101,23 @@ impl World {
         self.mend_disk(id);
     }
 
-    /// A group of four also bears one old disk beside one empty disk, but no old copy beside either.
-    fn would_pair_old_with_empty(&self, kind: Kind, host: HostId) -> bool {
+    /// A group of four also bears one old disk beside one empty disk. Without the gate's timeout it
+    /// bears any two, and one of them may be that of a replacement whose old copy still runs.
+    fn would_make_a_bearable_pair(&self, kind: Kind, host: HostId) -> bool {
         let [other] = self.unsound_partners(host)[..] else { return false };
-        let wanted = if self.machine_of(other).was_wiped { Kind::Rollback } else { Kind::Wipe };
-        kind == wanted
+        let is_bearable = if self.mix.config.disks_are_never_restored {
+            let wanted = if self.machine_of(other).was_wiped { Kind::Rollback } else { Kind::Wipe };
+            kind == wanted && !self.has_other_copy(other)
+        } else {
+            matches!(kind, Kind::Rollback | Kind::Wipe) && !self.nemesis.contested.contains(&other)
+        };
+        let has_reverted = |it: &Machine| it.host == other && it.was_reverted;
+        is_bearable
             && self.members(host).len() >= 4
             && !self.mix.weather.changes_fleet
             && !self.mix.weather.reckless
-            && !self.machine_of(other).was_reverted
+            && !self.machines.iter().any(has_reverted)
             && !self.has_other_copy(host)
-            && !self.has_other_copy(other)
     }
 
     pub(super) fn are_partners_sound(&self, host: HostId) -> bool {

@@ -105,7 +105,9 @@ impl Group {
                     turn.out.count("bids_answered");
                     self.return_to_gate(count, turn);
                 }
-                Some(_) if self.is_own() && self.is_resuming() && term <= self.node.term() => {
+                Some(_)
+                    if self.is_own() && self.is_resuming() && !self.is_successor(higher, term) =>
+                {
                     turn.out.count("resumptions_given_up");
                     self.note_other_copy(turn);
                     self.start_over(count, turn);
@@ -188,6 +190,13 @@ impl Group {
         self.gate.as_ref().is_some_and(Gate::is_resumed)
     }
 
+    /// A higher incarnation with this run's own count has resumed from its marker, on this very machine.
+    /// So the machine was set back, and there is no other to leave the host to.
+    fn is_successor(&self, higher: u64, term: u64) -> bool {
+        let own = self.store.promises.incarnations[self.seat];
+        term > self.node.term() && count_of(higher) > count_of(own)
+    }
+
     /// A run that it does not know of has held its seat, and may have made promises there.
     fn start_over(&mut self, count: u64, turn: &mut Turn) {
         self.is_current = false;
@@ -228,7 +237,7 @@ impl Group {
             || term > self.node.term()
             || self.gate.is_some();
         if self.is_own() && is_replaced {
-            self.is_superseded |= term > self.node.term();
+            self.is_superseded |= self.is_successor(incarnation, term);
             self.stop_as_replaced(turn);
         }
     }

@@ -36,6 +36,11 @@ impl Group {
         self.is_replacement = !turn.directory.disks_are_never_restored;
     }
 
+    /// Its log is as `init` made it. It has a forerunner only if that log is used twice.
+    pub fn is_unused(&self) -> bool {
+        self.node.last().index == 0 && !self.knows_of_bad_disk()
+    }
+
     pub fn is_replacement(&self) -> bool {
         self.is_replacement
     }
@@ -47,11 +52,10 @@ impl Group {
     /// Takes the operator's word, and says whether it was news. It covers no disk that is known to
     /// be bad. Nor does it cover a replacement's, while its forerunner may still be making promises.
     pub fn assure(&mut self, word: Assurance, turn: &mut Turn) -> bool {
-        let knows_of_bad_disk = self.knows_of_bad_disk();
+        let (knows_of_bad_disk, is_unused) = (self.knows_of_bad_disk(), self.is_unused());
         let is_heard_by_all =
             self.gate.as_ref().is_some_and(|gate| self.silent(gate, turn.directory).is_empty());
         let Some(gate) = &mut self.gate else { return false };
-        let is_unused = self.node.last().index == 0 && !knows_of_bad_disk;
         let is_alone = word.old_machines_are_off
             || word.no_disk_was_restored && (is_unused || is_heard_by_all);
         let was_replacement = is_alone && std::mem::take(&mut self.is_replacement);
