@@ -27,7 +27,7 @@ The setting `disks_are_never_restored` keeps the old gate, and is off.
 ## Tests
 `two_old_disks_wait_for_the_replica_that_knows_better`, `an_old_disk_that_has_heard_of_a_better_log_does_not_go_on_without_it` and the rest of `replicas/waits.rs` and `replicas/markers.rs`; on real
 processes `two_old_disks_wait_for_the_host_that_has_the_commit` and the rest of `daemon/gate.rs`. The simulator's power losses lose the marker, and its rollbacks lose it, keep it or set it back.
-The gate's model has the marker, and a counter-example for each of its rules. Both first reproducers now wait, and then read the commit.
+The gate's model has the marker, and a counter-example for each of its rules. Both first reproducers now wait, and then read the commit, also if the restored machines have rebooted.
 
 Seven stories of `replicas/gate.rs`, four of `stories/regroup.rs` and the replicas' fuzzer run under the setting with the same demands, and again with the defaults. One seed in four of the simulator has the
 setting, and the tests run each seed both ways. With the defaults, `DecidedInTime` owes nothing to a replica that the gate must keep.

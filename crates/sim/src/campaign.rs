@@ -87,6 +87,7 @@ pub const RARE_PATHS: &[&str] = &[
     "sim_commits_unknown",
     "sim_disks_spoilt_while_rebuilding",
     "sim_disks_spoilt_in_pairs",
+    "sim_words_asked_for",
     "sim_groups_reopened",
     "sim_guardians_rejoined",
     "sim_hosts_removed",

@@ -1,9 +1,12 @@
 //! Which replicas owe it to pass their gates, and the operator who vouches for those that cannot.
 
-use amalgam_core::replica::Standing;
+use amalgam_core::{Time, replica::Standing};
 use amalgam_wire::{HostId, fleet::Assurance};
 
-use crate::{progress::gate_quorum, world::World};
+use crate::{
+    progress::gate_quorum,
+    world::{Machine, World},
+};
 
 #[derive(Clone, Copy)]
 struct Member {
@@ -96,12 +99,11 @@ impl World {
     /// The operator's word, to each machine of which it is true.
     pub fn vouch(&mut self) {
         for id in self.current.clone() {
-            let machine = &self.machines[id];
-            let word = Assurance {
-                no_disk_was_restored: !machine.is_restored,
-                old_machines_are_off: !self.has_other_copy(machine.host),
-            };
-            if word.old_machines_are_off {
+            let Machine { host, is_restored, .. } = self.machines[id];
+            let may_run = |it: &Machine| it.daemon.is_some() || it.down_until < Time(u64::MAX);
+            if !self.machines[..id].iter().filter(|it| it.host == host).any(may_run) {
+                let word =
+                    Assurance { no_disk_was_restored: !is_restored, old_machines_are_off: true };
                 self.command(id, |host, now| host.assure(now, word));
             }
         }

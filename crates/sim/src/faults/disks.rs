@@ -141,7 +141,7 @@ impl World {
         Vec::from_iter(BTreeSet::from_iter(partners.filter(is_unsound)))
     }
 
-    pub fn has_other_copy(&self, host: HostId) -> bool {
+    fn has_other_copy(&self, host: HostId) -> bool {
         let earlier = &self.machines[..self.current[host as usize]];
         self.nemesis.contested.contains(&host)
             || earlier.iter().any(|old| old.host == host && old.daemon.is_some())
