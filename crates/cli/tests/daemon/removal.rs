@@ -9,6 +9,7 @@ use amalgam_lab::{
 };
 use amalgam_wire::{
     HostId,
+    fleet::{Decrees, Gossip},
     frame::Framed,
     peer::Message,
     replica::{GroupMessage, Roster},
@@ -159,7 +160,7 @@ fn a_drain_after_a_removal_that_gave_up_lets_calls_in_again() {
 }
 
 /// Links to a higher host with another's key, and tells it that the log of host 0 was founded anew.
-fn forge_roster(cluster: &Fixture, from: HostId, to: HostId) -> anyhow::Result<impl Sized> {
+fn forge_roster(cluster: &Fixture, from: HostId, to: HostId) -> anyhow::Result<impl Write + use<>> {
     let (file, mut roots) = (|name| cluster.layout().host(from).join(name), RootCertStore::empty());
     roots.add(CertificateDer::from_pem_file(file("authority.pem"))?)?;
     let chain = vec![CertificateDer::from_pem_file(file("host.pem"))?];
@@ -222,6 +223,33 @@ fn a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key() {
     thread::sleep(Duration::from_secs(1));
     let (_, shown) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);
     assert!(!shown.contains(r#""epoch": 9"#), "it has believed the removed key");
+}
+
+// Known issue: journal/bug-several-removed-keys.md
+#[test]
+#[should_panic(expected = "it has believed the removed keys")]
+fn a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys() {
+    let cluster = Fixture::plain(7);
+    let guardians = members(&fleet(cluster.directory(), "show --wait"), 6)[1..3].to_vec();
+    let asleep = cluster.apply(Fault::Kill, &[6]).unwrap();
+    for host in &guardians {
+        fleet(cluster.directory(), &format!("remove {host} --yes"));
+    }
+    let others = Vec::from_iter((0..6).filter(|host| !guardians.contains(host)));
+    let _away = cluster.apply(Fault::Kill, &others).unwrap();
+    cluster.heal(asleep).unwrap();
+
+    let link = |&host: &HostId| eventually(|| forge_roster(&cluster, host, 6));
+    let mut lines = Vec::from_iter(guardians.iter().map(link));
+    let mut no_news = bytes::BytesMut::new();
+    Message::from(Gossip { news: Some(Decrees::default().into()) }).write(&mut no_news).unwrap();
+    // An answer counts only after its question, so each says a few times that nothing has changed.
+    for _ in 0..10 {
+        thread::sleep(Duration::from_millis(200));
+        lines.iter_mut().for_each(|line| _ = line.write_all(&no_news).and(line.flush()));
+    }
+    let (_, shown) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);
+    assert!(!shown.contains(r#""epoch": 9"#), "it has believed the removed keys");
 }
 
 #[test]
