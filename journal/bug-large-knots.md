@@ -12,7 +12,13 @@ Each suspect needs a search for a cycle among those that are kept. That walked e
 The sieve and the searches now walk an outline of the graph, which has the transactions and one obstacle in 16 (`deadlock/outline.rs`), and they no longer see the edges to those that are out.
 In a test build on a busy machine, choosing all victims of 64,000 waits went from 6.4 s to 0.7 s, or from 6.8 s to 1.5 s with two waits for each member. For 20,000 upgrades it went from 15 s to 0.9 s.
 
+The Rust lock table also looked through all of a lock's holders for each request, check and release. It now keeps them sorted, and a newcomer to a queue no longer walks past all its upgrades.
+
 It is still more than linear: 128,000 waits in one knot took 2.1 s. Each host bounds its own waits, but nothing bounds a knot that spans many.
 
 ## Tests
-`a_knot_of_64_000_waits_is_undone_in_one_sweep_of_few_steps` and `so_is_a_crowd_of_upgrades`, which count turns. The first reproducer needs six idle cores and a release build, and has not been run that way since.
+`a_knot_of_64_000_waits_is_undone_in_one_sweep_of_few_steps` and `so_is_a_crowd_of_upgrades`, which count turns. The changes to the lock table have no test of their own.
+
+The two first reproducers need a release build and idle cores, and were run only in a test build, on three cores of a machine with two to four times as much work as cores.
+The one with 20,000 upgrades took 3.6 to 5 s there until the lock table was mended too, and passed in its one run since. **The one with 64,000 waits has not passed yet:** its longest cycle went from 22 s to
+between 5 and 10 s. What is left is [open](bug-knots-have-no-limit.md).

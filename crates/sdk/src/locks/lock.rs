@@ -1,6 +1,9 @@
 //! One lock: who holds it, who waits for it, and how much of that the detector has been told.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use amalgam_wire::{
     TxnId,
@@ -35,8 +38,9 @@ pub(super) struct Waiter {
 
 #[derive(Debug, Default)]
 pub(super) struct Lock {
-    /// An upgrade adds a claim, so that no claim ever changes its mode. An exclusive one is last.
-    holders: Vec<Claim>,
+    /// In order of transaction. An upgrade adds a claim, so that no claim ever changes its mode. An exclusive one is
+    /// last, since no other transaction holds beside it.
+    holders: VecDeque<Claim>,
     queue: BTreeMap<Place, Waiter>,
     /// The latest turn that a newcomer has found at the head. It never falls while anybody is queued. An old
     /// waiter may have been given it, and victims that come back at once would then pass that one for ever.
@@ -63,7 +67,7 @@ impl Lock {
     /// How many turns would come before that of a newcomer, unless it need not wait. Readers near the
     /// front share one.
     pub fn turns_before(&self, mode: Mode) -> Option<usize> {
-        let is_written = self.holders.last().is_some_and(|holder| holder.exclusive);
+        let is_written = self.holders.back().is_some_and(|holder| holder.exclusive);
         let front = || self.queue.values().take(FRONT).map(|waiter| waiter.claim.exclusive);
         let turns = match front().position(|is_writer| !is_writer) {
             Some(writers_ahead) if mode == Mode::Shared => writers_ahead,
@@ -78,8 +82,17 @@ impl Lock {
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
-        let strongest = self.holders.iter().rfind(|holder| holder.txn == txn)?;
+        let strongest = self.holds_of(txn).next_back()?;
         Some(if strongest.exclusive { Mode::Exclusive } else { Mode::Shared })
+    }
+
+    fn holds_of(&self, txn: TxnId) -> impl DoubleEndedIterator<Item = &Claim> {
+        self.holders.range(self.places_of(txn))
+    }
+
+    fn places_of(&self, txn: TxnId) -> Range<usize> {
+        self.holders.partition_point(|it| it.txn < txn)
+            ..self.holders.partition_point(|it| it.txn <= txn)
     }
 
     /// Whether a new claim can be granted without waiting.
@@ -91,21 +104,21 @@ impl Lock {
         if claim.exclusive {
             self.holders.iter().all(|holder| holder.txn == claim.txn)
         } else {
-            self.holders.last().is_none_or(|holder| !holder.exclusive)
+            self.holders.back().is_none_or(|holder| !holder.exclusive)
         }
     }
 
     pub fn hold(&mut self, mut claim: Claim, reports: &mut Reports) {
         claim.set_standing(Standing::Holding);
         (claim.turn, claim.is_busy) = (None, self.is_busy.then_some(true));
-        self.holders.push(claim);
+        self.holders.insert(self.places_of(claim.txn).end, claim);
         if let Some(copy) = &self.copy {
             reports.change(copy.queue, claim);
         }
     }
 
     pub fn let_go(&mut self, txn: TxnId, reports: &mut Reports) {
-        for holder in self.holders.extract_if(.., |holder| holder.txn == txn) {
+        for holder in self.holders.drain(self.places_of(txn)) {
             if let Some(copy) = &self.copy {
                 reports.change(copy.queue, Remove(holder.id));
             }
@@ -114,7 +127,8 @@ impl Lock {
 
     /// The heir's claim has a new id, so no proof of a wait for the old holder covers it.
     pub fn pass_on(&mut self, txn: TxnId, heir: TxnId, id: u64, reports: &mut Reports) {
-        if let Some(&strongest) = self.holders.iter().rfind(|holder| holder.txn == txn) {
+        let strongest = self.holds_of(txn).next_back().copied();
+        if let Some(strongest) = strongest {
             self.let_go(txn, reports);
             self.hold(Claim { id, txn: heir, ..strongest }, reports);
         }
@@ -124,7 +138,8 @@ impl Lock {
     /// else passes one who has been the head. Readers share a turn, which leaves more of a hot lock's
     /// time for writers.
     pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
-        let head = self.queue.keys().find(|place| place.standing == Standing::Queued);
+        let after_upgrades = Place { standing: Standing::Queued, turn: 0, claim: 0 };
+        let head = self.queue.range(after_upgrades..).next().map(|(place, _)| place);
         self.least_turn = head.map_or(0, |head| head.turn.max(self.least_turn));
         let own_turn = match marks.contains(Marks::BLOCKER) {
             true => claim.age,
@@ -188,20 +203,22 @@ impl Lock {
 
     /// The claims that the waiter at `place` waits for, holders first.
     pub fn obstacles(&self, place: Place) -> impl Iterator<Item = &Claim> {
-        self.obstacles_among(place, self.queue.range(..place).map(|(&ahead, _)| ahead))
+        let ahead = self.queue.range(..place).map(|(_, waiter)| &waiter.claim);
+        self.holders.iter().chain(ahead).filter(move |other| self.conflicts(place, other))
     }
 
-    /// The same, of the holders and of the waiters at these places only.
-    pub fn obstacles_among(
-        &self,
-        place: Place,
-        others: impl IntoIterator<Item = Place>,
-    ) -> impl Iterator<Item = &Claim> {
+    /// Whether this claim is one of those. `queued` is its place, if it waits for some lock.
+    pub fn is_obstacle(&self, place: Place, claim: (TxnId, u64), queued: Option<Place>) -> bool {
+        let ahead = queued.filter(|&other| other < place).and_then(|other| self.queue.get(&other));
+        let other = self
+            .holds_of(claim.0)
+            .find(|held| held.id == claim.1)
+            .or(ahead.map(|waiter| &waiter.claim));
+        other.is_some_and(|other| (other.txn, other.id) == claim && self.conflicts(place, other))
+    }
+
+    fn conflicts(&self, place: Place, other: &Claim) -> bool {
         let wait = self.queue.get(&place).map(|waiter| waiter.claim);
-        let ahead = others.into_iter().filter(move |&other| other < place);
-        let ahead = ahead.filter_map(|other| self.queue.get(&other)).map(|waiter| &waiter.claim);
-        self.holders.iter().chain(ahead).filter(move |other| {
-            wait.is_some_and(|wait| wait.txn != other.txn && (wait.exclusive || other.exclusive))
-        })
+        wait.is_some_and(|wait| wait.txn != other.txn && (wait.exclusive || other.exclusive))
     }
 }

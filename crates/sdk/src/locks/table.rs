@@ -321,9 +321,7 @@ impl LockTable {
         // The obstacle is looked up, since a gridlock asks about thousands in queues of thousands.
         let queued = find(edge.blocker, edge.obstacle).map(|other| other.place);
         let lock = self.locks.get(&wait.request.key);
-        lock.into_iter()
-            .flat_map(|lock| lock.obstacles_among(wait.place, queued))
-            .any(|claim| claim.id == edge.obstacle && claim.txn == edge.blocker)
+        lock.is_some_and(|lock| lock.is_obstacle(wait.place, (edge.blocker, edge.obstacle), queued))
     }
 }
 
