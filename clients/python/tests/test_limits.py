@@ -9,7 +9,12 @@ from cluster import HOSTS, TESTS, Cluster, eventually
 from helpers import once, once_async, storing
 from services import bank
 
-from amalgam import AsyncHost, Host, Overload, Refused, store
+from amalgam import AsyncHost, Host, Overload, Refused, Transient, store
+from amalgam._link import Link, answer
+from amalgam._wire import local_pb2 as local
+from amalgam._wire import txn_pb2
+from amalgam.server import Log
+from amalgam.store._records import encode
 
 
 @pytest.mark.anyio
@@ -93,3 +98,34 @@ def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Clust
         cluster.restart_daemon(1)
         assert once(host, 1, "bank", "count key9") == "7" * 100_000
         assert once(host, 1, "bank", "count other") == "0"
+
+
+# Known issue: journal/bug-checkpoint-cut-short.md
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its records take the room")
+def test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short(
+    cluster: Cluster, host: Host
+) -> None:
+    async def write_most_of_a_checkpoint() -> None:
+        link = await Link.open(str(cluster.socket(1)))
+        attach = local.Attach(name="bank", style=txn_pb2.STYLE_TWO_PHASE, coordinator_log=True)
+        attached = await answer(link.ask(attach))
+        log = Log(link, attached.tail, attached.next)
+        for chunk in encode({b"key%d" % key: b"7" * 100_000 for key in range(28)}):
+            log.write(None, chunk)
+            await log.force()
+        link.close()
+
+    cluster.serve(1, "bank")
+    once(host, 1, "bank", "fill key 32 100000")
+    eventually(lambda: cluster.status(1).counters.get("checkpoints"))
+    cluster.set_limits(1, "log_mib = 8")
+    assert once(host, 1, "bank", "add a 1") == "1"
+    cluster.kill_service(1, "bank")
+    asyncio.run(write_most_of_a_checkpoint())
+    eventually(lambda: "bank" not in cluster.status(1).servers)
+    cluster.serve(1, "bank")
+    assert once(host, 1, "bank", "count a") == "1"
+    try:
+        once(Host(cluster.socket(0), patience=3), 1, "bank", "add a 1")
+    except Transient as error:
+        pytest.fail(f"it takes no writes: {error}")
