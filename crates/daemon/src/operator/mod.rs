@@ -115,7 +115,9 @@ impl Fleet {
             let mut replies = self.tell(asked.map(|host| (host, None)));
             for reply in replies.values_mut() {
                 let Ok(Reply { answer, .. }) = reply else { continue };
-                for roster in &answer.rosters {
+                // A daemon of an earlier build tells only the rosters of its own replicas.
+                let own = answer.replicas.iter().filter_map(|it| Some(&it.state.as_ref()?.roster));
+                for roster in answer.rosters.iter().chain(own) {
                     if roster.epoch > self.epoch(roster.group) {
                         self.rosters.insert(roster.group, roster.clone());
                     }

@@ -26,7 +26,7 @@ pub struct Refounding {
 }
 
 fn lacks_records(replica: &Replica) -> bool {
-    replica.records_lacking() > 0
+    replica.state.as_ref().is_some_and(|state| state.lacks_records)
 }
 
 fn gaps(replica: &Replica) -> Option<String> {
