@@ -102,6 +102,8 @@ pub struct Config {
     pub cluster: u64,
     /// A secret for a log that has none yet. No client may be able to guess it.
     pub salt: u64,
+    /// Tells this machine from others on which the host has run. 0 if that is not known.
+    pub machine: u32,
     /// The size of one file of the shared log.
     pub segment_bytes: u32,
     /// A restart point is set after so many segments, or more if the ledgers are large. A start reads
@@ -144,6 +146,7 @@ impl Config {
             placement,
             cluster: 0,
             salt: 0,
+            machine: 0,
             segment_bytes: 4 << 20,
             restart_segments: 8,
             force_pace: Duration::from_micros(250),

@@ -133,7 +133,8 @@ impl Daemon {
         let name = certificate::fingerprint(&first_authority);
         disk::name::check(&config.log, &mut storage, name)?;
         let clock = Clock::new(&turn.poller)?;
-        let core = config.settings.core_config(name, config.host, config.cluster.placement());
+        let mut core = config.settings.core_config(name, config.host, config.cluster.placement());
+        core.machine = Machine::number(&config)?;
         let (dial_time, transactions_max) =
             (DIAL_TIME_MIN.max(core.patience / 4), core.transactions_max);
         let mut host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())

@@ -48,6 +48,12 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
+    /// What the other replicas know this machine by.
+    pub fn number(config: &HostConfig) -> Result<u32> {
+        let path = marker_path(&config.tls.authority, config.host, &config.log)?;
+        Ok(crc32c::crc32c(name_of(&path).as_bytes()).max(1))
+    }
+
     /// Tells a host that has just recovered what the machine knows.
     pub fn recall(config: &HostConfig, host: &mut Host) -> Result<Self> {
         let path = marker_path(&config.tls.authority, config.host, &config.log)?;

@@ -22,6 +22,7 @@ const SEATS_MAX: usize = 64;
 pub struct Directory {
     pub host: HostId,
     pub map: Placement,
+    pub machine: u32,
     pub grace: Duration,
     pub disks_are_never_restored: bool,
     /// The latest roster of each group that has left its first, which is in the map.
@@ -57,6 +58,7 @@ impl Directory {
             host,
             map,
             grace,
+            machine: config.machine,
             disks_are_never_restored: config.disks_are_never_restored,
             changed: BTreeMap::new(),
             written_in: BTreeMap::new(),

@@ -143,7 +143,7 @@ fn two_empty_disks_are_not_rebuilt_from_one_that_may_be_old() {
         }
         (1..3).for_each(|host| world.start_from(host, MemoryStorage::new()));
         world.assert_waits(1, &["waits for an operator", "only on host 0"]);
-        assert_eq!(world.process(0).replicas.standing(), Standing::AtGate);
+        world.assert_waits(0, &["waits for the rebuilding of host 1 and host 2", "fleet vouch"]);
         if !is_old {
             world.assure(0..4, NO_DISK_WAS_RESTORED);
             assert_nothing_lost(&mut world);
@@ -246,4 +246,31 @@ fn an_old_copy_that_has_bid_stops_once_its_successor_has_led() {
     world.kill(world.runs[0]);
     world.pass(ms(20_000));
     assert!(!world.processes.contains_key(&old));
+}
+
+/// It knows of no move. If it passed on two answers, host 3 would go on vouching with the successor.
+#[test]
+fn an_old_machine_that_boots_again_must_be_heard_by_all_as_well() {
+    let mut world = open(0, 4);
+    world.force(100);
+    world.kill(world.runs[0]);
+    let (disk, machine) = (world.shelf[&0].clone(), world.machines.remove(&0).unwrap());
+    world.newcomers.insert(0);
+    world.start_from(0, MemoryStorage::new());
+    world.reopen().unwrap();
+    world.pass(ms(1000));
+
+    world.kill(world.runs[0]);
+    world.cut_off(3);
+    world.machines.insert(0, machine);
+    world.start_from(0, disk);
+    world.assert_waits(0, &["waits for host 3", "--old-machines-are-off"]);
+    world.weather.cuts.clear();
+    assert_nothing_lost(&mut world);
+
+    // The host is back on this machine for good, so a reboot beside a dead host is no more than that.
+    world.kill(world.runs[3]);
+    world.kill(world.runs[0]);
+    world.start(0);
+    assert!(world.reopen().unwrap() < ms(100));
 }

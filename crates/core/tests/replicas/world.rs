@@ -36,6 +36,7 @@ pub type Run = usize;
 
 pub struct Process {
     pub host: HostId,
+    pub machine: u32,
     pub replicas: Replicas,
     pub ward: Ward,
     pub storage: MemoryStorage,
@@ -84,6 +85,8 @@ pub struct World {
     pub runs: Vec<Run>,
     /// The disks of hosts that are down.
     pub shelf: BTreeMap<HostId, MemoryStorage>,
+    /// The machines that those disks are in.
+    pub machines: BTreeMap<HostId, u32>,
     /// What the machines of those hosts have in memory.
     pub markers: BTreeMap<HostId, Marker>,
     /// Those among them whose next start is a replacement.
@@ -123,6 +126,7 @@ impl World {
             processes: BTreeMap::new(),
             runs: vec![0; hosts as usize],
             shelf: BTreeMap::new(),
+            machines: BTreeMap::new(),
             markers: BTreeMap::new(),
             newcomers: (0..hosts).collect(),
             truth: Truth::default(),
@@ -173,8 +177,9 @@ impl World {
     /// A run that is still there becomes an old copy, and this one is on another machine.
     pub fn start_from(&mut self, host: HostId, mut storage: MemoryStorage) {
         let seed = self.rng.random();
-        let mut replicas =
-            Replicas::recover(&self.config(host), &mut storage, self.now, seed).unwrap();
+        let machine = self.machines.remove(&host).unwrap_or(self.last_run as u32 + 1);
+        let config = Config { machine, ..self.config(host) };
+        let mut replicas = Replicas::recover(&config, &mut storage, self.now, seed).unwrap();
         let is_replacement =
             self.newcomers.remove(&host) || self.processes.contains_key(&self.runs[host as usize]);
         let (marker, mut out) = (self.markers.remove(&host), Outbox::default());
@@ -182,7 +187,8 @@ impl World {
         self.last_run += 1;
         let (run, paused_until) = (self.last_run, self.now);
         let ward = Ward::new(host, run);
-        self.processes.insert(run, Process { host, replicas, ward, storage, out, paused_until });
+        self.processes
+            .insert(run, Process { host, machine, replicas, ward, storage, out, paused_until });
         self.runs[host as usize] = run;
         self.shelf.remove(&host);
     }
@@ -197,7 +203,7 @@ impl World {
 
     /// The machine stays up. Returns the host, unless the run was an old copy or had ended.
     pub fn kill_daemon(&mut self, run: Run) -> Option<HostId> {
-        let Process { host, storage, out, replicas, .. } = self.processes.remove(&run)?;
+        let Process { host, machine, storage, out, replicas, .. } = self.processes.remove(&run)?;
         for (name, count) in out.counters() {
             *self.past_counts.entry(name).or_default() += count;
         }
@@ -205,6 +211,7 @@ impl World {
             return None;
         }
         self.shelf.insert(host, storage);
+        self.machines.insert(host, machine);
         self.markers.insert(host, replicas.marker());
         self.newcomers.extend(replicas.is_replacement().then_some(host));
         Some(host)

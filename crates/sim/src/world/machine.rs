@@ -120,6 +120,7 @@ impl World {
         let machine = &mut self.machines[id];
         let config = Config {
             host: machine.host,
+            machine: id as u32 + 1,
             placement: machine.map.clone(),
             ..self.mix.config.clone()
         };

@@ -163,6 +163,10 @@ impl Gate {
         self.answers.iter_mut().for_each(|it| *it = it.filter(stands));
     }
 
+    pub fn ask_all_again(&mut self, now: Time) {
+        (0..self.answers.len()).for_each(|seat| self.ask_again(seat, now));
+    }
+
     /// That replica's answer is to count as no better than `last`.
     pub fn lower(&mut self, seat: Seat, last: Position) {
         if let Some(Answer::MayBeOld(told) | Answer::Current(told)) = &mut self.answers[seat] {
@@ -204,7 +208,8 @@ impl Group {
             {
                 tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
             }
-            asked.into_iter().for_each(|seat| self.send(seat, Knock {}, turn));
+            let knock = Knock { whereabouts: self.whereabouts(turn) };
+            asked.into_iter().for_each(|seat| self.send(seat, knock, turn));
         }
         self.try_gate(turn);
     }
@@ -219,6 +224,8 @@ impl Group {
             founding: self.store.promises.founding.then_some(true),
             followed_us_ago: self.followed_us_ago(to, turn.now),
             may_be_old: (self.gate.is_some() && !self.is_current).then_some(true),
+            whereabouts: self.whereabouts(turn),
+            your_machine: self.machine_in(to),
         };
         self.send(to, holding, turn);
     }
@@ -231,6 +238,10 @@ impl Group {
         }
         if let Some(gate) = &mut self.gate {
             gate.has_met_founder |= holding.founding();
+        }
+        self.note_whereabouts(from, holding.whereabouts, turn);
+        if self.notes_move(holding.your_machine, turn) {
+            return;
         }
         self.note_forerunner(&holding, turn.now);
         let answer = match holding.last {
@@ -310,6 +321,12 @@ impl Group {
         }
         let why = match (silent, empty) {
             (None, None) => return None,
+            (None, Some(empty)) if self.shows_enough_with(gate) => {
+                return Some(format!(
+                    "it waits for the rebuilding of {empty}. If that waits for an operator, and no \
+                     disk was restored, {VOUCH}"
+                ));
+            }
             (None, Some(empty)) => {
                 return Some(format!("too few copies are left, with none on {empty}"));
             }
@@ -333,6 +350,11 @@ impl Group {
         } else {
             format!("it waits for {why}. If that takes too long and no disk was restored, {VOUCH}")
         })
+    }
+
+    /// Whether its own log and those that it has heard of are enough to rebuild the rest from.
+    fn shows_enough_with(&self, gate: &Gate) -> bool {
+        !self.store.promises.rebuilding && gate.logs_shown() + 1 >= self.answers_needed()
     }
 
     /// An intact replica need only be part of a majority, which matters with an odd number of seats.

@@ -1,10 +1,16 @@
 //! What a replica at the [gate](super::gate) can be told of its disk and its forerunner: by the
 //! [marker](crate::replica::marker), or by the operator.
+//!
+//! An old machine that boots again knows of no move, and looks like any reboot. So each replica
+//! remembers the last machine that claimed each seat, and tells whoever knocks.
 
-use amalgam_wire::{fleet::Assurance, replica::Mark};
+use amalgam_wire::{
+    fleet::Assurance,
+    replica::{Mark, Whereabouts},
+};
 
 use super::{Disk, Group};
-use crate::replica::Turn;
+use crate::replica::{Seat, Turn};
 
 impl Group {
     /// What the next run may rely on. A replica that has pulled must have that on its disk first.
@@ -34,6 +40,47 @@ impl Group {
     /// To copy a host's directory is one way to restore it.
     pub(super) fn note_other_copy(&mut self, turn: &Turn) {
         self.is_replacement = !turn.directory.disks_are_never_restored;
+        self.is_alone = false;
+    }
+
+    pub(super) fn whereabouts(&self, turn: &Turn) -> Option<Whereabouts> {
+        let (machine, is_claim) =
+            (turn.directory.machine, self.is_current || self.is_replacement || self.is_alone);
+        (machine != 0).then_some(Whereabouts { machine, is_claim })
+    }
+
+    pub(super) fn machine_in(&self, seat: Seat) -> Option<u32> {
+        self.store.promises.machines.get(seat).copied().filter(|&machine| machine != 0)
+    }
+
+    pub(super) fn note_whereabouts(
+        &mut self,
+        from: Seat,
+        told: Option<Whereabouts>,
+        turn: &mut Turn,
+    ) {
+        let Some(Whereabouts { machine, is_claim }) = told else { return };
+        if self.machine_in(from).is_none_or(|known| known != machine && is_claim) {
+            let seats = self.seats();
+            self.store.promises.machines.resize(seats, 0);
+            self.store.promises.machines[from] = machine;
+            self.write_promises(turn);
+        }
+    }
+
+    /// Becomes a replacement if the host has moved away from this machine, and says whether it did. All
+    /// must then hear its claim, so it asks them again.
+    pub(super) fn notes_move(&mut self, claimed_by: Option<u32>, turn: &mut Turn) -> bool {
+        let is_elsewhere = claimed_by.is_some_and(|machine| machine != turn.directory.machine);
+        if !is_elsewhere || self.gate.is_none() || self.is_replacement || self.is_alone {
+            return false;
+        }
+        self.begin_as_replacement(turn);
+        if let Some(gate) = self.gate.as_mut().filter(|_| self.is_replacement) {
+            gate.ask_all_again(turn.now);
+            turn.out.count("moves_noticed_at_the_gate");
+        }
+        self.is_replacement
     }
 
     /// Its log is as `init` made it. It has a forerunner only if that log is used twice.
@@ -58,6 +105,7 @@ impl Group {
         let Some(gate) = &mut self.gate else { return false };
         let is_alone = word.old_machines_are_off
             || word.no_disk_was_restored && (is_unused || is_heard_by_all);
+        self.is_alone |= word.old_machines_are_off;
         let was_replacement = is_alone && std::mem::take(&mut self.is_replacement);
         let is_vouched_for = word.no_disk_was_restored
             && !(knows_of_bad_disk || self.store.promises.amnesic || self.is_replacement)

@@ -63,7 +63,10 @@ impl Group {
         match body {
             Body::Outdated(_) | Body::Roster(_) | Body::AskEpoch(_) | Body::SameEpoch(_) => {}
             Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}
-            Body::Knock(_) => self.tell_holding(from, turn),
+            Body::Knock(knock) => {
+                self.note_whereabouts(from, knock.whereabouts, turn);
+                self.tell_holding(from, turn);
+            }
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
             Body::Rebuilding(_) => self.note_answer(from, Answer::Empty),
             Body::Pull(request) => self.serve_pull(from, request, turn),

@@ -37,10 +37,13 @@ impl Group {
             }
         }
         let term = old.term.max(roster.after.term);
+        let machine_of = |&host| self.machine_in(self.seat_of(host)?);
+        let machines = roster.members.iter().map(|it| machine_of(it).unwrap_or(0)).collect();
         let promises = Promises {
             host: old.host,
             roster,
             incarnations,
+            machines,
             term,
             rebuilding,
             ..Promises::default()
@@ -124,6 +127,7 @@ impl Group {
             is_current: self.is_current,
             current_with: self.current_with,
             is_replacement: self.is_replacement,
+            is_alone: self.is_alone,
             is_superseded: self.is_superseded,
             led_in: self.led_in,
             outbid_in: self.outbid_in,
