@@ -71,6 +71,7 @@ fn an_old_copy_serves_nobody_even_on_its_own_machine() {
         }
         stage.send_call(owner, None, txn, server);
         stage.pass_ms(500);
+        stage.pass_further_patience();
         assert_eq!(stage.next(server), None);
         if reaches_its_guardians {
             assert!(!stage.is_up(4));

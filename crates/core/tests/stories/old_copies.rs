@@ -27,6 +27,9 @@ fn the_vote_of_an_old_copy_is_soon_refused_and_the_copy_stops() {
             let case = format!("{name} {vote:?} of {replicas}");
             // A plain vote needs a force, which the old copy's guardians refuse.
             stage.pass_ms(if name == "plain" { 350 } else { 0 });
+            if name == "plain" {
+                stage.pass_further_patience();
+            }
             assert_eq!(stage.finished(owner), Err(Reason::Failure), "{case}");
             stage.pass_ms(1000);
             assert!(!stage.is_up(4), "{case}");

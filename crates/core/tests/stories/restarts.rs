@@ -164,6 +164,7 @@ fn the_guardians_of_a_dead_birth_host_take_over_and_answer() {
     stage.crash(0);
     stage.restart(4);
     let store = start_store(&mut stage);
+    stage.pass_further_patience();
     assert_eq!(stage.attached(store), Some(vec![]));
     assert_eq!(committed(&mut stage, store), [Some(txn)]);
 }
@@ -210,6 +211,7 @@ fn a_reader_whose_root_was_deposed_unawares_does_not_commit() {
     stage.lose(|from, to, _| from == 0 || to == 0);
     stage.restart(4);
     let store = start_store(&mut stage);
+    stage.pass_further_patience();
     assert_eq!(stage.attached(store), Some(vec![]));
     stage.heal();
     stage.commit(owner, txn);

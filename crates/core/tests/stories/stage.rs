@@ -33,6 +33,10 @@ pub const PATIENT: &str = "patient";
 /// Servers whose names begin so use the coordinator log.
 const STORE: &str = "store";
 
+/// `scripts/test` tells all stories twice: with the default patience, and with this one, which leaves
+/// less room for a false alarm.
+const SHORT_PATIENCE: Duration = Duration::from_millis(250);
+
 /// A process on some host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
@@ -76,7 +80,9 @@ impl Stage {
             let mut config = Config::new(host, Placement::ring(hosts, 4));
             config.segment_bytes = 64 << 10;
             config.force_pace = Duration::ZERO;
-            config.patience = Duration::from_millis(250);
+            if std::env::var_os("SHORT_PATIENCE").is_some() {
+                config.patience = SHORT_PATIENCE;
+            }
             adjust(&mut config);
             config
         };
@@ -270,6 +276,15 @@ impl Stage {
             self.now = wake_at.unwrap_or(end).clamp(Time(self.now.0 + 1), end);
             self.settle();
         }
+    }
+
+    /// Lets pass what the default patience has more than the short one, if that is what the hosts have.
+    pub fn pass_further_patience(&mut self) {
+        self.pass_ms(self.patience_ms() - SHORT_PATIENCE.as_millis() as u64);
+    }
+
+    pub fn patience_ms(&self) -> u64 {
+        self.configs[0].patience.as_millis() as u64
     }
 
     /// The host gets no turn for this long, and misses what is sent to it.

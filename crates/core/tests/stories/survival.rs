@@ -36,6 +36,7 @@ fn guardians_finish_a_commit_past_two_dead_hosts() {
     stage.crash(0);
     stage.crash(4);
     stage.pass_ms(500);
+    stage.pass_further_patience();
     assert!(stage.ended(leaf));
 }
 
@@ -47,6 +48,7 @@ fn a_decision_that_missed_its_term_is_void() {
     stage.vote(middle, Vote::Recoverable);
     stage.vote(leaf, Vote::Recoverable);
     stage.pass_ms(500);
+    stage.pass_further_patience();
     assert!(!stage.ended(middle) && !stage.ended(leaf));
     stage.pass_ms(1000);
     assert_eq!(stage.finished(owner), Ok(Outcome::Undecided), "the root may not guess");
@@ -82,6 +84,7 @@ fn a_participant_cut_off_from_the_birth_host_alone_hears_through_the_guardians()
     stage.lose(|from, to, _| (from == 0 && to >= 4) || (from >= 4 && to == 0));
     stage.vote(middle, Vote::Recoverable);
     stage.pass_ms(1000);
+    stage.pass_further_patience();
     assert_eq!(stage.finished(owner), Err(Reason::Failure));
     assert!(!stage.ended(middle) && !stage.ended(leaf));
 }
@@ -206,6 +209,7 @@ fn calls_to_a_silent_host_fail_soon_then_at_once_until_it_is_back() {
     stage.lose(|from, to, _| from == 5 || to == 5);
     stage.send_call(owner, None, txn, server);
     stage.pass_ms(400);
+    stage.pass_further_patience();
     assert_eq!(stage.returned(owner), Err(Reason::Failure));
 
     let txn = stage.begin(owner);
@@ -226,7 +230,7 @@ fn a_call_fails_soon_if_its_host_talks_but_does_not_hear() {
     let txn = stage.begin(owner);
     stage.lose(|from, to, _| from == 0 && to == 5);
     stage.send_call(owner, None, txn, server);
-    for _ in 0..20 {
+    for _ in 0..(750 + stage.patience_ms()) / 50 {
         stage.input(0, Input::Message(5, Ping {}.into()));
         stage.pass_ms(50);
     }
@@ -384,6 +388,7 @@ fn who_has_not_promised_lets_go_when_the_birth_host_is_back_but_cannot_answer() 
     stage.crash(2);
     stage.restart(0);
     stage.pass_ms(2500);
+    stage.pass_further_patience();
     assert!(!stage.status(0).open);
     assert!(!stage.ended(server));
 }

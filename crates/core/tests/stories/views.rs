@@ -155,6 +155,7 @@ fn an_old_copy_cannot_vouch_for_what_its_successor_let_happen() {
     });
     scene.read_y();
     scene.stage.pass_ms(1000);
+    scene.stage.pass_further_patience();
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }
 
@@ -202,6 +203,7 @@ fn a_confirmation_finds_an_old_copy_although_nothing_else_was_read() {
     scene.stage.supplant(4, |_| {});
     scene.stage.ask(scene.reader, confirm);
     scene.stage.pass_ms(1000);
+    scene.stage.pass_further_patience();
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }
 
