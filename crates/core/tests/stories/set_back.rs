@@ -47,6 +47,9 @@ fn assert_nothing_lost(stage: &mut Stage, server: Process, count: u64, story: &s
     stage.heal();
     stage.pass_ms(5000);
     assert!(!matches!(stage.next(server), Some(Notice::Forced(_))), "{story}");
+    let [own, others @ ..] =
+        [0, 1, 2, 3].map(|host| stage.host(host).replicas().ledger(0).cloned());
+    assert!(others.iter().all(|other| *other == own), "{story}");
     stage.kill(server);
     for holder in 0..4 {
         assert!(stage.host(holder).replicas().is_caught_up(), "{story}");
