@@ -4,7 +4,7 @@ G3. Fixed.
 
 ## How it showed
 A deposit on two hosts was confirmed, and one of them was reverted while it ran. It served reads from before the deposit, and wrote on. If it was
-killed before anybody heard from it, its longer log won at the gate. A guardian that was reverted never caught up, and could apply entries that had been replaced.
+killed before anybody heard from it, its longer log won at the gate. A guardian that was reverted went on vouching, and could apply entries that had been replaced.
 
 ## The cause
 Only a start passes the gate. And Raft takes two entries of one term and index to be the same, which holds only while a leader remembers what it wrote.

@@ -168,7 +168,7 @@ fn a_guardian_that_is_set_back_commits_no_entry_that_was_replaced_since() {
 }
 
 #[test]
-fn a_guardian_that_is_set_back_gets_again_what_it_had_acknowledged() {
+fn a_guardian_that_is_set_back_counts_as_a_lost_disk_in_all_its_groups() {
     let (mut stage, snapshot, server) = twins(|_, _| {});
     write_for_good(&mut stage, server, 3);
     stage.pass_ms(2000);
@@ -176,6 +176,8 @@ fn a_guardian_that_is_set_back_gets_again_what_it_had_acknowledged() {
     write(&mut stage, server, 3..4, TRUE);
     stage.pass_ms(100);
     hears!(stage, server, Forced);
+    stage.pass_ms(2000);
+    assert_eq!(stage.counter(3, "rebuilds"), 4);
     assert_nothing_lost(&mut stage, server, 4, "");
 }
 

@@ -57,7 +57,8 @@ impl Group {
                 self.invited_at = turn.now;
                 // A tail among those entries may close a gap that nobody could fill any more.
                 invite.applied.inspect(|&applied| self.node.commit_through(applied));
-                if invite.last > self.node.last() {
+                // A copy is written in one go, and must not keep the host's own decisions from the disk.
+                if invite.last > self.node.last() && !turn.disk.is_overloaded() {
                     self.start_pull(from, turn);
                 }
                 self.start_backfill(from, turn);
