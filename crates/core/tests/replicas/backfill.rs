@@ -124,3 +124,26 @@ fn a_record_that_was_never_committed_does_not_pass_for_the_one_that_took_its_nam
     world.wipe(0);
     world.expect_records(10);
 }
+
+#[test]
+fn a_record_that_was_never_committed_is_no_spare_for_the_one_that_took_its_name() {
+    let mut world = open(0, 4);
+    world.weather.cuts.extend([(0, 1), (0, 2)]);
+    world.start_force(10);
+    world.pass(ms(10));
+    world.weather.cuts.clear();
+    world.cut_off(3);
+    world.wipe(0);
+    world.reopen().unwrap();
+    world.force(10);
+    world.outrun_laggards();
+
+    world.withhold_records();
+    world.weather.cuts.clear();
+    world.pass(ms(1000));
+    world.wipe(1);
+    world.weather.withholds = Some(|from, _, body| from != 1 && matches!(body, Body::Fetched(_)));
+    world.pass(ms(10_000));
+    assert!(world.count("fetches_in_vain") > 0);
+    assert!(world.process(3).replicas.state(0).unwrap().lacks_records);
+}
