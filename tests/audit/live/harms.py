@@ -63,7 +63,7 @@ class Outage:
     async def end(self, may_vouch=False):
         """With all hosts up and at most two bad disks in a group, an operator may truly say that the others are not old."""
         self.start(fault["hosts"][0] for fault in self.faults)
-        if may_vouch and "waits for an operator" in (await self.cluster.order("show", "--wait")).stderr:
+        if may_vouch and "waits for an operator" in (await self.cluster.order("show", "--wait")).stdout:
             await self.cluster.fleet("vouch", "--no-disk-was-restored")
         await self.cluster.settle()
         for fault in self.faults:
