@@ -13,7 +13,7 @@ SERIAL = "strictly_serializable commits_see_their_own_writes commits_kept_their_
 FRESH = "reads_are_fresh old_copies_tell_nothing_stale"
 RIGHT = f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} outcomes_are_remembered volatile_state_dies rejections_are_true"
 DECIDED = "decided_in_5_s locks_are_freed_in_5_s"
-CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding"
+CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields"
 MENDS = "runs_to_its_end honest_work_commits written_cells_have_finals"
 AS_TOLD = "expectations_are_met runs_to_its_end"
 ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
@@ -40,7 +40,7 @@ TRIED = {
     17: ("*", "deadlines_are_kept"),
     18: ("*_under_kills storm_*", MENDS),
     19: ("*", "no_false_alarm"),
-    20: ("convoys_* healthy* cycles buried_cycles", "honest_work_commits no_false_overload only_blockers_yield"),
+    20: ("convoys_* healthy* cycles buried_cycles", "honest_work_commits no_false_overload nobody_yields"),
     21: ("retries_at_a_busy_key", AS_TOLD),
     23: ("python_under_kills python_hears_late", f"heirs_keep_locks {WHOLE}"),
     24: ("python_under_kills", f"{WHOLE} {MENDS}"),

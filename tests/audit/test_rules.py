@@ -203,7 +203,7 @@ DOCTORINGS = [
     ("no_ring_ends_by_yielding", lambda story: story.aborts(6, "timeout")),
     ("no_ring_ends_by_yielding", lambda story: story.history[6].update(reason="conflict", end_us=212 * MS)),
     ("no_ring_ends_by_yielding", lambda story: story.history[6].update(reason="overload", end_us=212 * MS)),
-    ("only_blockers_yield", lambda story: story.aborts(8, "conflict")),
+    ("nobody_yields", lambda story: story.aborts(8, "conflict")),
     ("deadlines_are_kept", lambda story: story.aborts(8, "timeout")),
     ("deadlines_are_kept", committed_after_deadline),
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=8010 * MS)),

@@ -18,7 +18,7 @@ PROMISES = {
     "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
     "3. Cycles broken in 3 s": (
         ["deadlocks"],
-        "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding only_blockers_yield",
+        "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields",
     ),
     "4. Only real victims": (["deadlocks", "timeouts"], "victims_were_in_a_cycle deadlines_are_kept"),
     "5. Fresh reads": (

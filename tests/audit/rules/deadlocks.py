@@ -6,7 +6,6 @@ from math import inf
 from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
 
 BROKEN_WITHIN = 3 * SECOND
-STUCK_AFTER = 24 * MS
 CLEARED_WITHIN = 100 * MS
 
 
@@ -128,20 +127,11 @@ def no_ring_ends_by_yielding(record):
             yield f"the ring of {name(ring[0])} had no victim in time: {endings}"
 
 
-def only_blockers_yield(record):
-    """Somebody can have waited for whoever ends as `conflict`, and it had the time to be stuck."""
-    users = defaultdict(list)
-    for attempt in record.attempts:
-        for op in attempt["ops"]:
-            users[cell(op)].append(attempt)
+def nobody_yields(record):
+    """Only PostgreSQL gives the reason `conflict`, and the audit's statements give it no cause to."""
     for attempt in record.attempts:
         if attempt.get("reason") == "conflict":
-            others = (other for op in attempt["ops"] + record.inherited(attempt) for other in users[cell(op)])
-            spans = (span for other in others if other is not attempt for span in possible_waits(record, other, attempt))
-            if not any(start <= end for start, end in spans):
-                yield f"{name(attempt)} was in nobody's way: {attempt.get('detail')}"
-            elif attempt["end_us"] - attempt["begin_us"] < STUCK_AFTER:
-                yield f"{name(attempt)} yielded too soon: {attempt.get('detail')}"
+            yield f"{name(attempt)} ended as conflict: {attempt.get('detail')}"
 
 
 def deadlines_are_kept(record):
@@ -165,6 +155,6 @@ RULES = [
     cycles_are_broken,
     rings_lose_only_victims,
     no_ring_ends_by_yielding,
-    only_blockers_yield,
+    nobody_yields,
     deadlines_are_kept,
 ]
