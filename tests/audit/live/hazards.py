@@ -178,7 +178,7 @@ def a_host_returns_while_its_log_is_reopened(seed):
                 await reopening
                 cluster.expect("whether reopen ran into its timeout", False, cluster.now() - began > 10 * SECOND)
                 await outage.end()
-                await asyncio.sleep(1)
+                await asyncio.sleep(3)
 
     return trace, script
 
@@ -243,7 +243,7 @@ def last_pages_are_lost(seed):
             cluster.resting = False
             outage.start([0, 1, 3])
             await asyncio.sleep(6)
-            await outage.end()
+            await outage.end(may_vouch=True)
             await asyncio.sleep(6)
 
     return trace, script
