@@ -30,6 +30,10 @@ pub trait Storage {
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes a file's bytes durable.
     fn sync(&mut self, file: u64) -> io::Result<()>;
+    /// About how much room the disk has for more files, if that is known.
+    fn free_bytes(&mut self) -> Option<u64> {
+        None
+    }
 }
 
 /// Work for a disk thread.
@@ -73,7 +77,7 @@ pub(super) enum Done {
     Forced { offset: u32 },
     Read { token: u64, oldest_segment: u64, frames: Vec<Bytes> },
     ReadBack(Frames),
-    Labelled { file: u64, label: Label },
+    Labelled { file: u64, label: Label, free_bytes: Option<u64> },
     NoSpace,
     Removed,
 }
@@ -123,7 +127,7 @@ impl Work {
             }
             Self::Readback(read) => Done::ReadBack(read.execute(storage)?),
             Self::Create { file, label } => match create(storage, file, label) {
-                Ok(()) => Done::Labelled { file, label },
+                Ok(()) => Done::Labelled { file, label, free_bytes: storage.free_bytes() },
                 Err(error) if is_full(&error) => {
                     remove_if_present(storage, file)?;
                     Done::NoSpace
@@ -132,7 +136,7 @@ impl Work {
             },
             Self::Relabel { file, label } => {
                 write_durably(storage, file, 0, &label.encode())?;
-                Done::Labelled { file, label }
+                Done::Labelled { file, label, free_bytes: storage.free_bytes() }
             }
             Self::Remove { file } => {
                 storage.remove(file)?;

@@ -93,7 +93,7 @@ impl SharedLog {
         out.fsync_times.record(now.since(force.started_at));
         self.pace.note_end(now.since(force.started_at));
         while let Some(forced) = self.forcing.pop_front_if(|force| force.is_done) {
-            self.durable = forced.next;
+            (self.durable, self.waits_since) = (forced.next, None);
             self.backlog_bytes -= forced.bytes.len();
             if let Some(frame) = forced.last_frame {
                 self.last_durable_frame = frame;

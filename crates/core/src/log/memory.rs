@@ -206,6 +206,10 @@ impl Storage for MemoryStorage {
         result
     }
 
+    fn free_bytes(&mut self) -> Option<u64> {
+        self.capacity_bytes.map(|bytes| bytes.saturating_sub(self.used_bytes()))
+    }
+
     fn sync(&mut self, file: u64) -> io::Result<()> {
         let result = self.operate();
         self.file(file, 0)?.unsynced.retain(|_, sector| {

@@ -33,7 +33,7 @@ use self::{
     pace::Pace,
     readback::Readback,
     recovery::Found,
-    segments::Segments,
+    segments::{SPARES_MAX, Segments},
 };
 use crate::{Config, Fatal, Outbox, Output, Time};
 
@@ -92,7 +92,9 @@ pub struct SharedLog {
     last_durable_frame: Location,
     /// How far a sync has been asked for.
     wanted: Position,
+    waits_since: Option<Time>,
     backlog_bytes: usize,
+    reserve_bytes: u64,
     pace: Pace,
     marks: Marks,
     /// The same, as far as the frames that allowed each of them are durable.
@@ -161,7 +163,9 @@ impl SharedLog {
             durable: found.end,
             last_durable_frame: found.last_frame,
             wanted: found.end,
+            waits_since: None,
             backlog_bytes: 0,
+            reserve_bytes: 0,
             pace: Pace::new(config.force_pace),
             marks: found.marks,
             durable_marks: found.marks,
@@ -304,6 +308,26 @@ impl SharedLog {
         self.segments.is_short_of_space()
     }
 
+    /// Keeps so many bytes for the cleaner. Spares hold them, and a segment more, as far as they can,
+    /// since others may fill the disk at any time.
+    pub fn set_reserve(&mut self, bytes: u64) {
+        let segment_bytes = u64::from(self.segments.segment_bytes());
+        self.reserve_bytes = bytes.min((SPARES_MAX - 1) * segment_bytes);
+        self.segments.want_spares(self.reserve_bytes.div_ceil(segment_bytes) + 1, self.head());
+    }
+
+    /// Whether so many more bytes would reach into the reserve. Frames reach the disk in order, so
+    /// one that waited for room would keep those that make room waiting too.
+    pub fn is_cramped(&self, bytes: usize) -> bool {
+        self.reserve_bytes > 0
+            && self.segments.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
+    }
+
+    /// For how long frames have waited to become durable, and none has.
+    pub fn stall(&self, now: Time) -> Duration {
+        self.waits_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
     /// Whether it has yet to reuse what was released, or to hear whether the disk has more room.
     pub fn is_making_room(&self, now: Time) -> bool {
         self.durable_marks.floor < self.marks.floor
@@ -329,8 +353,8 @@ impl SharedLog {
             Ok(Done::ReadBack(frames)) => {
                 self.readback.as_mut().expect("the readback asked for them").handle_read(frames);
             }
-            Ok(Done::Labelled { file, label }) => {
-                self.segments.handle_labelled(file, label, self.head());
+            Ok(Done::Labelled { file, label, free_bytes }) => {
+                self.segments.handle_labelled(file, label, free_bytes, self.head());
             }
             Ok(Done::Removed) => self.segments.handle_removed(),
             Ok(Done::NoSpace) => {
@@ -355,6 +379,7 @@ impl SharedLog {
         if self.stopped {
             return;
         }
+        self.waits_since = self.waits_since.or(Some(now)).filter(|_| self.wanted > self.durable);
         while self.force_at().is_some_and(|at| at <= now) {
             self.start_force(now, out);
         }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     disk::Work,
-    format::{Identity, Label, Marks},
+    format::{Identity, Label, Marks, Position},
 };
 use crate::Time;
 
@@ -27,7 +27,13 @@ pub struct Segments {
     recorded: Marks,
     /// One chore at a time keeps the labels on disk free of gaps.
     busy: bool,
+    /// The chore has only borrowed the last spare.
+    is_marking: bool,
+    /// How many spares it keeps beyond the least.
+    extra_spares: u64,
     short_of_space: bool,
+    /// On the disk, after the last chore.
+    free_bytes: Option<u64>,
     create_at: Time,
 }
 
@@ -63,6 +69,25 @@ impl Segments {
         self.short_of_space
     }
 
+    /// Keeps so many spares from now on, within the bounds.
+    pub fn want_spares(&mut self, spares: u64, head: u64) {
+        self.extra_spares = spares.clamp(SPARES_MIN, SPARES_MAX) - SPARES_MIN;
+        self.short_of_space &= self.busy || self.end() <= head + self.spares();
+    }
+
+    fn spares(&self) -> u64 {
+        SPARES_MIN + self.extra_spares
+    }
+
+    /// How many bytes there are beyond this place, in its files and in those that it could create.
+    pub fn room_after(&self, place: Position) -> u64 {
+        let segment_bytes = u64::from(self.segment_bytes);
+        let more = self.free_bytes.unwrap_or(u64::MAX) / segment_bytes;
+        let segments =
+            (self.end() + u64::from(self.is_marking) + more).saturating_sub(place.segment);
+        segments.saturating_mul(segment_bytes).saturating_sub(place.offset.into())
+    }
+
     pub fn is_busy(&self) -> bool {
         self.busy
     }
@@ -74,7 +99,7 @@ impl Segments {
         } else if self.first < floor {
             Some(Time::default())
         } else {
-            (self.end() <= head + SPARES_MIN).then_some(self.create_at)
+            (self.end() <= head + self.spares()).then_some(self.create_at)
         }
     }
 
@@ -97,7 +122,7 @@ impl Segments {
 
     /// Writes the label of the last spare again, with these marks.
     pub fn start_marking(&mut self, marks: Marks) -> Work {
-        self.busy = true;
+        (self.busy, self.is_marking) = (true, true);
         let file = self.files.pop_back().expect("there are spares");
         Work::Relabel { file, label: self.next_label(marks) }
     }
@@ -107,11 +132,12 @@ impl Segments {
         Label { identity, segment: self.end(), segment_bytes, marks }
     }
 
-    pub fn handle_labelled(&mut self, file: u64, label: Label, head: u64) {
-        self.busy = false;
+    pub fn handle_labelled(&mut self, file: u64, label: Label, free_bytes: Option<u64>, head: u64) {
+        self.free_bytes = free_bytes;
+        (self.busy, self.is_marking) = (false, false);
         self.files.push_back(file);
         self.recorded = label.marks;
-        self.short_of_space &= self.end() <= head + SPARES_MIN;
+        self.short_of_space &= self.end() <= head + self.spares();
     }
 
     pub fn handle_removed(&mut self) {
@@ -120,7 +146,7 @@ impl Segments {
 
     pub fn handle_no_space(&mut self, now: Time) {
         self.busy = false;
-        self.short_of_space = true;
+        (self.short_of_space, self.free_bytes) = (true, Some(0));
         self.create_at = now + FULL_DISK_RETRY;
     }
 

@@ -24,6 +24,9 @@ use crate::{Config, Time};
 /// Garbage that is tolerated however little is live.
 const SLACK_SEGMENTS: u64 = 3;
 
+/// The least that a sweep must hope to win back.
+const SWEEP_SEGMENTS_MIN: u64 = 2;
+
 /// How much of an index one turn may search.
 const SEARCH_RECORDS_MAX: usize = 8192;
 
@@ -43,6 +46,7 @@ pub struct Cleaner {
     /// calls for a save. So none begins until more is written or less is live, and an idle log rests.
     rests_with: Option<u64>,
     pass: Option<Pass>,
+    sweep: Sweep,
     /// None on a host without guardians. It is in no other's majority, and could not mend damage, so
     /// it had better find any before it starts.
     restart_segments: Option<u64>,
@@ -54,6 +58,29 @@ struct NextSave {
     rides_at: Time,
     /// By then the log has been idle for long enough.
     alone_at: Time,
+}
+
+/// Cleaning all of the log, a segment at a time, since the disk is full. Only that shows how much of
+/// what looks like garbage is room that large records leave unused, which no cleaning wins back.
+#[derive(Default)]
+struct Sweep {
+    /// The segment that was being written when it began.
+    until: Option<u64>,
+    /// What the last one left, in this shortage.
+    futile_bytes: u64,
+}
+
+impl Sweep {
+    fn goes_on(&mut self, garbage: u64, disk: &Disk) -> bool {
+        let (oldest, newest) = disk.log.segments().into_inner();
+        if self.until.take_if(|until| oldest >= *until).is_some() {
+            self.futile_bytes = garbage;
+        }
+        if garbage >= self.futile_bytes + SWEEP_SEGMENTS_MIN * disk.limits.frame_bytes as u64 {
+            self.until.get_or_insert(newest);
+        }
+        self.until.is_some()
+    }
 }
 
 struct Pass {
@@ -74,10 +101,17 @@ impl Cleaner {
     pub fn new(config: &Config) -> Self {
         let has_guardians = !config.placement.guardians(config.host).is_empty();
         let restart_segments = has_guardians.then_some(config.restart_segments);
-        Self { next_save: None, rests_with: None, pass: None, restart_segments }
+        Self {
+            next_save: None,
+            rests_with: None,
+            pass: None,
+            sweep: Sweep::default(),
+            restart_segments,
+        }
     }
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
+        turn.disk.log.set_reserve(reserve(groups, turn));
         let has_written = self.plan_save(groups, turn);
         if self
             .next_save
@@ -86,7 +120,7 @@ impl Cleaner {
             self.save(groups, turn);
         }
         self.rests_with.take_if(|live| live_bytes(groups, turn) < *live);
-        if self.rests_with.is_none() || turn.disk.log.is_short_of_space() {
+        if self.rests_with.is_none() || self.pass.is_some() || needs_room(turn.disk) {
             self.clean(groups, turn);
             self.plan_save(groups, turn);
         }
@@ -127,7 +161,7 @@ impl Cleaner {
             return;
         }
         let is_busy = self.pass.is_some() || turn.disk.log.is_reading_back();
-        let is_clean = !is_busy && horizon(groups, turn).is_none();
+        let is_clean = !is_busy && horizon(&mut self.sweep, groups, turn).is_none();
         let save = turn.disk.log.begin_save();
         groups.iter_mut().for_each(|group| group.store.save_beyond(u64::MAX, turn.disk));
         finish_saving(u64::MAX, groups, turn);
@@ -143,12 +177,17 @@ impl Cleaner {
         }
         // A record that no index has yet would pass for garbage.
         if self.pass.is_none() && !turn.disk.log.is_reading_back() {
-            self.pass = horizon(groups, turn).map(|horizon| Pass::begin(horizon, groups, turn));
+            self.pass = horizon(&mut self.sweep, groups, turn)
+                .map(|horizon| Pass::begin(horizon, groups, turn));
         }
         if self.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
             return;
         }
         let Some(pass) = &mut self.pass else { return };
+        if turn.disk.log.is_cramped(0) {
+            // The reserve holds the records of one segment.
+            pass.horizon = pass.horizon.min(turn.disk.log.segments().start() + 1);
+        }
         pass.search(groups, turn.disk);
         if pass.cursors.is_empty() {
             finish_saving(pass.horizon, groups, turn);
@@ -184,6 +223,20 @@ impl Cleaner {
     }
 }
 
+/// The room that one pass may need before it frees any: for a segment of records, for all that it
+/// saves, and for the last entries that were let in. A short log has nothing to win back.
+fn reserve(groups: &[Group], turn: &Turn) -> u64 {
+    let (oldest, newest) = turn.disk.log.segments().into_inner();
+    if newest - oldest < SLACK_SEGMENTS {
+        return 0;
+    }
+    turn.disk.limits.frame_bytes as u64 * 3 / 2 + saved_bytes(groups, turn)
+}
+
+fn needs_room(disk: &Disk) -> bool {
+    disk.log.is_short_of_space() || disk.log.is_cramped(0)
+}
+
 fn live_bytes(groups: &[Group], turn: &Turn) -> u64 {
     groups.iter().map(|group| group.store.live_bytes()).sum::<u64>() + turn.directory.live_bytes()
 }
@@ -198,7 +251,7 @@ fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) ->
     grown >= restart_segments
         && grown * turn.disk.limits.frame_bytes as u64
             >= GROWTH_PER_SAVE * saved_bytes(groups, turn)
-        && !log.is_short_of_space()
+        && !needs_room(turn.disk)
 }
 
 fn set_restart_point(groups: &mut [Group], turn: &mut Turn) {
@@ -218,18 +271,19 @@ fn finish_saving(segment: u64, groups: &mut [Group], turn: &mut Turn) {
 }
 
 /// The segment below which it is worth cleaning, if any.
-fn horizon(groups: &[Group], turn: &Turn) -> Option<u64> {
+fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
     let disk = &turn.disk;
     let (oldest, newest) = disk.log.segments().into_inner();
     let segment_bytes = disk.limits.frame_bytes as u64;
     let live = live_bytes(groups, turn);
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
-    if disk.log.is_short_of_space() {
-        // Large records leave up to a quarter of each segment unused, which no cleaning wins back.
-        let is_worth_it = garbage >= live / 3 + segment_bytes;
+    if needs_room(disk) {
+        // Large records leave at most a quarter of each segment unused.
+        let is_worth_it = garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk);
         // A pass takes room before it frees any. One after another, they could prolong the shortage.
         (is_worth_it && !disk.log.is_making_room(turn.now)).then_some(oldest + 1)
     } else {
+        *sweep = Sweep::default();
         // Every pass searches every index, so a long log is cleaned in long strides.
         // It may also save all again, and must win back more than that takes.
         let stride =

@@ -14,12 +14,15 @@ use rustc_hash::FxHashMap;
 
 use super::Seat;
 use crate::{
-    Fatal, Time,
+    Fatal, Outbox, Time,
     log::{Location, LogEvent, SharedLog},
 };
 
 /// Pulling and cleaning together write at most 100 MB a second.
 const BULK_NANOS_PER_BYTE: u64 = 10;
+
+/// Far longer than a sound disk takes, and short enough for a takeover to end within 5 s.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 /// Each frame of a read may cost a system call, during which no fsync starts.
 const READ_FRAMES_MAX: usize = 1024;
@@ -87,6 +90,7 @@ pub struct Disk {
     bulk_steps: VecDeque<Location>,
     bulk_at: Time,
     has_news: bool,
+    cramped_since: Option<Time>,
 }
 
 impl Disk {
@@ -101,6 +105,7 @@ impl Disk {
             bulk_steps: VecDeque::new(),
             bulk_at: Time::default(),
             has_news: false,
+            cramped_since: None,
         }
     }
 
@@ -127,7 +132,24 @@ impl Disk {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.log.backlog_bytes() > self.limits.backlog_bytes
+        self.log.backlog_bytes() > self.limits.backlog_bytes || self.log.is_cramped(0)
+    }
+
+    /// Called at the end of every turn.
+    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        self.log.flush(now, out);
+        self.cramped_since = self.cramped_since.or(Some(now)).filter(|_| self.log.is_cramped(0));
+    }
+
+    /// Whether the disk hangs, or is full beyond what cleaning can mend.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.log.stall(now) >= STUCK_AFTER
+            || self.cramped_since.is_some_and(|since| now.since(since) >= STUCK_AFTER)
+    }
+
+    /// Whether the groups can give it no entries, and that is not about to pass.
+    pub fn is_blocked(&self, now: Time) -> bool {
+        self.is_overloaded() && self.is_stuck(now)
     }
 
     /// Whether a batch or record of this size fits a frame, with what surrounds it there.

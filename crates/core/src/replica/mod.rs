@@ -200,6 +200,11 @@ impl Replicas {
         self.shared.disk.log.is_short_of_space()
     }
 
+    /// The disk hangs or is full, and has taken all the entries that it can.
+    pub fn is_blocked(&self, now: Time) -> bool {
+        self.shared.disk.is_blocked(now)
+    }
+
     /// Takes a message from another replica. It may be nonsense.
     pub fn handle_message(
         &mut self,
@@ -248,7 +253,7 @@ impl Replicas {
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
         self.cleaner.flush(&mut self.groups, turn);
-        self.shared.disk.log.flush(now, out);
+        self.shared.disk.flush(now, out);
         self.drain_disk(now, out);
     }
 

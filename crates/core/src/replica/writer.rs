@@ -230,10 +230,13 @@ impl Writer {
         if !group.takes_entries(turn.now) {
             return;
         }
-        let mut in_flight = group.store.unapplied_bytes();
+        let (in_flight, mut taken) = (group.store.unapplied_bytes(), 0);
         let waiting = self.sealed.range(self.proposed.len()..).take_while(|batch| {
-            let has_room = in_flight < turn.disk.limits.frame_bytes && !turn.disk.is_overloaded();
-            in_flight += batch.len();
+            // A pass of the cleaner may have to write again what is not yet applied.
+            let has_room = in_flight + taken < turn.disk.limits.frame_bytes
+                && !turn.disk.is_overloaded()
+                && !turn.disk.log.is_cramped(2 * taken);
+            taken += batch.len();
             has_room
         });
         let batches: Vec<_> = waiting.cloned().collect();

@@ -283,6 +283,8 @@ impl Manager {
             Abort::lost(host, format!("host {host} is draining"))
         } else if cx.replicas.is_short_of_space() {
             Abort::new(Reason::Overload, format!("the disk of host {host} is full"))
+        } else if cx.replicas.is_blocked(cx.now) {
+            Abort::lost(host, format!("the disk of host {host} hangs"))
         } else if is_crowded || cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
             Abort::new(Reason::Overload, format!("host {host} has too much unfinished work"))
         } else {

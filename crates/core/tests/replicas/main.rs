@@ -8,6 +8,7 @@ mod markers;
 mod restart;
 mod scripted;
 mod stories;
+mod stuck_disks;
 mod waits;
 mod ward;
 mod world;

@@ -12,7 +12,7 @@ use std::{
 };
 
 use amalgam_core::log::{ERASE_MARKER, Storage};
-use nix::{errno::Errno, libc};
+use nix::{errno::Errno, libc, sys::statvfs::statvfs};
 use rustc_hash::FxHashMap;
 
 use super::wreck;
@@ -123,6 +123,11 @@ impl Storage for Files {
 
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.handle(file)?.write_all_at(bytes, offset)
+    }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        let space = statvfs(&self.directory).ok().filter(|it| it.blocks() > 0)?;
+        Some(space.blocks_available().saturating_mul(space.fragment_size()))
     }
 
     fn sync(&mut self, file: u64) -> io::Result<()> {

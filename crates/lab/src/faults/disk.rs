@@ -105,6 +105,10 @@ impl Storage for FaultyDisk {
         self.files.clone().write(file, offset, bytes)
     }
 
+    fn free_bytes(&mut self) -> Option<u64> {
+        if self.state.ailments().full { Some(0) } else { self.files.free_bytes() }
+    }
+
     fn sync(&mut self, file: u64) -> io::Result<()> {
         let journal = self.journal(file)?;
         let covered = {

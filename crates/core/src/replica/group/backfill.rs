@@ -43,7 +43,10 @@ pub struct Backfill {
 impl Backfill {
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
         self.holder?;
-        if self.is_waiting { Some(self.due_at) } else { Some(disk.bulk_at()?.max(self.due_at)) }
+        if self.is_waiting {
+            return Some(self.due_at);
+        }
+        Some(disk.bulk_at().filter(|_| !disk.log.is_cramped(0))?.max(self.due_at))
     }
 }
 

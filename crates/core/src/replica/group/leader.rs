@@ -247,6 +247,11 @@ impl Group {
     }
 
     pub(super) fn handle_probe(&mut self, from: Seat, turn: &mut Turn) {
+        // A poll needs no disk. But a leader that cannot append decides nothing, and must make way.
+        let is_mute = !turn.disk.is_durable(self.post.term_frame) && turn.disk.is_stuck(turn.now);
+        if is_mute || turn.disk.is_blocked(turn.now) {
+            return turn.out.count("probes_left_for_the_disk");
+        }
         let Some(leader) = &mut self.leader else { return };
         let follower = &mut leader.followers[from];
         follower.silences = 0;

@@ -72,6 +72,10 @@ impl Group {
         let Some(pull) = self.pull.as_mut().filter(|it| it.awaited_until <= turn.now) else {
             return;
         };
+        if turn.disk.log.is_cramped(0) {
+            pull.awaited_until = turn.now + PART_PATIENCE;
+            return;
+        }
         let (holder, id) = (pull.holder, pull.id);
         if pull.requests == REQUESTS_MAX {
             self.pull = None;
@@ -101,7 +105,13 @@ impl Group {
         self.pull = None;
         let tail = &copy.tail;
         self.note_copy(holder, consensus::end_of(tail), turn.now);
-        let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
+        let bytes: usize = tail.entries.iter().map(|entry| entry.batch.len()).sum();
+        // A snapshot copies the records of the entries that it replaces, and a pass of the cleaner may
+        // have to write the new ones again. The reserve allows for a few.
+        let needed = self.store.unapplied_bytes() + 2 * bytes;
+        let beyond_reserve = needed.saturating_sub(turn.disk.limits.frame_bytes / 2);
+        let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()))
+            && !turn.disk.log.is_cramped(beyond_reserve);
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
             return self.note_overruled(turn);
         }

@@ -1,0 +1,77 @@
+//! Disks that hang, and disks that fill.
+
+use amalgam_wire::{
+    Outcome,
+    record::{Data, Tail},
+};
+
+use crate::{
+    stories::open,
+    world::{Process, SEGMENT_BYTES, ms},
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+#[test]
+fn a_ward_whose_disk_hangs_does_not_keep_three_sound_replicas_from_deciding() {
+    let mut world = open(0, 4);
+    world.weather.slow_disks.insert(0, ms(HOUR_MS));
+    let stuck = (0..100).find_map(|_| {
+        let txn = world.start_force(5);
+        world.finish_force().is_none().then_some(txn)
+    });
+    // Its decision never left the ward's memory.
+    assert_eq!(world.resolve(&[1, 2, 3], stuck.unwrap()).0, Outcome::Aborted);
+}
+
+#[test]
+fn a_guardian_whose_disk_hangs_does_not_keep_four_of_six_from_taking_over() {
+    for hung in 1..6 {
+        let mut world = open(0, 6);
+        world.force(5);
+        world.pass(ms(2000));
+        world.weather.slow_disks.insert(hung, ms(HOUR_MS));
+        world.weather.cuts.extend((1..6).map(|host| (0, host)));
+        let txn = world.start_force(1);
+        world.kill(world.runs[0]);
+        let now = world.now;
+        world.turn(world.runs[hung as usize], |Process { replicas, out, .. }, _| {
+            replicas.doubt(now, 0, out)
+        });
+        let sound = Vec::from_iter((1..6).filter(|&host| host != hung));
+        assert_eq!(world.resolve(&sound, txn).0, Outcome::Aborted);
+    }
+}
+
+/// A server writes all of its data again and again, in one go each time, beside one that never does.
+#[test]
+fn a_log_wins_back_its_garbage_on_a_disk_that_is_too_small_for_it() {
+    const RECORDS: u64 = 40;
+    let record = |server: &str, lsn| {
+        let data = vec![7; SEGMENT_BYTES as usize / 10].into();
+        Data { server: server.into(), lsn, txn: None, data, void: false }
+    };
+    for (seed, small_disks) in (0..30).flat_map(|seed| [(seed, 0..4), (seed, 0..1), (seed, 3..4)]) {
+        let mut world = open(seed, 4);
+        for host in small_disks {
+            let storage = &mut world.processes.get_mut(&world.runs[host]).unwrap().storage;
+            storage.set_capacity(Some((17 + seed % 5) * u64::from(SEGMENT_BYTES)));
+        }
+        (0..10).for_each(|lsn| world.force_record(record("idle", lsn)));
+        for first in (0..30).map(|round| round * RECORDS) {
+            world.turn(world.runs[0], |Process { replicas, ward, .. }, _| {
+                (first..first + RECORDS).for_each(|lsn| replicas.write(record("busy", lsn).into()));
+                replicas.write(Tail { server: "busy".into(), lsn: first, kept_bytes: 0 }.into());
+                ward.force(replicas);
+            });
+            assert!(world.finish_force().is_some(), "seed {seed} is stuck at record {first}");
+        }
+        world.pass(ms(5000));
+        assert!(world.count("log_disk_full") > 0);
+        for host in 0..4 {
+            let replicas = &world.process(host).replicas;
+            assert!(!replicas.is_short_of_space() && replicas.is_caught_up(), "host {host}");
+            assert_eq!(replicas.ledger(0), world.process(0).replicas.ledger(0));
+        }
+    }
+}
