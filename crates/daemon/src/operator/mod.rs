@@ -115,9 +115,7 @@ impl Fleet {
             let mut replies = self.tell(asked.map(|host| (host, None)));
             for reply in replies.values_mut() {
                 let Ok(Reply { answer, .. }) = reply else { continue };
-                // A daemon of an earlier build tells only the rosters of its own replicas.
-                let own = answer.replicas.iter().filter_map(|it| Some(&it.state.as_ref()?.roster));
-                for roster in answer.rosters.iter().chain(own) {
+                for roster in &answer.rosters {
                     if roster.epoch > self.epoch(roster.group) {
                         self.rosters.insert(roster.group, roster.clone());
                     }
