@@ -21,7 +21,7 @@ The setting `disks_are_never_restored` keeps the old gate, and is off.
 
 ## What it costs
 - [A power loss that leaves a member down](bug-power-loss-with-a-host-down.md) now needs that member or an operator. So does the first start of a cluster or of an added host, until all its replicas have started.
-- One write to a tmpfs in each turn in which an fsync ends.
+- One write to a tmpfs in each turn in which an fsync ends. Such a write took under 1 µs by itself; whole commits were not measured.
 - The operator's orders and the reports gained fields. The log's format is the same.
 
 ## Tests
