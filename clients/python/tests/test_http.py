@@ -10,7 +10,7 @@ from cluster import BUILD, TESTS, Cluster, eventually
 from helpers import once, once_async
 
 import amalgam
-from amalgam import AsyncHost, Host, Transaction
+from amalgam import AsyncHost, Host, Transaction, store
 from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER
 
 
@@ -205,3 +205,29 @@ def test_a_door_opens_once_its_predecessor_has_gone(
             return tx.request(client.post, url, content="count a").status_code == 200
 
     eventually(is_open, 15)
+
+
+@pytest.mark.anyio
+async def test_a_request_that_is_given_up_just_after_its_response_came_aborts(
+    cluster: Cluster,
+) -> None:
+    """As by a timeout, whose client would take it that no handler has run, and try again."""
+
+    async def send(token: str) -> str:
+        await door.enter(token, lambda access: access.put("tea", "1"))
+        return token
+
+    def time_out(receipt: str) -> str:
+        request.cancel()
+        return receipt
+
+    door = store.door("till", socket=cluster.socket(1))
+    serving = asyncio.create_task(door.serve())
+    await asyncio.to_thread(cluster.await_server, 1, "till")
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(amalgam.Failure):
+            async with host.transaction() as tx:
+                request = asyncio.create_task(tx.carry(send, time_out))
+                await asyncio.wait([request])
+                assert request.cancelled()
+    serving.cancel()

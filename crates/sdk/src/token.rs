@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use amalgam_wire::{
-    Secret,
+    Abort, Reason, Secret,
     local::{Issue, Notice, Recall},
 };
 use bytes::Bytes;
@@ -52,8 +52,11 @@ impl Caller {
                 Either::Right(responded) => responded,
             };
             recalling.recall.has_receipt = has_receipt(&response, &token);
+            let mut undelivered = Undelivered(recalling.recall.has_receipt.then_some(self));
             drop(recalling);
-            match Self::result_of(returned.await?) {
+            let returned = returned.await;
+            undelivered.0 = None;
+            match Self::result_of(returned?) {
                 Ok(_) | Err(Error::Rejected(_)) => Ok(response),
                 Err(error) => Err(error),
             }
@@ -71,6 +74,18 @@ struct Recalling<'a> {
 impl Drop for Recalling<'_> {
     fn drop(&mut self) {
         self.link.send(std::mem::take(&mut self.recall));
+    }
+}
+
+/// The daemon has been told that the response has come. If it is dropped now, only its caller knows.
+struct Undelivered<'a>(Option<&'a Caller>);
+
+impl Drop for Undelivered<'_> {
+    fn drop(&mut self) {
+        if let Some(caller) = self.0 {
+            let detail = "a request was carried out, and its response was given up";
+            caller.doom(Abort::new(Reason::Failure, detail));
+        }
     }
 }
 

@@ -142,8 +142,14 @@ class AsyncCaller:
 
     async def _close(self, token: Token) -> None:
         token.recall()
-        with suppress(Rejected):
-            await self._result(token.returned)
+        try:
+            with suppress(Rejected):
+                await self._result(token.returned)
+        except asyncio.CancelledError:
+            # The daemon has been told that the response has come, so it would abort nothing.
+            if token.has_receipt:
+                self._doom(Failure("a request was carried out, and its response was given up"))
+            raise
         if token.has_wrong_receipt:
             raise self._doom(Vetoed("a response had the receipt for another request"))
 

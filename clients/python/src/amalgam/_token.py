@@ -39,6 +39,7 @@ class Token:
     """A call that is outstanding until it is recalled, and then `returned`."""
 
     text = ""
+    has_receipt = False
     #: What came back has the receipt for another request, as if from a cache.
     has_wrong_receipt = False
 
@@ -46,14 +47,13 @@ class Token:
         self.returned = returned
         self._link = link
         self._recall: local.Recall | None = recall
-        self._has_receipt = False
 
     def note(self, receipt: str | None) -> None:
-        self._has_receipt = receipt == self.text
-        self.has_wrong_receipt = bool(receipt) and not self._has_receipt
+        self.has_receipt = receipt == self.text
+        self.has_wrong_receipt = bool(receipt) and not self.has_receipt
 
     def recall(self) -> None:
         if self._recall is not None:
-            self._recall.has_receipt = self._has_receipt
+            self._recall.has_receipt = self.has_receipt
             self._link.send(self._recall)
             self._recall = None

@@ -15,6 +15,7 @@ use futures::stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
+    sync::Notify,
     time::sleep,
 };
 use tonic::transport::Channel;
@@ -133,6 +134,30 @@ async fn a_body_that_is_lost_aborts_even_if_the_error_is_swallowed() {
     txn.commit().await.unwrap();
     assert_eq!(cause(&to_bytes(body, 1024).await.unwrap_err()), None);
     assert_eq!(balance(&fleet, 1, "acme").await, 1);
+}
+
+/// As by a timeout, whose client would take it that no handler has run, and try again.
+#[tokio::test]
+async fn a_request_that_is_given_up_just_after_its_response_came_aborts() {
+    let fleet = Fleet::start(&[]).await;
+    let accounts = Site::accounts(&fleet, 1).await;
+    let (txn, has_come) = (fleet.hosts[0].begin().await.unwrap(), &Notify::new());
+    let send = async |token: String| {
+        let request = Request::post(accounts.at("acme")).header(TOKEN_HEADER, token);
+        client().request(request.body(Body::from("1")).unwrap()).await.unwrap()
+    };
+    let has_receipt = |response: &Response<_>, token: &str| {
+        assert!(response.status().is_success());
+        has_come.notify_one();
+        response.headers()[RECEIPT_HEADER] == token
+    };
+    tokio::select! {
+        biased;
+        () = has_come.notified() => {}
+        _ = txn.carry(send, has_receipt) => panic!("the daemon cannot have answered yet"),
+    }
+    assert_eq!(txn.commit().await.map_err(|error| error.reason()), Err(Some(Reason::Failure)));
+    assert_eq!(balance(&fleet, 1, "acme").await, 0);
 }
 
 /// A cache that heeds no header answers with the first response that it saw.
