@@ -30,6 +30,8 @@ pub struct Census {
     id: u64,
     /// The other hosts that have this epoch as the group's latest.
     witnesses: BTreeSet<HostId>,
+    /// With fewer, as of the last round, it is not worth going through a large fleet to count them.
+    witnesses_min: usize,
     rounds: u32,
     is_reported: bool,
     /// Set while somebody waits for it.
@@ -39,6 +41,10 @@ pub struct Census {
 impl Census {
     pub fn rounds(&self) -> u32 {
         self.rounds
+    }
+
+    fn may_be_complete(&self) -> bool {
+        self.witnesses.len() >= self.witnesses_min
     }
 
     /// True the first time.
@@ -60,7 +66,7 @@ impl Group {
     pub fn handle_same_epoch(&mut self, from: HostId, id: u64, turn: &mut Turn) {
         if self.census.ask_at.is_some() && id == self.census.id {
             self.note_witness(from);
-            if self.witnesses_lacking(turn.directory) == 0 {
+            if self.census.may_be_complete() && self.witnesses_lacking(turn.directory) == 0 {
                 self.census.ask_at = None;
                 self.resume_move(turn.now);
             }
@@ -89,10 +95,14 @@ impl Group {
         if turn.directory.disks_are_never_restored {
             return true;
         }
+        let is_due = self.census.ask_at.is_none_or(|due| due <= turn.now);
+        if !is_due && !self.census.may_be_complete() {
+            return false;
+        }
         let lacking = self.witnesses_lacking(turn.directory);
         if lacking == 0 {
             self.census.ask_at = None;
-        } else if self.census.ask_at.is_none_or(|due| due <= turn.now) {
+        } else if is_due {
             self.ask_fleet(lacking, turn);
         }
         lacking == 0
@@ -106,6 +116,7 @@ impl Group {
             census.id = turn.rng.random();
             turn.out.count("censuses");
         }
+        census.witnesses_min = census.witnesses.len() + lacking;
         census.rounds = census.rounds.saturating_add(1);
         census.ask_at = Some(turn.now + backoff(census.rounds).max(turn.answer_time));
         let (own, hosts) = (turn.directory.host, present(turn.directory));
