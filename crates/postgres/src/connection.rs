@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     fmt,
     future::poll_fn,
-    sync::Mutex,
+    sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
 
@@ -39,7 +39,7 @@ const GREETING: &str = "
            pg_is_in_recovery() AS is_standby,
            current_setting('max_prepared_transactions')::int > 0 AS can_prepare,
            current_setting('track_counts')::bool AS counts_scans,
-           pid, backend_start
+           pg_postmaster_start_time() AS server, pid, backend_start
     FROM pg_control_system(), pg_stat_get_activity(pg_backend_pid())";
 
 pub type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
@@ -102,13 +102,20 @@ pub struct Address {
     pub identity: String,
     /// The name by which a connection claims the database. One without it only looks.
     pub application: Option<String>,
+    pub latest_server: LatestServer,
 }
+
+/// When the server was started that the latest connection led to. That tells a promoted standby from
+/// its former primary, whose connections may still work.
+pub type LatestServer = Arc<Mutex<Option<SystemTime>>>;
 
 /// Closes when it is dropped.
 pub struct Connection {
     pub client: Client,
     pub backend: Backend,
     pub origin: String,
+    server: SystemTime,
+    latest_server: LatestServer,
     statements: Mutex<HashMap<String, Statement>>,
     /// The role that a handler's statements have at first, if that is not the login role.
     role: Option<String>,
@@ -169,14 +176,36 @@ impl Address {
         rivals::claim(&client, &self.identity, self.application.as_deref()).await?;
         let (role, isolation) = (defaults.get("role"), defaults.get("isolation"));
         let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
+        let (server, latest_server) = (row.get("server"), self.latest_server.clone());
+        *lock(&latest_server) = Some(server);
         let statements = Mutex::default();
-        Ok(Connection { client, backend, origin, statements, role, isolation, life, _socket })
+        Ok(Connection {
+            client,
+            backend,
+            origin,
+            server,
+            latest_server,
+            statements,
+            role,
+            isolation,
+            life,
+            _socket,
+        })
     }
 }
 
 impl Connection {
+    /// Fails if commits may have been made at another server since this connection was checked.
+    pub fn check_server(&self) -> Result<(), Trouble> {
+        match *lock(&self.latest_server) == Some(self.server) {
+            true => Ok(()),
+            false => Err(Trouble::Away("another server has taken its place")),
+        }
+    }
+
     /// Begins a transaction for a handler. That takes no snapshot yet.
     pub async fn begin(&self, locks_reads: bool) -> Result<(), Trouble> {
+        self.check_server()?;
         let isolation = if locks_reads { "read committed" } else { &self.isolation };
         let role = self.role.as_ref().map(|role| format!("; SET LOCAL ROLE {role}"));
         self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await

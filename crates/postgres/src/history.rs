@@ -23,6 +23,15 @@ use crate::{
 
 const TABLE: &str =
     "CREATE TABLE public.amalgam_commits (gid text PRIMARY KEY, floor bigint NOT NULL)";
+/// The table may belong to one of the service's roles, or to one that has power over it anyway.
+const OWNER: &str = "
+    SELECT relowner::regrole::text AS owner,
+           pg_has_role(session_user, relowner, 'MEMBER') AND current_setting('is_superuser') = 'off'
+           OR pg_has_role(relowner, session_user, 'MEMBER')
+           OR pg_has_role(relowner, datdba, 'MEMBER') OR pg_has_role(relowner, nspowner, 'MEMBER') AS is_trusted
+    FROM pg_class t, pg_namespace n, pg_database
+    WHERE t.oid = to_regclass('public.amalgam_commits') AND n.oid = relnamespace
+      AND datname = current_database()";
 const PREPARED: &str = "
     SELECT gid, nullif(quote_ident(owner), quote_ident(session_user)),
            coalesce(pg_has_role(owner, 'MEMBER'), false)
@@ -59,9 +68,17 @@ pub enum Found {
 }
 
 pub async fn make_table(client: &Client) -> Result<(), Trouble> {
-    let look = "SELECT FROM pg_class WHERE oid = to_regclass('public.amalgam_commits')";
-    if !client.query_typed(look, &[]).await?.is_empty() {
-        return Ok(());
+    match client.query_typed(OWNER, &[]).await?.first() {
+        Some(row) if row.get("is_trusted") => return Ok(()),
+        Some(row) => {
+            return Err(Trouble::Unfit(format!(
+                "public.amalgam_commits belongs to {}, who could forge it, or give it a trigger \
+                 that runs as the service. If that role is trusted, make the service's login role \
+                 the owner. If not, drop the table",
+                row.get::<_, &str>("owner")
+            )));
+        }
+        None => {}
     }
     client.batch_execute(TABLE).await.map_err(|error| match error.code().map(|it| it.code()) {
         Some("42501" | "3F000") => Trouble::Unfit(format!(
@@ -100,7 +117,9 @@ impl History {
 
     pub fn find(&self, gid: &str, promise: &Promise) -> Found {
         let is_prepared = self.prepared.contains_key(gid);
-        if !is_prepared && promise.lsn < self.floor {
+        // Once a name is free again, a stranger can prepare under it.
+        let is_ours = self.prepared.get(gid).is_some_and(|entry| entry.is_in_reach);
+        if !is_ours && promise.lsn < self.floor {
             Found::Superseded
         } else if self.committed.contains(gid) || !is_prepared && !promise.has_row {
             Found::Committed

@@ -33,6 +33,15 @@ const CLAUSES: [&str; 17] = [
     "window",
 ];
 
+/// The text does not show where an operator, a cast or a domain's check is used, so one that may read
+/// leaves no statement plain. Language 13 is C, in which extensions write theirs.
+const HAS_UNNAMED_CALLS: &str = "EXISTS (
+    SELECT FROM (SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT refobjid FROM pg_constraint c JOIN pg_depend ON classid = c.tableoid AND objid = c.oid
+                  WHERE contypid >= 16384 AND refclassid = 'pg_proc'::regclass) AS unnamed (function)
+    WHERE (SELECT provolatile <> 'i' AND prolang <> 13 FROM pg_proc WHERE oid = function AND oid >= 16384))";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verb {
     /// `is_exclusive` is nothing if the statement asks for no lock.
@@ -159,7 +168,7 @@ impl Shape {
         let mut text = format!(
             "SELECT format('%s.%I', relnamespace::regnamespace, relname), {key}
              FROM pg_class t WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
-               AND NOT (relhassubclass OR relhasrules OR relrowsecurity)
+               AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
                AND current_setting('transaction_isolation') = 'read committed'
                AND current_setting('transaction_read_only') = 'off'",
             quote(&self.table)
@@ -183,6 +192,8 @@ impl Shape {
                     WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
                       AND (classid, objid) IN (
                         SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
+                        SELECT 'pg_type'::regclass, atttypid FROM pg_attribute
+                        WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
                         SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid))"
             );
         }

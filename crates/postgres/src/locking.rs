@@ -44,6 +44,8 @@ pub struct Done {
     pub count: u64,
     /// If not, it has at most locked rows.
     pub may_have_written: bool,
+    /// If not, it has run nothing but what its text shows.
+    pub may_hide_code: bool,
 }
 
 /// A part's rows, as far as keys name them. PostgreSQL does not say who shares a row.
@@ -56,6 +58,10 @@ pub struct Rows {
 impl Rows {
     pub fn shares(&self, row: &str) -> bool {
         lock(&self.shared).contains(row)
+    }
+
+    pub fn let_go(&self) {
+        lock(&self.shared).clear();
     }
 
     /// The row that the running statement must have to itself.
@@ -72,7 +78,8 @@ impl Query<'_> {
             let parameters = self.parameters.iter().copied();
             let mut stream = pin!(connection.client.query_raw(&statement, parameters).await?);
             let rows = stream.as_mut().try_collect().await?;
-            Ok(Done { rows, count: stream.rows_affected().unwrap_or(0), may_have_written: true })
+            let count = stream.rows_affected().unwrap_or(0);
+            Ok(Done { rows, count, may_have_written: true, may_hide_code: true })
         };
         // A change to a table can spoil a statement that was parsed before it.
         done.await.inspect_err(|_| connection.forget_statements())
@@ -107,7 +114,8 @@ impl Locking<'_> {
             && SETTINGS.iter().any(|it| first.is(it))
             && !rest.first().is_some_and(|it| it.is("constraints"))
         {
-            return Ok(Done { may_have_written: false, ..query.run(self.connection).await? });
+            let done = query.run(self.connection).await?;
+            return Ok(Done { may_have_written: false, may_hide_code: false, ..done });
         }
         let Some(shape) = Shape::of(&tokens) else {
             return self.persist(query, Way::Scanning).await;
@@ -176,7 +184,8 @@ impl Locking<'_> {
         let is_miss = shape.verb != Verb::Insert && done.as_ref().is_ok_and(|it| it.count == 0);
         let unlocked = is_miss.then(|| (key.table.clone(), !shape.shares()));
         let may_have_written = !matches!(shape.verb, Verb::Select { .. });
-        (done.map(|done| Done { may_have_written, ..done }), unlocked.into_iter().collect())
+        let done = done.map(|done| Done { may_have_written, may_hide_code: false, ..done });
+        (done, unlocked.into_iter().collect())
     }
 
     /// Runs a statement that locks this row, and notes that for the detector.
@@ -208,7 +217,9 @@ impl Locking<'_> {
         let after = Scans::look(self.connection).await?;
         let done =
             done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
-        let (unlocked, verb) = (after.unlocked_since(&before)?, first_word(query.text));
+        let verb = first_word(query.text);
+        let (is_block, outside) = (verb.eq_ignore_ascii_case("do"), &self.adapter.control);
+        let unlocked = after.unlocked_since(&before, is_block, self.connection, outside).await?;
         // A cursor does not go back with its savepoint, so a second run would skip rows.
         if let Some(table) = unlocked.keys().next()
             && ["fetch", "move"].iter().any(|it| it.eq_ignore_ascii_case(verb))

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use amalgam::{Abort, Caller, Error, Reason, Vote};
+use amalgam::{Abort, Caller, Error, Lsn, Reason, Vote};
 use futures::FutureExt;
 use tokio::{sync::watch, time::Instant};
 
@@ -25,8 +25,18 @@ const EFFECTS: &str = "
            EXISTS (SELECT FROM pg_class WHERE oid < 16384 AND relkind = 'r' AND 0 <
                pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
                + pg_stat_get_xact_tuples_deleted(oid))";
-/// Only the role that prepares a transaction may finish it.
-const OWN_ROLE: &str = "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE";
+/// Whether a function, view or rule that it may have used can notify. Parsed code calls `pg_notify` 3036.
+const MAY_HAVE_NOTIFIED: &str = "
+    WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
+    SELECT FROM (
+        SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
+           AND (prorettype <> 'trigger'::regtype OR 'RowExclusiveLock' IN (SELECT mode FROM held))
+        UNION ALL SELECT ev_action::text FROM pg_rewrite
+        WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM held)) AS code (text)
+    WHERE text ~* 'notify|:funcid 3036 ' LIMIT 1";
+/// Only the role that prepares a transaction may finish it. And only a warning says that no standby has it.
+const PREPARE_AS: &str =
+    "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE; SET LOCAL client_min_messages = warning";
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
 const LET_GO: &str = "SET LOCAL synchronous_commit = off; COMMIT";
 
@@ -54,6 +64,8 @@ struct State {
     may_have_written: bool,
     /// PostgreSQL gives a transaction no id for a notification.
     may_notify: bool,
+    /// One of its statements may have run a function, a view or a rule.
+    may_hide_code: bool,
     /// From just before PREPARE is sent.
     gid: Option<String>,
     is_prepared: bool,
@@ -147,7 +159,10 @@ impl Part {
                 true => locking.run(query).await?,
                 false => locking.run_unlocked(query).await?,
             };
-            lock(&self.state).may_have_written |= done.may_have_written;
+            connection.check_server()?;
+            let mut state = lock(&self.state);
+            state.may_have_written |= done.may_have_written;
+            state.may_hide_code |= done.may_hide_code;
             Ok(done)
         })
         .await
@@ -184,7 +199,7 @@ impl Part {
         let Effects { has_any, deferred, may_change_catalog } =
             self.attempt(adapter, self.effects(connection)).await?;
         if !has_any {
-            self.attempt(adapter, connection.script(LET_GO)).await?;
+            self.attempt(adapter, self.let_go(adapter, connection)).await?;
             lock(&self.state).activity.has_seat = false;
             loan.take().into_iter().for_each(|loan| adapter.pool.give_back(loan));
             return Ok(Vote::ReadOnly);
@@ -194,10 +209,9 @@ impl Part {
             let locks_tables = has_triggers && adapter.locks_reads;
             self.attempt(adapter, locking.check_deferred(locks_tables)).await?;
         }
-        let gid = adapter.names.gid(self.serial, self.txn.id());
-        let row = history::row(&gid, adapter.promises.reserve(&gid));
-        lock(&self.state).gid = Some(gid.clone());
-        let prepare = format!("{OWN_ROLE}; {row}; PREPARE TRANSACTION '{gid}'");
+        let (gid, floor) = self.reserve(adapter);
+        let row = history::row(&gid, floor);
+        let prepare = format!("{PREPARE_AS}; {row}; PREPARE TRANSACTION '{gid}'");
         self.attempt(adapter, connection.script(&prepare)).await?;
         adapter.promises.make(&gid, self.txn.id(), may_change_catalog);
         lock(&self.state).is_prepared = true;
@@ -257,6 +271,28 @@ impl Part {
         Ok(loan)
     }
 
+    /// Its gid, and the floor for its row.
+    fn reserve(&self, adapter: &Adapter) -> (String, Lsn) {
+        let gid = adapter.names.gid(self.serial, self.txn.id());
+        let floor = adapter.promises.reserve(&gid);
+        lock(&self.state).gid = Some(gid.clone());
+        (gid, floor)
+    }
+
+    /// Ends a transaction that wrote nothing. If it has notified, only PREPARE can tell, by failing.
+    async fn let_go(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
+        self.rows.let_go();
+        let may_hide_code = lock(&self.state).may_hide_code;
+        if !may_hide_code || connection.query(MAY_HAVE_NOTIFIED, &[]).await?.is_empty() {
+            return connection.script(LET_GO).await;
+        }
+        let (gid, _) = self.reserve(adapter);
+        connection.script(&format!("{PREPARE_AS}; PREPARE TRANSACTION '{gid}'")).await?;
+        connection.finish(&gid, true).await?;
+        adapter.promises.forget(&gid);
+        Ok(())
+    }
+
     fn close(&self) {
         let mut state = lock(&self.state);
         (state.is_closed, state.sentry) = (true, None);
@@ -268,6 +304,7 @@ impl Part {
 
     async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {
         let row = &connection.query(EFFECTS, &[]).await?[0];
+        connection.check_server()?;
         if row.get(1) {
             let why = "it wrote to a foreign table, which cannot be prepared";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));

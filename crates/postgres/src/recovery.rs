@@ -47,6 +47,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         origin: origin.filter(|_| !database.has_moved),
         identity: identity.clone().unwrap_or_default(),
         application: None,
+        latest_server: Default::default(),
     };
     let (origin, drawn) = persist(|| introduce(&address)).await?;
     let identity = identity.unwrap_or(drawn);

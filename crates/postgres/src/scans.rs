@@ -1,13 +1,17 @@
 //! Finds out which tables a statement has read, also in its views, functions and triggers.
 //!
 //! A transaction's locks show the tables that are new to it. Its counts of scans show the others, and
-//! those whose locks went with an error.
+//! those whose locks went with an error. An insert is no scan, but one whose error is caught tells
+//! that a row is there.
 
 use std::collections::{BTreeMap, HashMap};
 
 use amalgam::Reason;
 
-use crate::connection::{Connection, Trouble};
+use crate::{
+    connection::{Connection, Trouble},
+    control::Control,
+};
 
 /// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own.
 const LOOK: &str = "
@@ -18,13 +22,21 @@ const LOOK: &str = "
                ARRAY(SELECT mode FROM held WHERE relation = t.oid) AS modes,
                pg_stat_get_xact_numscans(oid) + coalesce((
                    SELECT sum(pg_stat_get_xact_numscans(indexrelid))
-                   FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans
+                   FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans,
+               pg_stat_get_xact_tuples_inserted(oid) AS inserts
         FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't')
     SELECT ids, current_setting('transaction_isolation') AS isolation, t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids FROM held WHERE locktype = 'transactionid') AS whole
-    LEFT JOIN tables t ON scans > 0 OR modes <> '{}'";
+    LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR modes <> '{}'";
+/// Whether any function may catch the error of a broken constraint. Languages 12 to 14 cannot.
+const CATCHES: &str = r"
+    SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prolang > 14
+       AND (lanname <> 'plpgsql' OR prosrc ~* '\mexception\M.*(\mothers|\msqlstate|_violation)\M')
+    LIMIT 1";
+const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+                    WHERE oid = coalesce(pg_partition_root($1::oid), $1::oid)";
 
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
@@ -43,6 +55,8 @@ struct Table {
     is_foreign: bool,
     modes: Vec<String>,
     scans: i64,
+    /// Those that failed count too.
+    inserts: i64,
 }
 
 impl Table {
@@ -65,6 +79,7 @@ impl Scans {
                 is_foreign: row.get("is_foreign"),
                 modes: row.get("modes"),
                 scans: row.get("scans"),
+                inserts: row.get("inserts"),
             };
             Some((row.get("oid"), table))
         });
@@ -73,8 +88,14 @@ impl Scans {
     }
 
     /// The tables that were read since `before`, and that others could write then. True for each that
-    /// the transaction writes too.
-    pub fn unlocked_since(&self, before: &Self) -> Result<BTreeMap<String, bool>, Trouble> {
+    /// the transaction writes too. `is_block` says that the statement has code of its own.
+    pub async fn unlocked_since(
+        &self,
+        before: &Self,
+        is_block: bool,
+        connection: &Connection,
+        outside: &Control,
+    ) -> Result<BTreeMap<String, bool>, Trouble> {
         let (mut unlocked, unused) = (BTreeMap::new(), Table::default());
         for (id, table) in &self.tables {
             let before = before.tables.get(id).unwrap_or(&unused);
@@ -85,14 +106,28 @@ impl Scans {
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
+            if COVERING.iter().any(|it| before.has(it)) {
+                continue;
+            }
             let is_new = |mode| table.has(mode) && !before.has(mode);
-            let was_read =
-                table.scans != before.scans || is_new("AccessShareLock") || is_new("RowShareLock");
-            // The last is for a table that the statement itself has made or altered.
-            let is_covered =
-                COVERING.iter().any(|it| before.has(it)) || table.has("AccessExclusiveLock");
-            if was_read && !is_covered {
-                *unlocked.entry(table.name.clone()).or_default() |= table.has("RowExclusiveLock");
+            let has_inserted = table.inserts != before.inserts;
+            let was_read = table.scans != before.scans
+                || is_new("AccessShareLock")
+                || is_new("RowShareLock")
+                || has_inserted && (is_block || !connection.query(CATCHES, &[]).await?.is_empty());
+            if !was_read {
+                continue;
+            }
+            // The statement has made, altered or emptied it, but perhaps only after it read. Another
+            // session sees the name that it has once the statement is undone, and none if it is new.
+            let is_altered = table.has("AccessExclusiveLock");
+            let name = match is_altered {
+                true => outside.query(NAME, &[id]).await?.first().map(|row| row.get(0)),
+                false => Some(table.name.clone()),
+            };
+            if let Some(name) = name {
+                *unlocked.entry(name).or_default() |=
+                    is_altered || has_inserted || table.has("RowExclusiveLock");
             }
         }
         Ok(unlocked)

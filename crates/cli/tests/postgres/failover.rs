@@ -69,6 +69,34 @@ async fn a_commit_survives_a_failover_to_a_synchronous_standby() {
     }
 }
 
+/// New connections go to the promoted standby, while those to the former primary stay open.
+#[tokio::test]
+async fn a_former_primary_that_lives_on_gives_no_old_answer() {
+    let fleet = Fleet::with_settings(2, Default::default()).await;
+    let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
+    let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
+    let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
+    let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database.unwrap(), obey));
+    eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
+    primary.batch_execute("CREATE TABLE cells AS SELECT 0 AS id, 0 AS n").await.unwrap();
+    eventually(async || standby.batch_execute("TABLE cells").await.is_ok()).await;
+
+    let straggler = fleet.begin().await;
+    sql(&straggler, 3, "SELECT 1").await.unwrap();
+    standby.batch_execute("SELECT pg_promote()").await.unwrap();
+    std::fs::remove_file(format!("{sockets}/.s.PGSQL.1")).unwrap();
+    let write = |txn| async move { sql(&txn, 3, &bump(0)).await };
+    fleet.hosts[0].transact(write).await.unwrap();
+    straggler.commit().await.unwrap_err();
+
+    // Readers that overlap take every connection of the pool in turn.
+    let readers = [fleet.begin().await, fleet.begin().await, fleet.begin().await];
+    for reader in &readers {
+        assert_eq!(sql(reader, 3, &get(0)).await.unwrap(), "1");
+    }
+}
+
 /// Runs a shell command on the first bank's data, which is in `$0`, while its server is down.
 async fn tamper(fleet: &Fleet, line: &str) {
     let home = fleet.session(1, "postgres").await.query_one("SHOW data_directory", &[]).await;
@@ -154,6 +182,16 @@ async fn a_commit_that_an_old_disk_has_prepared_is_committed_again() {
 /// PostgreSQL reports success for a PREPARE whose wait for the standby was cancelled.
 #[tokio::test]
 async fn a_vote_that_no_standby_has_is_not_cast() {
+    cancel_the_wait_for_a_standby(&bump(0)).await;
+}
+
+#[tokio::test]
+async fn nor_is_it_if_warnings_are_turned_off() {
+    cancel_the_wait_for_a_standby(&format!("SET LOCAL client_min_messages = error\n{}", bump(0)))
+        .await;
+}
+
+async fn cancel_the_wait_for_a_standby(lines: &str) {
     let fleet = Fleet::start(2).await;
     let admin = fleet.session(1, "postgres").await;
     for setting in ["ALTER SYSTEM SET synchronous_standby_names = away", "SELECT pg_reload_conf()"]
@@ -164,7 +202,7 @@ async fn a_vote_that_no_standby_has_is_not_cast() {
                   WHERE wait_event = 'SyncRep' AND query LIKE '%PREPARE TRANSACTION%'";
     loop {
         let txn = fleet.begin().await;
-        sql(&txn, 1, &bump(0)).await.unwrap();
+        sql(&txn, 1, lines).await.unwrap();
         let cancelled = eventually(async || !admin.query(cancel, &[]).await.unwrap().is_empty());
         let mut commit = tokio::spawn(txn.commit());
         tokio::select! {

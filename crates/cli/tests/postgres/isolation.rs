@@ -70,6 +70,88 @@ async fn nobody_can_change_what_a_statement_has_read_however_it_read_it() {
     }
 }
 
+/// No name in the statement is that of a function.
+#[tokio::test]
+async fn a_read_behind_an_operator_a_cast_or_a_domain_is_locked() {
+    let fleet = Fleet::start(2).await;
+    let session = fleet.bypass(1).await;
+    session.batch_execute(HIDDEN).await.unwrap();
+    let grant = "GRANT CREATE ON DATABASE postgres TO clerk";
+    fleet.session(1, "postgres").await.batch_execute(grant).await.unwrap();
+    let mut missed = Vec::new();
+    for (schema, read) in [
+        (
+            "CREATE FUNCTION odd.plus(numeric) RETURNS numeric RETURN $1 + total();
+             CREATE OPERATOR odd.### (RIGHTARG = numeric, FUNCTION = odd.plus)",
+            "SET LOCAL search_path = public, odd\nSELECT ### n FROM notes WHERE id = 0",
+        ),
+        (
+            "CREATE TYPE odd.wrapped AS (n numeric);
+             CREATE FUNCTION odd.wrap(numeric) RETURNS odd.wrapped RETURN ROW(total())::odd.wrapped;
+             CREATE CAST (numeric AS odd.wrapped) WITH FUNCTION odd.wrap",
+            "SELECT n::odd.wrapped FROM notes WHERE id = 0",
+        ),
+        (
+            "CREATE DOMAIN odd.enough AS numeric CHECK (VALUE >= total());
+             CREATE TABLE odd.limits (n odd.enough)",
+            "INSERT INTO odd.limits VALUES (0)",
+        ),
+        (
+            "CREATE DOMAIN odd.filled AS numeric DEFAULT total();
+             CREATE TABLE odd.totals (id int, n odd.filled)",
+            "INSERT INTO odd.totals (id) VALUES (0)",
+        ),
+    ] {
+        session.batch_execute(&format!("CREATE SCHEMA odd; {schema}")).await.unwrap();
+        let txn = fleet.begin().await;
+        sql(&txn, 1, read).await.unwrap();
+        missed.extend(is_free(&fleet, &bump(0)).await.then_some(read));
+        txn.abort();
+        session.batch_execute("DROP SCHEMA odd CASCADE").await.unwrap();
+    }
+    assert!(missed.is_empty(), "{missed:?}");
+}
+
+/// The check of a unique key counts as no scan, and its lock goes with the error.
+#[tokio::test]
+async fn a_row_that_a_function_finds_by_failing_to_insert_it_is_locked() {
+    let fleet = Fleet::start(2).await;
+    let body = "BEGIN INSERT INTO cells VALUES (0, 0); EXCEPTION WHEN unique_violation THEN END";
+    let function = format!("CREATE FUNCTION ensure() RETURNS void LANGUAGE plpgsql AS '{body}'");
+    for (schema, read) in [("", &*format!("DO '{body}'")), (&function, "SELECT ensure()")] {
+        fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+        let txn = fleet.begin().await;
+        sql(&txn, 1, &format!("{}\n{read}", bump(1))).await.unwrap();
+        assert!(!is_free(&fleet, "DELETE FROM cells WHERE id = 0").await, "{read}");
+        txn.abort();
+        fleet.settle().await;
+    }
+}
+
+/// The lock that the function takes by itself comes after its read.
+#[tokio::test]
+async fn a_function_that_copies_a_table_and_then_empties_it_loses_no_commit() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE archive (LIKE cells);
+                  CREATE FUNCTION close_books() RETURNS void LANGUAGE plpgsql AS
+                      'BEGIN INSERT INTO archive TABLE cells; TRUNCATE cells; END'";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (writer, closer) = (fleet.begin().await, fleet.begin().await);
+    sql(&writer, 1, "INSERT INTO cells VALUES (10, 7)").await.unwrap();
+    let write = async {
+        fleet.wait_until_blocked(1, 1).await;
+        writer.commit().await.unwrap();
+    };
+    tokio::join!(sql(&closer, 1, "SELECT close_books()"), write).0.unwrap();
+    // A table that a statement makes, or renames, has no other name to be locked by.
+    let sum = "CREATE TABLE copy (n bigint PRIMARY KEY)
+               ALTER TABLE archive RENAME TO books
+               INSERT INTO copy SELECT sum(n) FROM books
+               SELECT n::text FROM copy";
+    assert_eq!(sql(&closer, 1, sum).await.unwrap(), "7");
+    closer.commit().await.unwrap();
+}
+
 #[tokio::test]
 async fn a_statement_with_a_key_leaves_the_other_rows_free() {
     let fleet = Fleet::start(2).await;

@@ -1,7 +1,9 @@
 //! Whatever role a handler takes, and whatever other roles do, the service finishes what it has prepared.
 
-use crate::fleet::{Fleet, bump, eventually, get, index, sql};
 use amalgam_postgres::Database;
+use tokio::time::timeout;
+
+use crate::fleet::{Fleet, PATIENCE, bump, eventually, get, index, sql};
 
 const TENANT: &str = "CREATE ROLE tenant; GRANT ALL ON cells TO tenant; GRANT tenant TO clerk";
 
@@ -69,4 +71,48 @@ async fn handlers_have_the_default_role_of_the_login_role() {
         txn.commit().await.unwrap();
     }
     fleet.settle().await;
+}
+
+/// The log still has the first commit, whose row has gone because the second stands for it.
+#[tokio::test]
+async fn a_stranger_who_prepares_under_the_name_of_an_old_commit_stops_nothing() {
+    let mut fleet = Fleet::with_settings(2, Default::default()).await;
+    fleet.session(1, "postgres").await.batch_execute("CREATE ROLE guest LOGIN").await.unwrap();
+    let mut names = Vec::new();
+    for _ in 0..2 {
+        let (late, commit) = fleet.leave_in_doubt(&format!("unlocked {}", bump(0))).await;
+        names.extend(fleet.prepared(1).await);
+        late.deliver();
+        commit.await.unwrap().unwrap();
+        fleet.settle().await;
+    }
+    let rows = "SELECT gid FROM amalgam_commits";
+    eventually(async || fleet.peek(1, rows).await == names[1..]).await;
+    for name in names {
+        let forge = format!("BEGIN; PREPARE TRANSACTION '{name}'");
+        fleet.session(1, "guest").await.batch_execute(&forge).await.unwrap();
+    }
+    fleet.stop_service(1).await;
+    fleet.start_service(1);
+    assert_eq!(fleet.try_read(1, 0).await, Ok("2".into()));
+}
+
+/// Its owner could forge the history, and have a trigger run with the service's rights.
+#[tokio::test]
+async fn a_table_of_commits_that_a_stranger_has_made_is_refused() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    let admin = fleet.session(1, "postgres").await;
+    let forge =
+        "DROP TABLE amalgam_commits; CREATE ROLE guest; GRANT ALL ON SCHEMA public TO guest;
+                 SET LOCAL ROLE guest; CREATE TABLE amalgam_commits (gid text, floor bigint);
+                 GRANT ALL ON amalgam_commits TO PUBLIC";
+    admin.batch_execute(forge).await.unwrap();
+    let error = timeout(PATIENCE, fleet.serve(1, fleet.database(1))).await.expect("it was used");
+    let error = error.unwrap().to_string();
+    assert!(error.contains("belongs to guest"), "{error}");
+
+    admin.batch_execute("ALTER TABLE amalgam_commits OWNER TO postgres").await.unwrap();
+    fleet.start_service(1);
+    assert_eq!(fleet.read(1, 0).await, 0);
 }

@@ -214,3 +214,33 @@ async fn a_write_to_a_foreign_table_is_vetoed_and_leaves_no_trace() {
     assert_eq!(sql(&txn, 1, "unlocked SELECT sum(n)::text FROM far_cells").await.unwrap(), "0");
     txn.commit().await.unwrap();
 }
+
+/// A read-only vote would send it, whatever became of the transaction.
+#[tokio::test]
+async fn a_notification_is_vetoed_wherever_it_hides() {
+    let fleet = Fleet::start(2).await;
+    let grant = "GRANT CREATE ON DATABASE postgres TO clerk";
+    fleet.session(1, "postgres").await.batch_execute(grant).await.unwrap();
+    let (session, mut sent) = (fleet.bypass(1).await, Vec::new());
+    for (schema, statement) in [
+        (
+            "FUNCTION odd.f() RETURNS void LANGUAGE plpgsql AS 'BEGIN NOTIFY a; END'",
+            "SELECT odd.f()",
+        ),
+        ("FUNCTION odd.g() RETURNS text RETURN pg_notify('a', '')", "unlocked SELECT odd.g()"),
+        ("VIEW odd.v AS SELECT pg_notify('a', '')::text", "TABLE odd.v"),
+        (
+            "VIEW odd.v AS SELECT 1; CREATE RULE r AS ON DELETE TO odd.v DO INSTEAD NOTIFY a",
+            "DELETE FROM odd.v",
+        ),
+    ] {
+        session.batch_execute(&format!("CREATE SCHEMA odd; CREATE {schema}")).await.unwrap();
+        let (txn, reader) = (fleet.begin().await, fleet.begin().await);
+        sql(&txn, 1, statement).await.unwrap();
+        sent.extend(txn.commit().await.is_ok().then_some(schema));
+        sql(&reader, 1, "TABLE cells").await.unwrap();
+        reader.commit().await.unwrap();
+        session.batch_execute("DROP SCHEMA odd CASCADE").await.unwrap();
+    }
+    assert!(sent.is_empty(), "{sent:?}");
+}

@@ -1,0 +1,15 @@
+# With warnings turned off, a vote was cast that no standby had
+
+New. Fixed.
+
+## How it showed
+With `client_min_messages = error`, a `PREPARE` whose wait for the synchronous standby was cancelled counted as a vote. A failover would have lost that commit.
+
+## The cause
+Only a warning tells of that.
+
+## The fix
+The adapter turns warnings on for its `PREPARE`.
+
+## Tests
+`nor_is_it_if_warnings_are_turned_off`, which shares its steps with `a_vote_that_no_standby_has_is_not_cast`.
