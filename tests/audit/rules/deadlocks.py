@@ -6,7 +6,7 @@ from math import inf
 from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
 
 BROKEN_WITHIN = 3 * SECOND
-CLEARED_WITHIN = 100 * MS
+REFUSED_WITHIN = 100 * MS
 
 
 def pending_until(attempt, op):
@@ -118,10 +118,13 @@ def rings_lose_only_victims(record):
 
 
 def no_ring_ends_by_yielding(record):
-    """Owners with tries to spare may forestall a ring, and yield once it is broken. But one that stood has a victim in 3 s."""
+    """A ring that stood has a victim in 3 s. It never closes if a request is turned away as it arrives, or passes those in its queue."""
+    refused_within = REFUSED_WITHIN + 2 * int(record.header.get("round_trip_ms", 0)) * MS  # The call, and its host's poll.
     for ring in rings(record, "yielding_ring"):
         closed = max((op["sent_us"] for attempt in ring for op in attempt["ops"]), default=0)
-        limits = {"deadlock": BROKEN_WITHIN, "conflict": CLEARED_WITHIN, "overload": CLEARED_WITHIN}
+        limits = {"deadlock": BROKEN_WITHIN, "overload": refused_within}
+        if all(committed(attempt) and attempt["end_us"] - closed <= BROKEN_WITHIN for attempt in ring):
+            continue
         if not any(attempt["end_us"] - closed <= limits.get(attempt.get("reason"), -inf) for attempt in ring):
             endings = [(attempt.get("reason", attempt["outcome"]), attempt["end_us"] - closed) for attempt in ring]
             yield f"the ring of {name(ring[0])} had no victim in time: {endings}"
