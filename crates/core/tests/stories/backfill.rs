@@ -132,3 +132,29 @@ fn the_last_resort_from_a_replica_with_gaps_keeps_the_records_before_them_and_sa
     });
     assert!(aborted.eq((0..21).map(|lsn| lsn >= 2)));
 }
+
+/// Nobody is left who has the records of "a", but host 2 has those of "z".
+#[test]
+fn a_gap_that_nobody_can_fill_keeps_no_other_servers_records_from_being_fetched() {
+    let (mut stage, _) = stage();
+    let (a, z) = (stage.server(0, "a"), stage.server(0, "z"));
+    force(&mut stage, z, 0..20);
+    stage.pass_ms(1000);
+    stage.crash(2);
+    force(&mut stage, a, 0..20);
+    stage.lose(|_, _, message| is_fetched(message));
+    stage.restart(2);
+    stage.pass_ms(2000);
+    stage.swap_disk(3, MemoryStorage::new());
+    stage.pass_ms(2000);
+    let incomplete = |stage: &mut Stage| {
+        let reports = stage.host(3).replicas().reports();
+        reports.into_iter().find(|it| it.roster.group == 0).unwrap().incomplete_servers
+    };
+    assert_eq!(incomplete(&mut stage), ["a", "z"]);
+
+    (0..2).for_each(|host| stage.crash(host));
+    stage.heal();
+    stage.pass_ms(20_000);
+    assert_eq!(incomplete(&mut stage), ["a"]);
+}

@@ -28,7 +28,11 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Backfill {
+    /// It grows by one whenever it turns to another server, since an empty answer names none.
     id: u64,
+    turns: u64,
+    /// How many failures it had at the last of those turns.
+    turned_after: u32,
     /// Whom it asks. An apprentice may ask only who invites it, and otherwise has nobody.
     holder: Option<Seat>,
     is_waiting: bool,
@@ -41,6 +45,12 @@ pub struct Backfill {
 }
 
 impl Backfill {
+    fn note_turn(&mut self) {
+        (self.id, self.turns) = (self.id.wrapping_add(1), self.turns + 1);
+        self.turned_after = self.failures;
+        self.lacking.clear();
+    }
+
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
         self.holder?;
         if self.is_waiting {
@@ -56,6 +66,8 @@ impl Group {
         if self.store.lacks_records() {
             let backfill = self.backfill.get_or_insert_with(|| Backfill {
                 id: turn.rng.random(),
+                turns: 0,
+                turned_after: 0,
                 holder: None,
                 is_waiting: false,
                 failures: 0,
@@ -93,13 +105,19 @@ impl Group {
 
     /// Records are welcome from anybody, however late.
     pub(super) fn handle_fetched(&mut self, from: Seat, fetched: Fetched, turn: &mut Turn) {
-        let Some(backfill) = self.backfill.as_mut().filter(|it| it.id == fetched.id) else {
-            return;
-        };
+        let is_ours = |it: &&mut Backfill| it.id.wrapping_sub(fetched.id) <= it.turns;
+        let Some(backfill) = self.backfill.as_mut().filter(is_ours) else { return };
+        if fetched.id != backfill.id {
+            let server = fetched.records.first().map(|data| data.server.as_str());
+            if server.is_none() || !self.store.turn_to_gaps(server) {
+                return;
+            }
+            backfill.note_turn();
+        }
         let count = fetched.records.len() as u64;
         if self.store.fill_first_gap(turn.now, fetched.records, turn.disk) {
             (backfill.holder, backfill.is_waiting) = (Some(from), false);
-            (backfill.failures, backfill.due_at) = (0, turn.now);
+            (backfill.failures, backfill.turned_after, backfill.due_at) = (0, 0, turn.now);
             backfill.lacking.clear();
             turn.out.add("records_fetched", count);
         } else if count == 0 && backfill.is_waiting && backfill.holder == Some(from) {
@@ -111,7 +129,20 @@ impl Group {
                 self.take_spares(turn);
             }
             self.try_next_holder(turn.now);
+            self.pass_over_server();
             self.doubt(turn);
+        }
+    }
+
+    /// It has asked everybody twice. The records may be gone for good, and the last resort would then
+    /// also give up those of other servers, which somebody still has.
+    fn pass_over_server(&mut self) {
+        let tries = 2 * self.others().count() as u32;
+        let is_due = |it: &&mut Backfill| it.failures.saturating_sub(it.turned_after) >= tries;
+        if let Some(backfill) = self.backfill.as_mut().filter(is_due)
+            && self.store.turn_to_gaps(None)
+        {
+            backfill.note_turn();
         }
     }
 
@@ -119,9 +150,9 @@ impl Group {
     /// of a spare, one of them would have it. The ward's word does not count: it may have been set back.
     fn take_spares(&mut self, turn: &mut Turn) {
         if !self.is_apprentice() && self.store.fill_from_spares(turn.now, turn.disk) {
-            self.backfill
-                .iter_mut()
-                .for_each(|it| (it.lacking, it.failures) = (BTreeSet::new(), 0));
+            self.backfill.iter_mut().for_each(|it| {
+                (it.lacking, it.failures, it.turned_after) = (BTreeSet::new(), 0, 0)
+            });
             turn.out.count("spares_taken");
         }
     }

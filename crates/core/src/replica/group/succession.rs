@@ -67,7 +67,10 @@ impl Group {
         if let Err(fatal) = self.store.apply(last.index) {
             turn.out.push(Output::Stop(fatal));
         }
-        while self.store.fill_from_spares(turn.now, turn.disk) {}
+        for server in self.store.incomplete_servers().into_keys() {
+            self.store.turn_to_gaps(Some(&server));
+            while self.store.fill_from_spares(turn.now, turn.disk) {}
+        }
         let (old, epoch) = (&self.store.promises, self.roster().epoch + LEAP);
         let founding =
             Founding { after: self.store.applied, previous: old.roster.founded, is_proven: None };

@@ -7,7 +7,7 @@ use amalgam_wire::{Lsn, record::Data};
 use super::index::Index;
 use crate::ledger::Ledger;
 
-/// By server and then by LSN. None is empty.
+/// Those of each server are together, in the order of their LSNs. None is empty.
 #[derive(Default)]
 pub struct Gaps(VecDeque<(String, Range<Lsn>)>);
 
@@ -42,6 +42,13 @@ impl Gaps {
         lsns.start += records.len() as u64;
         self.0.pop_front_if(|(_, lsns)| lsns.is_empty());
         true
+    }
+
+    /// Puts the gaps of this server first, or with no name those of the next. False if it has none.
+    pub fn turn_to(&mut self, server: Option<&str>) -> bool {
+        let is_meant = |name: &String| server.map_or(*name != self.0[0].0, |it| it == name);
+        let at = self.0.iter().position(|(name, _)| is_meant(name));
+        at.map(|at| self.0.rotate_left(at)).is_some()
     }
 
     pub fn drop_below(&mut self, server: &str, tail: Lsn) {

@@ -197,6 +197,11 @@ impl Store {
         self.gaps.iter().next()
     }
 
+    /// Makes [`Self::first_gap`] this server's, or with no name the next server's. False if it has none.
+    pub fn turn_to_gaps(&mut self, server: Option<&str>) -> bool {
+        self.gaps.turn_to(server)
+    }
+
     /// How many records the ledger names that are not here.
     pub fn records_lacking(&self) -> u64 {
         self.gaps.iter().fold(0, |sum, (_, lsns)| sum.saturating_add(lsns.end - lsns.start))
