@@ -2,12 +2,14 @@
 //! believe whoever has that key. So what comes on a new link is held back from the core until the
 //! host has lately seen enough other maps.
 //!
-//! A command that shuts a key out succeeds only once its decree is with some member of every majority
-//! of every group. So the maps of a majority of any one group are enough. The host asks its own group
-//! first, without which it can serve no call anyway, and then one other after another. The operator's
-//! map will do as well, for the commands that mend a group which has no majority.
+//! A removal succeeds only once its decree is with some member of every majority of every group, and
+//! of the fleet. So the maps of any one such majority are enough. The host asks its own group first,
+//! without which it can serve no call anyway, and then more and more others. The fleet's majority is
+//! for a host whose rosters are so old that most members of each are gone. The operator's map will do
+//! as well, for the commands that mend a group which has no majority.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     mem,
     time::Duration,
@@ -16,6 +18,8 @@ use std::{
 use amalgam_core::{Input, Time, replica::Replicas};
 use amalgam_wire::{HostId, peer::Message};
 use rustc_hash::FxHashSet;
+
+use crate::Cluster;
 
 /// For each peer. Any message may be lost, so the rest is dropped.
 const HELD_BYTES_MAX: usize = 4 << 20;
@@ -53,8 +57,6 @@ struct Round {
     counted: usize,
     retry_at: Time,
     retries: u32,
-    /// The last group that it has turned to.
-    group: HostId,
 }
 
 impl Quarantine {
@@ -79,7 +81,13 @@ impl Quarantine {
 
     /// Takes the messages of new links out of a turn's inputs, and puts back those that may now be
     /// believed. Returns the hosts that must be asked for the decrees which this one lacks.
-    pub fn sift(&mut self, now: Time, replicas: &Replicas, inputs: &mut Vec<Input>) -> Vec<HostId> {
+    pub fn sift(
+        &mut self,
+        now: Time,
+        cluster: &Cluster,
+        replicas: &Replicas,
+        inputs: &mut Vec<Input>,
+    ) -> Vec<HostId> {
         let is_plain = |input: &Input| match input {
             Input::Message(from, _) => *from == self.host || self.cleared.contains(from),
             other => !matches!(other, Input::LinkLost(_)),
@@ -89,11 +97,11 @@ impl Quarantine {
         }
         while !self.release(inputs) {
             let round = self.round.get_or_insert_with(|| Round::new(self.host, now));
-            if round.has_majority(replicas) {
+            if round.has_majority(cluster, replicas) {
                 self.is_current_until = self.is_current_until.max(Some(round.began_at + RECENT));
                 self.round = None;
             } else {
-                return round.ask(now, self.host, replicas, self.held.keys().copied());
+                return round.ask(now, self.host, replicas, &self.held);
             }
         }
         self.round = None;
@@ -136,40 +144,45 @@ impl Quarantine {
 impl Round {
     fn new(host: HostId, now: Time) -> Self {
         let (asked, shown_by) = (BTreeSet::new(), [host].into());
-        Self { began_at: now, asked, shown_by, counted: 0, retry_at: now, retries: 0, group: host }
+        Self { began_at: now, asked, shown_by, counted: 0, retry_at: now, retries: 0 }
     }
 
-    fn has_majority(&mut self, replicas: &Replicas) -> bool {
+    fn has_majority(&mut self, cluster: &Cluster, replicas: &Replicas) -> bool {
         let has_news = mem::replace(&mut self.counted, self.shown_by.len()) < self.shown_by.len();
         let is_shown = |members: Vec<HostId>| {
             2 * members.iter().filter(|host| self.shown_by.contains(host)).count() > members.len()
         };
-        has_news
-            && (0..).map_while(|group| replicas.roster(group)).map(|it| it.members).any(is_shown)
+        has_news && (groups(replicas).any(is_shown) || is_shown(cluster.present().collect()))
     }
 
-    /// Its own group at first. Later those that wait too, and each time one more group.
+    /// Its own group at first. Later those that wait too, and each time twice as many other groups.
     fn ask(
         &mut self,
         now: Time,
         host: HostId,
         replicas: &Replicas,
-        waiting: impl Iterator<Item = HostId>,
+        waiting: &BTreeMap<HostId, Held>,
     ) -> Vec<HostId> {
         let mut wanted = BTreeSet::new();
         let is_due = self.retry_at <= now;
-        let members = |group| replicas.roster(group).map(|roster| roster.members);
-        let own = members(host).unwrap_or_default();
+        let own = replicas.roster(host).map(|roster| roster.members).unwrap_or_default();
         // A member that has just linked need not wait for the next try.
         let is_late = self.retries > 0 && is_due;
-        wanted.extend(waiting.filter(|it| is_late || own.contains(it)));
+        wanted.extend(waiting.keys().filter(|it| is_late || own.contains(it)));
         if is_late {
-            let is_new = |it: &HostId| *it != host && !own.contains(it) && !self.asked.contains(it);
-            let later = (self.group + 1..).map_while(|it| Some((it, members(it)?)));
-            let earlier = (0..=self.group).map_while(|it| Some((it, members(it)?)));
-            if let Some((group, others)) = later.chain(earlier).find(|it| it.1.iter().any(is_new)) {
-                self.group = group;
-                wanted.extend(others);
+            // A cut may leave only one group in reach, most likely one that has members on this side.
+            let is_near = |it: &&HostId| self.shown_by.contains(it) || waiting.contains_key(it);
+            let mut others = Vec::from_iter(groups(replicas));
+            others.sort_by_cached_key(|members| Reverse(members.iter().filter(is_near).count()));
+            let mut budget = 2_u32.saturating_pow(self.retries - 1);
+            for members in others {
+                let is_new = |it: &HostId| {
+                    !(own.contains(it) || wanted.contains(it) || self.asked.contains(it))
+                };
+                if budget > 0 && members.iter().any(is_new) {
+                    wanted.extend(members);
+                    budget -= 1;
+                }
             }
         }
         if is_due {
@@ -180,4 +193,9 @@ impl Round {
         wanted.retain(|it| !self.shown_by.contains(it) && self.asked.insert(*it));
         wanted.into_iter().collect()
     }
+}
+
+/// The members of each, as far as this host knows.
+fn groups(replicas: &Replicas) -> impl Iterator<Item = Vec<HostId>> {
+    (0..).map_while(|group| replicas.roster(group)).map(|roster| roster.members)
 }

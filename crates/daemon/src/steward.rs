@@ -101,7 +101,9 @@ impl Steward {
             }
         }
         let Parts { host, links, turn } = parts;
-        for peer in self.quarantine.sift(turn.now, host.replicas(), &mut turn.inputs) {
+        for peer in
+            self.quarantine.sift(turn.now, &self.config.cluster, host.replicas(), &mut turn.inputs)
+        {
             links.ask_for_decrees(peer);
         }
     }

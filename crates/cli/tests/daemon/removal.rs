@@ -267,3 +267,41 @@ fn a_removal_does_not_succeed_while_a_majority_of_some_group_has_not_heard_of_it
     cluster.heal(down).unwrap();
     fleet(cluster.directory(), "remove 8 --yes");
 }
+
+/// Host 6 knows only the roster in which it and its guardian are a majority.
+#[test]
+fn nor_while_a_majority_of_an_earlier_roster_has_not() {
+    let cluster = with_replicas(7, 3, None);
+    let guardian = members(&fleet(cluster.directory(), "show --wait"), 6)[1];
+    let asleep = cluster.apply(Fault::Kill, &[6]).unwrap();
+    fleet(cluster.directory(), &format!("drain {guardian}"));
+    let remove =
+        ["fleet", "remove", &guardian.to_string(), "--yes", "--dir", ".", "--timeout", "1"];
+    for _ in 0..2 {
+        eventually(|| {
+            let (succeeded, said) = amalgam(cluster.directory(), &remove);
+            assert!(!succeeded, "{said}");
+            anyhow::ensure!(said.contains("hosts 6 have not heard that"), "{said}");
+            Ok(())
+        });
+    }
+    cluster.heal(asleep).unwrap();
+    fleet(cluster.directory(), &format!("remove {guardian} --yes"));
+}
+
+/// An empty disk knows only the first rosters, and most members of each are gone.
+#[test]
+fn a_host_is_rebuilt_after_most_of_the_first_hosts_were_removed() {
+    let cluster = Fixture::plain(4);
+    let directory = cluster.directory();
+    cluster.deposit(3, &[3]);
+    // Each is guarded by the first hosts, since no later one runs yet.
+    let added = [(); 3].map(|()| add(directory));
+    let _running = added.map(|host| start(directory, host));
+    for host in 0..3 {
+        fleet(directory, &format!("remove {host} --yes"));
+    }
+    fleet(directory, "show --wait");
+    cluster.heal(cluster.apply(Fault::Wipe, &[3]).unwrap()).unwrap();
+    assert_eq!(cluster.balance(3), 1);
+}

@@ -4,6 +4,8 @@
 //! rule its guardians keep that log until nobody needs it. One that has no other replica ends with its
 //! host, so the command must see to that itself, and then tell everybody that the group is dissolved.
 
+use std::collections::BTreeSet;
+
 use amalgam_core::replica::reopening::survivors_needed;
 use amalgam_wire::{
     HostId,
@@ -74,7 +76,6 @@ impl Fleet {
     pub fn remove(&mut self, removal: Removal) -> Result<()> {
         let Removal { host, is_dead, accepts_loss } = removal;
         self.check_removal(removal)?;
-        let groups_before = self.groups();
         let need = |fleet: &Self| {
             fleet.need_for(host).filter(|_| !accepts_loss && fleet.has_only_copy(host))
         };
@@ -97,7 +98,7 @@ impl Fleet {
             self.reopen(host, false)?;
         }
         self.wait(|fleet| fleet.duties(host, true))?;
-        self.wait(|fleet| fleet.unheard_majority(host, &groups_before))
+        self.wait(|fleet| fleet.unheard_majority(host))
     }
 
     /// The hosts that may not know yet that this one is shut out.
@@ -156,21 +157,40 @@ impl Fleet {
             && whole.count() >= survivors_needed(seats)
     }
 
-    /// A host believes a new link once it has seen the maps of a majority of some group
-    /// (see [`crate::quarantine`]). So no majority may consist of this host and those without the decree.
-    fn unheard_majority(&self, host: HostId, groups: &[GroupView]) -> Option<String> {
+    /// A host believes a new link once it has seen the maps of a majority of some group, or of the fleet
+    /// (see [`crate::quarantine`]). So no majority may consist of this host and those without the decree,
+    /// whichever rosters those remember.
+    fn unheard_majority(&self, host: HostId) -> Option<String> {
         let silent = self.silent_besides(host);
-        groups.iter().find_map(|group| {
-            let unheard = Vec::from_iter(group.members.iter().copied().filter(|it| silent.contains(it)));
-            let believers = unheard.len() + usize::from(group.members.contains(&host));
-            (!unheard.is_empty() && 2 * believers > group.members.len()).then(|| {
-                format!(
-                    "host {host} is removed, but hosts {} have not heard that, and could still take \
-                     its key",
-                    list(&unheard)
-                )
-            })
+        let believers = BTreeSet::from_iter(silent.iter().copied().chain([host]));
+        let map = self.cluster.placement();
+        let mut firsts = (0..map.hosts()).map(|ward| [&[ward], map.guardians(ward)].concat());
+        let is_majority = 2 * believers.len() > self.cluster.present().count() + 1
+            || firsts.any(|first| self.were_ever_majority(&believers, &first));
+        (!silent.is_empty() && is_majority).then(|| {
+            format!(
+                "host {host} is removed, but hosts {} have not heard that, and could still take its \
+                 key; bring them back, or remove those that are gone for good",
+                list(&silent)
+            )
         })
+    }
+
+    /// Whether these hosts may have been a majority in any epoch of the group that began with these members.
+    fn were_ever_majority(&self, hosts: &BTreeSet<HostId>, first: &[HostId]) -> bool {
+        let ward = first[0];
+        let count = |members: &[HostId]| members.iter().filter(|it| hosts.contains(it)).count();
+        let seats = match self.rosters.get(&ward) {
+            None => count(first),
+            Some(second) if second.epoch == 1 => count(first).max(count(&second.members)),
+            // Nobody keeps the rosters in between. Any host may have had a seat that was fit for one.
+            Some(_) => {
+                let sites = hosts.iter().map(|&it| (it, &self.cluster.hosts[it as usize]));
+                let fit = sites.filter(|(host, site)| *host == ward || !site.edge);
+                BTreeSet::from_iter(fit.map(|(_, site)| &site.failure_domain)).len()
+            }
+        };
+        2 * seats > first.len()
     }
 
     /// Nobody dials a removed host, so it would learn of its removal only when it next has work.
