@@ -18,7 +18,8 @@ Only reasoned. A revert does not break an idle link, and may set the clock back 
 restarted, or was never called. What is left:
 - A root holds each call, abort and answer to a fence until a poll of its guardians has been answered, as a callee does. That costs a round trip for each call, and a host without a
   majority could no longer abort.
-- A voter forces before it votes, which is `coordinator_log = false`.
+  It is not enough by itself, since the snapshot may fall between the answer and the sending. The poll must follow something that is new since the revert, such as the callee's return.
+- So a root polls after the last return and only then asks for votes, and a voter forces before it votes. That is `coordinator_log = false`, with one more round trip.
 
 Until then, start a machine from a snapshot's disk, and never resume its memory.
 

@@ -133,3 +133,23 @@ fn a_host_that_never_lives_to_the_end_of_a_readback_still_cleans_its_log() {
         assert!(segments < 160, "{segments} segments");
     }
 }
+
+// Known issue: journal/bug-overgrown-log-delays-a-vote.md
+#[test]
+#[should_panic(expected = "it read its whole log before it could vote")]
+fn what_a_guardian_reads_before_it_votes_does_not_grow_with_its_garbage() {
+    let mut world = with_archive(10);
+    for _ in 0..80 {
+        world.kill(world.runs[3]);
+        let read_before = world.shelf[&3].bytes_read();
+        world.start_with_slow_readback(3);
+        let read = world.process(3).storage.bytes_read() - read_before;
+        let (segments, all) =
+            (read / u64::from(SEGMENT_BYTES), world.process(3).storage.used_bytes());
+        assert!(
+            segments < 40 || read < all / 2,
+            "it read its whole log before it could vote: {segments} segments"
+        );
+        (0..100).for_each(|_| _ = world.force(1));
+    }
+}

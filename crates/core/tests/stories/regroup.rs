@@ -7,7 +7,7 @@ use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
     local::{AskOutcome, Force, Write},
     peer::Message,
-    replica::{Body, GroupMessage, Invite},
+    replica::{Body, GroupMessage, Invite, Roster},
 };
 
 use crate::{
@@ -332,10 +332,8 @@ fn a_guardian_that_holds_a_handover_is_no_good_disk() {
     assert!(!stage.status(2).caught_up());
 }
 
-/// Seed 70137922. Hosts 2 and 3 see the same whether or not the ward has stored the handover too. If
-/// it has not, they are two of the old four, so they must wait although host 6 would make three of the new.
-#[test]
-fn a_roster_that_only_a_lost_ward_knows_counts_once_anybody_else_has_heard_of_it() {
+/// A participant is in doubt, and only the ward knew the roster that it had just committed.
+fn lose_the_ward_as_it_hands_over() -> (Stage, Process, Roster) {
     let mut stage = Stage::new(8);
     let (_, _, [middle, leaf]) = asked_to_vote(&mut stage);
     stage.crash(1);
@@ -351,6 +349,23 @@ fn a_roster_that_only_a_lost_ward_knows_counts_once_anybody_else_has_heard_of_it
     let roster = stage.host(0).replicas().roster(0).unwrap();
     stage.crash(0);
     stage.heal();
+    (stage, middle, roster)
+}
+
+// Known issue: journal/bug-unannounced-handover.md
+#[test]
+#[should_panic(expected = "three of the new four run, and nothing is decided")]
+fn a_handover_that_was_never_announced_delays_no_decision() {
+    let (mut stage, middle, _) = lose_the_ward_as_it_hands_over();
+    stage.pass_ms(5000);
+    assert!(stage.next(middle).is_some(), "three of the new four run, and nothing is decided");
+}
+
+/// Seed 70137922. Hosts 2 and 3 see the same whether or not the ward has stored the handover too. If
+/// it has not, they are two of the old four, so they must wait although host 6 would make three of the new.
+#[test]
+fn a_roster_that_only_a_lost_ward_knows_counts_once_anybody_else_has_heard_of_it() {
+    let (mut stage, middle, roster) = lose_the_ward_as_it_hands_over();
     stage.pass_ms(10_000);
     assert_eq!(stage.next(middle), None);
 

@@ -222,3 +222,41 @@ fn a_voucher_from_a_host_that_is_not_yet_on_the_roots_map_cannot_be_renewed() {
     scene.stage.pass_ms(100);
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }
+
+// Known issue: journal/bug-handler-sees-a-mix.md
+#[test]
+#[should_panic(expected = "it was handed the new y beside the old x")]
+fn a_handler_is_shown_no_mix_by_its_own_calls() {
+    let mut stage = Stage::new(HOSTS);
+    let (owner, gateway) = (stage.owner(0), stage.server(0, "gateway"));
+    let (x, y) = (stage.server(4, "x"), stage.server(8, "y"));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, gateway);
+    let outer = Some(hears!(stage, gateway, Invoke).call);
+    stage.call_within(txn, outer, &[gateway, x]);
+    stage.lose(|from, to, _| (from, to) == (4, 0));
+    stage.kill(x);
+    let x = stage.server(4, "x");
+    write_both(&mut stage, x, y);
+    stage.heal();
+
+    stage.send_call(gateway, outer, txn, y);
+    let call = hears!(stage, y, Invoke).call;
+    stage.reply(y, call);
+    assert!(stage.returned(gateway).is_err(), "it was handed the new y beside the old x");
+}
+
+// Known issue: journal/bug-veto-rests-on-a-mix.md
+#[test]
+#[should_panic(expected = "the owner hears a verdict on the old x and the new y")]
+fn a_veto_that_may_rest_on_a_mix_is_not_passed_on() {
+    let mut scene = Scene::having_read_x();
+    scene.restart_x();
+    write_both(&mut scene.stage, scene.x, scene.y);
+    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+    let call = hears!(scene.stage, scene.y, Invoke).call;
+    let result = Abort::new(Reason::Vetoed, "x and y do not add up").into();
+    scene.stage.ask(scene.y, Reply { call, result, ..Reply::default() });
+    let heard = scene.returned();
+    assert_eq!(heard, Err(Reason::Failure), "the owner hears a verdict on the old x and the new y");
+}

@@ -2,7 +2,10 @@
 
 use std::net::TcpStream;
 
-use amalgam_wire::fleet::{Decree, Decrees, News, Restate, Revocation, Revoke};
+use amalgam_wire::{
+    fleet::{Decree, Decrees, News, Restate, Revocation, Revoke},
+    frame::Framed,
+};
 
 use super::*;
 use crate::{certificate, links::admission::STRANGERS_MAX, operator::Fleet};
@@ -181,4 +184,20 @@ fn a_strangers_long_chain_is_refused_unread_whoever_dials() {
         });
         assert!(refusal.as_ref().unwrap().contains("longer than any of ours"), "{refusal:?}");
     }
+}
+
+// Known issue: journal/bug-decrees-outgrow-a-frame.md
+#[test]
+#[should_panic(expected = "the decrees fit no frame")]
+fn a_host_can_be_told_the_map_however_often_it_has_changed() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = cluster(directory.path(), 2).remove(0);
+    // Each stands for a few hundred rotations of a large fleet's certificates.
+    for serial in 1..=3 {
+        let revocation = Revocation { host: 1, serial, address: None };
+        let decree = Revoke { hosts: vec![revocation; 500_000] }.into();
+        config.cluster = decreed(directory.path(), &config, decree).unwrap().unwrap();
+    }
+    let news = crate::links::gossip::message(config.cluster.beyond(&Default::default()));
+    assert!(news.write(&mut bytes::BytesMut::new()).is_ok(), "the decrees fit no frame");
 }
