@@ -1,7 +1,7 @@
 //! One link to each peer, made soon after the start or when there is something to say.
 //!
-//! Messages on a link keep their order, except that pings and the replicas' messages may pass the
-//! others ([`queue`]). When a link breaks or cannot be made, whatever was queued
+//! Messages on a link keep their order, except that pings, the replicas' messages and the detectors'
+//! letters may pass the others ([`queue`]). When a link breaks or cannot be made, whatever was queued
 //! is dropped and the core hears `LinkLost`. Nothing is ever sent twice.
 //!
 //! TCP doubles its pauses while packets are lost, and so sleeps through the end of a cut. Breaking
