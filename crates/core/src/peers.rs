@@ -9,18 +9,31 @@
 //! congestion would breed pings and false alarms. A wrong verdict costs an abort, never a wrong answer.
 //! Pings take turns at that budget in the order in which they fell due, so no number of other peers,
 //! healthy or dead, can keep one from being pinged.
+//!
+//! A few peers are watched closely. Many would fill the network, so with a *crowd* of long waits, or of
+//! peers that are down, each is pinged only once a second.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use amalgam_wire::{
     HostId,
     peer::{Message, Ping},
 };
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge, strain::Strain};
 
 /// A peer needs no ping if it has answered in the later half of a wait, and at most this long ago.
 const FRESH_MAX: Duration = Duration::from_millis(150);
+/// More peers than this are a crowd.
+const FEW: usize = 8;
+/// A wait is long after this, and each of a crowd is pinged this often.
+pub(crate) const CROWD_INTERVAL: Duration = Duration::from_secs(1);
+/// Crowds are counted this often. Every wait is looked at several times meanwhile.
+const COUNT_INTERVAL: Duration = Duration::from_millis(250);
+/// An answer is late after this share of the time after which its peer is down. TCP has then had to repeat.
+const LATE_DIVISOR: u32 = 5;
+const LATE_MEMORY: Duration = Duration::from_secs(2);
 const BEAT: Duration = Duration::from_millis(25);
 const BEAT_MAX: Duration = Duration::from_millis(100);
 /// A link loses nothing unless it breaks, so a ping is seldom worth repeating.
@@ -44,6 +57,15 @@ pub(crate) enum Health {
     Down,
 }
 
+/// How many peers have answered in some time, and how many of them late or after a broken link.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Answers {
+    pub all: usize,
+    pub late: usize,
+    /// How many different ones have been late within [`LATE_MEMORY`].
+    pub late_peers: usize,
+}
+
 #[derive(Clone, Default)]
 struct Peer {
     answered_at: Time,
@@ -55,10 +77,20 @@ struct Peer {
     unanswered: u32,
     /// What all but the last of those beats add up to.
     silence: Duration,
+    /// When the first of those pings left, and the last.
     pinged_at: Time,
+    repeated_at: Time,
     link_lost: bool,
+    /// Unlike `link_lost`, this lasts until it answers.
+    was_lost: bool,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
+}
+
+impl Peer {
+    fn leeway(&self) -> u32 {
+        if self.has_spoken { 1 } else { FIRST_CONTACT_FACTOR }
+    }
 }
 
 pub(crate) struct Peers {
@@ -69,7 +101,17 @@ pub(crate) struct Peers {
     suspects: BTreeSet<HostId>,
     round_trip: Hedge,
     pings: Bucket,
+    beat_down: Duration,
     lull: Duration,
+    answer_time_min: Duration,
+    /// Those since then.
+    answers: (Time, Answers),
+    /// When each was last late.
+    late: FxHashMap<HostId, Time>,
+    /// Those that long waits have asked about since the last count.
+    long_awaited: FxHashSet<HostId>,
+    counted_at: Time,
+    has_crowd: bool,
 }
 
 impl Peers {
@@ -81,7 +123,14 @@ impl Peers {
             suspects: BTreeSet::new(),
             round_trip: Hedge::default(),
             pings: Bucket::full(PINGS_PER_SECOND, PINGS_SAVED_MAX),
+            beat_down: BEAT_DOWN,
             lull: Duration::ZERO,
+            answer_time_min: Duration::ZERO,
+            answers: Default::default(),
+            late: FxHashMap::default(),
+            long_awaited: FxHashSet::default(),
+            counted_at: Time::default(),
+            has_crowd: false,
         }
     }
 
@@ -93,7 +142,7 @@ impl Peers {
     /// Says whether it was down until now.
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
         let was_down = self.health(host) == Health::Down;
-        let peer = &mut self.peers[host as usize];
+        let (peer, (since, answers)) = (&mut self.peers[host as usize], &mut self.answers);
         if matches!(
             message,
             Message::Pong(_) | Message::Return(_) | Message::Voted(_) | Message::Vouched(_)
@@ -101,11 +150,16 @@ impl Peers {
             if matches!(message, Message::Pong(_)) && peer.unanswered > 0 {
                 self.round_trip.note(now.since(peer.pinged_at));
             }
+            answers.all += usize::from(peer.answered_at <= *since);
+            if peer.was_lost || peer.silence >= self.patience / LATE_DIVISOR * peer.leeway() {
+                answers.late += 1;
+                self.late.insert(host, now);
+            }
             *peer = Peer { answered_at: now, ..Peer::default() };
             self.suspects.remove(&host);
         } else {
             // The last ping was lost with the link, so the next is due at once.
-            if std::mem::take(&mut peer.link_lost) {
+            if mem::take(&mut peer.link_lost) {
                 peer.unanswered = peer.unanswered.next_multiple_of(BEATS_PER_PING);
                 peer.beat_at = now;
             }
@@ -116,10 +170,23 @@ impl Peers {
     }
 
     pub fn link_lost(&mut self, now: Time, host: HostId) {
-        self.peers[host as usize].link_lost = true;
+        let peer = &mut self.peers[host as usize];
+        (peer.link_lost, peer.was_lost) = (true, true);
         if self.suspects.insert(host) {
-            self.peers[host as usize].wanted_at = now;
+            peer.wanted_at = now;
         }
+    }
+
+    /// The answers since the last call.
+    pub fn take_answers(&mut self, now: Time) -> Answers {
+        self.late.retain(|_, at| now.since(*at) < LATE_MEMORY);
+        let (_, answers) = mem::replace(&mut self.answers, (now, Answers::default()));
+        Answers { late_peers: self.late.len(), ..answers }
+    }
+
+    /// Whether a crowd of peers has been awaited for long.
+    pub fn has_crowd(&self) -> bool {
+        self.has_crowd
     }
 
     /// Whether a call to this host should fail at once.
@@ -135,7 +202,14 @@ impl Peers {
 
     /// The health of a host that somebody has been waiting for since then.
     pub fn watch(&mut self, now: Time, host: HostId, since: Time) -> Health {
-        let fresh = FRESH_MAX.min(now.since(since) / 2).max(self.lull);
+        let mut fresh = FRESH_MAX.min(now.since(since) / 2).max(self.lull);
+        if now.since(since) >= CROWD_INTERVAL {
+            self.long_awaited.insert(host);
+            if self.has_crowd {
+                // The ping then shares a packet with the wait's probe and inquiry.
+                fresh = now.since(now.floor(CROWD_INTERVAL)).max(self.lull);
+            }
+        }
         // Others may name a host that is not on this one's map yet. Its answers would be dropped.
         let Some(peer) = self.peers.get_mut(host as usize) else { return Health::Down };
         peer.wanted_at = now;
@@ -147,16 +221,17 @@ impl Peers {
 
     /// How much slower than usual everything that waits for an answer should be: 1 to 4 times.
     pub fn slowness(&self) -> f32 {
-        (4 * self.round_trip.delay()).clamp(BEAT, BEAT_MAX).div_duration_f32(BEAT)
+        (4 * self.answer_time()).clamp(BEAT, BEAT_MAX).div_duration_f32(BEAT)
     }
 
     /// How long an answer may well take, of late.
     pub fn answer_time(&self) -> Duration {
-        self.round_trip.delay()
+        self.round_trip.delay().max(self.answer_time_min)
     }
 
     pub fn note_strain(&mut self, strain: &Strain) {
-        self.lull = strain.lull(self.answer_time());
+        self.lull = strain.lull(self.round_trip.delay());
+        self.answer_time_min = strain.answer_time_min();
     }
 
     /// See [`Strain::lull`].
@@ -165,6 +240,10 @@ impl Peers {
     }
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if now.since(self.counted_at) >= COUNT_INTERVAL {
+            (self.counted_at, self.has_crowd) = (now, self.long_awaited.drain().count() > FEW);
+            self.beat_down = if self.down().count() > FEW { CROWD_INTERVAL } else { BEAT_DOWN };
+        }
         let beating = self.suspects.iter().filter(|&&it| self.peers[it as usize].beat_at <= now);
         Vec::from_iter(beating.copied()).into_iter().for_each(|host| self.beat(now, host));
         if now < self.pings.ready_at() {
@@ -188,7 +267,8 @@ impl Peers {
             self.suspects.remove(&host);
             return;
         }
-        if is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING) {
+        let is_due = is_down || peer.unanswered.is_multiple_of(BEATS_PER_PING);
+        if is_due && (peer.unanswered == 0 || now.since(peer.repeated_at) >= self.lull) {
             peer.ping_due_at.get_or_insert(now);
         }
         // Silence counts from the first ping that was really sent.
@@ -202,7 +282,7 @@ impl Peers {
     fn ping(&mut self, now: Time, host: HostId, out: &mut Outbox) {
         let beat = self.beat_of(host);
         let peer = &mut self.peers[host as usize];
-        peer.ping_due_at = None;
+        (peer.ping_due_at, peer.repeated_at) = (None, now);
         if peer.unanswered == 0 {
             (peer.unanswered, peer.pinged_at, peer.beat_at) = (1, now, now + beat);
         }
@@ -211,7 +291,11 @@ impl Peers {
     }
 
     fn beat_of(&self, host: HostId) -> Duration {
-        if self.health(host) == Health::Down { BEAT_DOWN } else { BEAT.mul_f32(self.slowness()) }
+        if self.health(host) == Health::Down {
+            self.beat_down
+        } else {
+            BEAT.mul_f32(self.slowness())
+        }
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -224,10 +308,11 @@ impl Peers {
 
     pub fn health(&self, host: HostId) -> Health {
         let peer = &self.peers[host as usize];
-        let factor = if peer.has_spoken { 1 } else { FIRST_CONTACT_FACTOR };
         if peer.link_lost || peer.silence >= self.patience {
             Health::Down
-        } else if peer.unanswered > 2 * factor && peer.silence >= self.patience / QUIET_DIVISOR {
+        } else if peer.unanswered > 2 * peer.leeway()
+            && peer.silence >= self.patience / QUIET_DIVISOR
+        {
             Health::Quiet
         } else {
             Health::Fine

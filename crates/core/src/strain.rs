@@ -1,4 +1,4 @@
-//! Whether this host has more work than processor time.
+//! Whether this host has more work than processor time, or than its network carries.
 //!
 //! A timer that fires late shows how long everything waits for the event loop: for the turn in
 //! hand, or for a core. Unlike the time that calls or forces take, that has a known normal value,
@@ -19,12 +19,17 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(10);
 const LULL_ROUND_TRIPS: u32 = 8;
 /// Any longer, and the loss of a host would not be dealt with in 5 s.
 const LULL_MAX: Duration = Duration::from_secs(1);
+/// While the network is full: the least lull, and the least time that an answer is expected to take.
+const NETWORK_LULL: Duration = Duration::from_millis(500);
+const NETWORK_ANSWER_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Strain {
     lateness: Duration,
     /// When the timer that is being sampled is due.
     due_at: Option<Time>,
+    /// Admission has found it so, and has yet to get back to the usual load.
+    pub is_network_full: bool,
 }
 
 impl Strain {
@@ -46,6 +51,16 @@ impl Strain {
     /// slowness passed for trouble, looking into it would take all the processor time that there is.
     pub fn lull(&self, answer_time: Duration) -> Duration {
         let excess = answer_time.saturating_sub(ANSWER_TIME_MAX);
-        if self.is_high() { LULL_MAX.min(excess * LULL_ROUND_TRIPS) } else { Duration::ZERO }
+        let lull = if self.is_high() { excess * LULL_ROUND_TRIPS } else { Duration::ZERO };
+        lull.clamp(self.network_lull(), LULL_MAX)
+    }
+
+    /// The same for a network that is full, where asking again would take all the packets that there are.
+    pub fn network_lull(&self) -> Duration {
+        if self.is_network_full { NETWORK_LULL } else { Duration::ZERO }
+    }
+
+    pub fn answer_time_min(&self) -> Duration {
+        if self.is_network_full { NETWORK_ANSWER_TIME } else { Duration::ZERO }
     }
 }

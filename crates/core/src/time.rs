@@ -14,6 +14,11 @@ impl Time {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 
+    /// When the interval began that it falls in. What is done once in each leaves in one packet.
+    pub(crate) fn floor(self, interval: Duration) -> Time {
+        Time(self.0 - self.0 % interval.as_micros() as u64)
+    }
+
     pub(crate) fn millis_since(self, earlier: Time) -> u64 {
         self.since(earlier).as_millis() as u64
     }

@@ -17,6 +17,7 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
         replicas: 4,
         round_trip: ms(3),
         tail: ms(20),
+        packets_per_second: None,
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
@@ -61,6 +62,7 @@ fn forces(
         replicas,
         round_trip: ms(1),
         tail: ms(0),
+        packets_per_second: None,
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
@@ -125,6 +127,7 @@ fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
         replicas: 4,
         round_trip: Duration::from_micros(1500),
         tail: ms(8),
+        packets_per_second: None,
         fsync: Duration::from_micros(500),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
@@ -138,5 +141,59 @@ fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
             panic!("{}: {story:?}", transaction.id)
         };
         assert!(at_us - transaction.at_us < 500_000, "{}: {story:?}", transaction.id);
+    }
+}
+
+/// Two faults fill for a moment a network that carries the usual load with ease.
+#[test]
+fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
+    let usual = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 100.0, 24.0, 1) };
+    let cut = Workload { faults: vec!["cut@3s+3s:0-23".parse().unwrap()], ..usual.clone() };
+    for workload in [cut, Workload { waits: 1000, ..usual }] {
+        let trace: Trace = workload.trace().collect();
+        let (stories, counters) = play(&trace, wide(Some(14_000)), 1);
+        let is_late_commit =
+            |it: &&Story| matches!(it.end, Some((18_000_000..24_000_000, Ending::Done)));
+        let commits = stories.iter().filter(is_late_commit).count();
+        assert!(commits >= 540, "{commits} commits in the last 6 s");
+        for (transaction, story) in trace.transactions.iter().zip(stories) {
+            let is_in_time = story.slowest_decision < Duration::from_secs(5);
+            assert!(is_in_time, "{}: {story:?}", transaction.id);
+        }
+        assert!(counters["slow_start_rounds"] > 0, "the network was never full");
+    }
+}
+
+#[test]
+fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
+    for fault in ["power_loss@1s+6s:0-9", "pause@1s+3s:0-9", "cut@1s+6s:0-11"] {
+        let (hottest_rate, faults) = (5.0, vec![fault.parse().unwrap()]);
+        let workload = Workload { hottest_rate, faults, ..Workload::new(48, 2, 100.0, 10.0, 1) };
+        let (_, counters) = play(&workload.trace().collect(), wide(None), 1);
+        assert_eq!(counters.get("slow_start_rounds"), None, "{fault}");
+    }
+}
+
+#[test]
+fn a_crowd_of_idle_waits_costs_few_packets() {
+    let packets = |seconds| {
+        let workload = Workload { waits: 1000, ..Workload::new(48, 2, 1.0, seconds, 1) };
+        play(&workload.trace().collect(), wide(None), 1).1["sim_packets"]
+    };
+    let per_second = (packets(15.0) - packets(10.0)) / 5;
+    assert!(per_second < 4000, "{per_second} packets a second");
+}
+
+fn wide(packets_per_second: Option<u32>) -> Conditions {
+    Conditions {
+        replicas: 4,
+        round_trip: Duration::from_micros(1500),
+        tail: Duration::ZERO,
+        packets_per_second,
+        fsync: Duration::from_micros(500),
+        cpu: Duration::ZERO,
+        slow_cpu: Duration::ZERO,
+        machines_never_freeze: false,
+        drain: Duration::from_secs(10),
     }
 }

@@ -29,6 +29,9 @@ pub struct Args {
     /// One round trip in a hundred takes this much longer, and one in ten a tenth of it
     #[arg(long, default_value_t = 0.0)]
     tail_ms: f64,
+    /// How many packets the whole network carries in a second. The excess waits
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    packets: Option<u32>,
     /// What an fsync takes
     #[arg(long, default_value_t = 0.5)]
     fsync_ms: f64,
@@ -70,6 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         replicas: args.replicas,
         round_trip: ms(args.round_trip_ms)?,
         tail: ms(args.tail_ms)?,
+        packets_per_second: args.packets,
         fsync: ms(args.fsync_ms)?,
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
@@ -87,6 +91,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         row.print(&second.to_string());
     }
     rows(&trace, &stories, u64::MAX).into_iter().for_each(|row| row.print("all"));
+    let slowest = stories.iter().map(|story| story.slowest_decision).max().unwrap_or_default();
+    println!("the slowest decision took {} ms", slowest.as_millis());
     for (name, count) in counters.into_iter().filter(|&(_, count)| args.counters && count > 0) {
         println!("{name:<32} {:>9.3}", count as f64 / stories.len() as f64);
     }

@@ -1,7 +1,8 @@
 //! Who may begin, and when. None of it affects an outcome.
 //!
 //! Every request to begin passes one queue, where it holds nothing and so delays nobody. It leaves
-//! when it is due, which for a retry is after a pause (see [`retries`]), and the [`limit`] has room.
+//! when it is due, which for a retry is after a pause (see [`retries`]), the [`limit`] has room and
+//! the [`slow_start`] allows it.
 //!
 //! A short queue is served in order. Whoever has been due for long, or has been failing for a second, is
 //! *backlog*, and gets only spare room and budget, oldest first. A younger retry that finds the budget
@@ -12,6 +13,7 @@
 
 mod limit;
 mod retries;
+mod slow_start;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -23,6 +25,7 @@ use amalgam_wire::{
 use self::{
     limit::{EPOCH, FEW, Limit},
     retries::{PAUSE_MAX, Pause, Retries},
+    slow_start::SlowStart,
 };
 use crate::{SessionId, Time, context::Context, replica::Standing, txn::Manager};
 
@@ -38,6 +41,7 @@ pub(crate) struct Admission {
     queue: BTreeMap<(Time, u64), Applicant>,
     arrivals: u64,
     limit: Limit,
+    slow_start: SlowStart,
     retries: Retries,
     /// None of the backlog has begun in this epoch.
     is_backlogs_turn: bool,
@@ -54,11 +58,23 @@ struct Applicant {
 impl Admission {
     pub fn new(seed: u64) -> Self {
         let (queue, limit, retries) = (BTreeMap::new(), Limit::default(), Retries::new(seed));
-        Self { queue, arrivals: 0, limit, retries, is_backlogs_turn: false, wake_at: None }
+        let slow_start = SlowStart::default();
+        Self {
+            queue,
+            arrivals: 0,
+            limit,
+            slow_start,
+            retries,
+            is_backlogs_turn: false,
+            wake_at: None,
+        }
     }
 
     pub fn handle_begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
         let pause = self.retries.take(cx.now, cx.config.host, begin.age);
+        if begin.age.is_none() {
+            self.slow_start.note_first_try();
+        }
         let applicant = Applicant { session, begin, since: cx.now, pause };
         let is_full = self.queue.len() >= cx.config.transactions_max.max(QUEUE_LENGTH_MIN);
         if is_full && !self.bump(cx, None, too_busy()) {
@@ -66,7 +82,7 @@ impl Admission {
         }
         if pause.until > cx.now {
             cx.out.count("retries_paused");
-        } else if !self.limit.has_room(1.0) {
+        } else if !self.limit.has_room(1.0) || self.slow_start.is_on() {
             cx.out.count("begins_delayed");
         }
         self.enqueue(pause.until.clamp(cx.now, applicant.pause_ends_by()), applicant);
@@ -91,6 +107,9 @@ impl Admission {
     /// A transaction that was born here has ended.
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.limit.note_end(txn);
+        if abort.is_none() {
+            self.slow_start.note_commit();
+        }
         self.retries.note_end(now, txn, age, abort);
     }
 
@@ -103,6 +122,7 @@ impl Admission {
         while txns.roots() < cx.config.transactions_max
             && !cx.is_reopening()
             && let Some(place) = self.next(cx.now)
+            && self.slow_start.lets_in(cx.now)
         {
             let applicant = self.queue.remove(&place)?;
             let Applicant { session, begin, since, pause } = applicant;
@@ -120,6 +140,7 @@ impl Admission {
             } else if let Some(txn) = txns.begin(cx, session, begin, since) {
                 self.is_backlogs_turn &= !is_backlog;
                 self.limit.note_begin(txn);
+                self.slow_start.note_begin(cx.now);
                 // The backlog's turn is free, or it would use up the half that is kept for fresh retries.
                 if must_pay && (!is_backlog || self.retries.can_afford(true)) {
                     self.retries.pay_for(txn);
@@ -131,6 +152,16 @@ impl Admission {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
+        if let Some(took) = cx.replicas.take_poll_time() {
+            self.slow_start.note_poll(took);
+        }
+        if self.slow_start.is_due(cx.now) {
+            self.slow_start.tick(cx.now, cx.peers.take_answers(cx.now));
+            cx.strain.is_network_full = self.slow_start.is_on();
+            if self.slow_start.is_on() {
+                cx.out.count("slow_start_rounds");
+            }
+        }
         // A stall of a moment leaves only a few waiting.
         let is_crowded = self.queue.range(..=(cx.now, u64::MAX)).nth(FEW).is_some();
         if self.limit.tick(cx.now, cx.strain.is_high(), cx.peers.lull(), is_crowded) {

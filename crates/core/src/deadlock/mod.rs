@@ -110,6 +110,11 @@ impl Detector {
         }
     }
 
+    /// While the network is full, sweeps are rarer and repeat less.
+    pub fn set_lull(&mut self, lull: std::time::Duration) {
+        self.post.lull = lull;
+    }
+
     /// The cluster has this many hosts now.
     pub fn grow_to(&mut self, hosts: u32) {
         self.post.hosts = hosts;

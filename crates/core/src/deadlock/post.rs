@@ -1,7 +1,10 @@
 //! Gathers letters into one message for each host. Letters to this host take the same path as any
 //! other, without the network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId,
@@ -21,6 +24,8 @@ const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
 pub(super) struct Post {
     pub budget: Budget,
     pub round_trip: RoundTrip,
+    /// While the network is full, a sweep repeats nothing sooner than this.
+    pub lull: Duration,
     host: HostId,
     pub hosts: u32,
     local: VecDeque<Letter>,
@@ -33,7 +38,7 @@ impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
         let (local, remote, echoes) = Default::default();
         let (budget, round_trip) = (Budget::new(), RoundTrip::new());
-        Self { budget, round_trip, host, hosts, local, remote, echoes }
+        Self { budget, round_trip, lull: Duration::ZERO, host, hosts, local, remote, echoes }
     }
 
     pub fn host(&self) -> HostId {

@@ -186,11 +186,12 @@ impl Sweep {
         }
         self.tick_at = now + SILENCE_MIN / 2;
         // That is sooner than a confirmation repeats. A repeat is one small letter, and every cycle waits for it.
-        let silence = (2 * post.round_trip.usual()).max(SILENCE_MIN);
+        let silence = (2 * post.round_trip.usual()).max(SILENCE_MIN).max(post.lull);
         let is_overdue = |it: &Visit| it.is_awaited() && now.since(it.asked_at) >= silence;
         let overdue = self.visits.iter().filter(|(_, visit)| is_overdue(visit));
         for (host, tries) in overdue.map(|(&host, it)| (host, it.tries)).collect::<Vec<_>>() {
-            self.ask(now, host, DETOURS_MAX.min(tries as usize), post);
+            let detours_max = if post.lull.is_zero() { DETOURS_MAX } else { 1 };
+            self.ask(now, host, detours_max.min(tries as usize), post);
         }
     }
 

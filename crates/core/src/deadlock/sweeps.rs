@@ -188,7 +188,8 @@ impl Sweeps {
     /// Short delays are rare, so that even of all hosts only one or two draw the shortest.
     fn plan(&mut self, earliest: Time, post: &Post) {
         let hosts = f64::from(post.hosts) + 1.0;
-        let delay = DELAY_MAX.mul_f64(self.random.random_range(1.0..hosts).log(hosts));
+        let delay =
+            (DELAY_MAX + post.lull).mul_f64(self.random.random_range(1.0..hosts).log(hosts));
         self.next = Some((earliest + delay, delay));
     }
 

@@ -64,6 +64,11 @@ impl Replicas {
         self.confirmed
     }
 
+    /// How long a majority took to answer a poll, if one has been timed since the last call.
+    pub fn take_poll_time(&mut self) -> Option<Duration> {
+        self.groups[OWN].take_poll_time()
+    }
+
     /// Whether no other copy of the host can be serving at `now`, if clocks keep their pace.
     pub fn is_leased(&self, now: Time) -> bool {
         !self.writer.lease_left(&self.groups[OWN], now).is_zero()

@@ -17,7 +17,7 @@ use super::{
     call::{Callee, Caller},
     lost_its_part,
 };
-use crate::context::Context;
+use crate::{context::Context, peers::CROWD_INTERVAL};
 
 /// A host joins this many times as many transactions as may be born on it.
 const JOINED_FACTOR: usize = 8;
@@ -255,8 +255,9 @@ impl Manager {
         if cx.now < self.probe_at {
             return;
         }
-        let interval = PROBE_INTERVAL.max(cx.peers.lull() * LULLS_PER_PROBE);
-        self.probe_at = cx.now + interval;
+        let usual = if cx.peers.has_crowd() { CROWD_INTERVAL } else { PROBE_INTERVAL };
+        let interval = usual.max(cx.peers.lull() * LULLS_PER_PROBE);
+        self.probe_at = cx.now.floor(usual) + interval;
         let mut by_callee: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
         for branch in self.table.iter() {
             for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= interval) {

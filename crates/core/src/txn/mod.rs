@@ -309,10 +309,10 @@ impl Manager {
             }
             invocation.give_up(cx);
         }
-        self.probe_old_calls(cx);
         let settled_too = self.watch_settled_at <= now;
         if settled_too {
             self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
+            self.probe_old_calls(cx);
         }
         self.step_all(cx, |branch| branch.needs_watching(now, settled_too), Branch::watch);
     }

@@ -102,6 +102,8 @@ impl Links {
             self.connections.remove(&dial);
         }
         self.connection(id).stage = Stage::Linked(host);
+        let took = turn.now.since(self.connection(id).opened_at);
+        self.dials.note_linked(turn.now, took, self.patience);
         self.addressed.push(host);
         if id <= self.opened_before_change {
             self.show_certificate(host);

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use amalgam_core::Time;
 use amalgam_wire::{HostId, frame::Framed};
 use bytes::{Buf, BufMut, BytesMut};
 use mio::event::Event;
@@ -17,7 +18,7 @@ use super::{
     tls::{Identity, explain},
 };
 use crate::{
-    poller::{Poller, Source},
+    poller::{Poller, Source, Turn},
     stream::{Stream, release_if_empty},
 };
 
@@ -63,6 +64,7 @@ pub struct Connection {
     pub identity: Option<Identity>,
     /// Where it came from, if it was accepted.
     pub source: Option<IpAddr>,
+    pub opened_at: Time,
     received: BytesMut,
 }
 
@@ -73,16 +75,17 @@ impl Connection {
         dialled: Option<HostId>,
         source: Source,
         silence_max: Duration,
-        poller: &Poller,
+        turn: &Turn,
     ) -> io::Result<Self> {
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_user_timeout(Some(silence_max))?;
         // `flush` bounds what is unsent.
         tls.set_buffer_limit(None);
         let address = dialled.is_none().then(|| socket.peer_addr().ok()?.as_socket()).flatten();
-        let stream = Stream::new(socket, source, poller)?;
+        let stream = Stream::new(socket, source, &turn.poller)?;
         let (stage, source) = (Stage::Handshaking(dialled), address.map(|it| it.ip()));
-        Ok(Self { stream, tls, stage, identity: None, source, received: BytesMut::new() })
+        let (opened_at, received) = (turn.now, BytesMut::new());
+        Ok(Self { stream, tls, stage, identity: None, source, opened_at, received })
     }
 
     pub fn is_connected(&self) -> bool {

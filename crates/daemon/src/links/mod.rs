@@ -35,7 +35,7 @@ use amalgam_core::{Input, Outbox, Recipient, Time, UNREAD_BYTES_MAX};
 use amalgam_wire::{HostId, fleet::State, peer::Message};
 use anyhow::Context as _;
 use connection::{Connection, Greeting, Stage};
-use dials::Dials;
+use dials::{Dials, Need};
 pub(crate) use gossip::Mail;
 use mio::event::Event;
 use queue::Queue;
@@ -115,9 +115,10 @@ struct Peer {
     link: Option<(ConnectionId, Greeting)>,
     dial: Option<ConnectionId>,
     dial_from: Time,
-    /// Since its last dial it has been sent something that must not wait for [`dials`].
-    is_urgent: bool,
-    waits_for_dial: bool,
+    /// The greatest among what it has been sent since its last dial.
+    need: Need,
+    /// In each of the queues of [`dials`].
+    waits_for_dial: [bool; 3],
     inspect_from: Time,
     losses: u64,
     queued: Queue,
@@ -155,7 +156,7 @@ impl Links {
             opened: 0,
             timers: BTreeSet::from([(Time(0), Timer::Ahead)]),
             ahead: Ahead::new(config),
-            dials: Dials::default(),
+            dials: Dials::new(),
             unreached: BTreeSet::new(),
             acks: Acks::default(),
             addressed: Vec::new(),
@@ -169,7 +170,7 @@ impl Links {
         match self.peers.get_mut(to as usize) {
             Some(_) if to == self.host => turn.inputs.push(Input::Message(to, message)),
             Some(peer) => {
-                peer.is_urgent |= dials::is_urgent(&message);
+                peer.need = peer.need.max(Need::of(&message));
                 peer.queued.push(&message);
                 self.addressed.push(to);
             }
@@ -249,6 +250,10 @@ impl Links {
     }
 
     fn fire(&mut self, timer: Timer, turn: &mut Turn) {
+        if let Some(due) = self.extension(&timer, turn.now) {
+            self.timers.insert((due, timer));
+            return;
+        }
         if let Timer::Connect(id) = timer {
             self.dials.note_old(id);
         }
@@ -264,6 +269,18 @@ impl Links {
                 self.fail(id, &ErrorKind::TimedOut.into(), turn);
             }
         }
+    }
+
+    /// When to look again at a handshake that gets more time, since all of them are slow.
+    fn extension(&self, timer: &Timer, now: Time) -> Option<Time> {
+        let (id, usual) = match *timer {
+            Timer::Connect(id) => (id, self.patience),
+            Timer::Handshake(id) => (id, self.patience * SILENCE_PATIENCES),
+            _ => return None,
+        };
+        let connection = self.connections.get(&id).filter(|it| !it.is_in_use())?;
+        let has_time = now.since(connection.opened_at) < usual * self.dials.stretch(now);
+        (has_time && connection.is_connected()).then(|| now + usual)
     }
 
     /// Puts a peer's messages on its link, or sees to it that there will be one.
@@ -308,7 +325,7 @@ impl Links {
     }
 
     fn dial(&mut self, host: HostId, turn: &mut Turn) -> io::Result<()> {
-        if !self.may_dial(host) {
+        if !self.may_dial(host, turn.now) {
             return Ok(());
         }
         let peer = &mut self.peers[host as usize];
@@ -348,7 +365,7 @@ impl Links {
             None => self.credentials.accept()?.into(),
         };
         let silence_max = self.patience * SILENCE_PATIENCES;
-        let connection = Connection::new(socket, tls, dialled, source, silence_max, &turn.poller);
+        let connection = Connection::new(socket, tls, dialled, source, silence_max, turn);
         self.connections.insert(id, connection?);
         self.timers.insert((turn.now + silence_max, Timer::Handshake(id)));
         Ok(id)

@@ -40,6 +40,8 @@ pub struct Conditions {
     pub round_trip: Duration,
     /// One round trip in a hundred takes this much longer, one in ten a tenth of it, and so on.
     pub tail: Duration,
+    /// What the whole network carries, if it has a limit. Acknowledgements and handshakes are free.
+    pub packets_per_second: Option<u32>,
     /// Of every disk.
     pub fsync: Duration,
     /// A daemon's processor time for each input and each packet that it sends.
@@ -59,6 +61,8 @@ pub struct Story {
     pub end: Option<(u64, Ending)>,
     /// When each try aborted, and why.
     pub aborts: Vec<(u64, Reason)>,
+    /// The longest that a try waited for the answer to its request to commit.
+    pub slowest_decision: Duration,
 }
 
 /// How a transaction's last try ended.
@@ -92,6 +96,7 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
         world.add_process(machine, role(move || Owner::new(plan.clone(), place.clone())));
     }
     world.run_until(START);
+    world.network.packet_time = conditions.packets_per_second.map(|rate| ms(1000) / rate);
     let before = world.counters();
     let last_due = Time(START.0 + trace.transactions.last().map_or(0, |it| it.at_us));
     let mut turns = Vec::new();

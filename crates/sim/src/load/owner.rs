@@ -102,7 +102,7 @@ pub struct Owner {
 struct Try {
     index: usize,
     walk: Option<Walk>,
-    is_committing: bool,
+    committing_since: Option<Time>,
 }
 
 impl Owner {
@@ -127,7 +127,7 @@ impl Owner {
             let can_yield = Some(Transaction::can_yield(retries, story.aborts.len() as u32));
             self.retries_asking += usize::from(age.is_some());
             self.last_try += 1;
-            self.tries.insert(self.last_try, Try { index, walk: None, is_committing: false });
+            self.tries.insert(self.last_try, Try { index, walk: None, committing_since: None });
             cx.send(Begin { tag: Walk::tag(self.last_try, 0), timeout_ms, age, can_yield });
         }
         if let Some(&Reverse((at, _))) = place.due.peek()
@@ -142,8 +142,9 @@ impl Owner {
         let Some(it) = self.tries.get_mut(&Walk::number_in(tag)) else { return };
         let Some(walk) = &mut it.walk else { return };
         if walk.proceed(&self.plan, tag, cx) {
-            it.is_committing = self.place.borrow().entries[it.index].commits;
-            match it.is_committing {
+            let commits = self.place.borrow().entries[it.index].commits;
+            it.committing_since = commits.then_some(cx.now);
+            match commits {
                 true => cx.send(Commit { tag, txn: walk.txn }),
                 false => self.end(tag, Ok(Ending::Done), cx),
             }
@@ -154,7 +155,10 @@ impl Owner {
         let Some(it) = self.tries.remove(&Walk::number_in(tag)) else { return };
         let was_asking = it.walk.is_none() && self.place.borrow().entries[it.index].age.is_some();
         self.retries_asking -= usize::from(was_asking);
-        if let Some(walk) = it.walk.filter(|_| !it.is_committing) {
+        if let Some(since) = it.committing_since {
+            let story = &mut self.place.borrow_mut().entries[it.index].story;
+            story.slowest_decision = story.slowest_decision.max(cx.now.since(since));
+        } else if let Some(walk) = it.walk {
             cx.send(Cancel { txn: walk.txn });
         }
         match ending {
@@ -221,7 +225,7 @@ impl Actor for Owner {
         }
         self.retries_asking = 0;
         for it in std::mem::take(&mut self.tries).into_values() {
-            match it.is_committing {
+            match it.committing_since.is_some() {
                 true => self.place.borrow_mut().end(cx.now, it.index, Ending::Unknown),
                 false => self.place.borrow_mut().abort(cx.now, it.index, Reason::Failure),
             }

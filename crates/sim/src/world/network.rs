@@ -66,6 +66,10 @@ pub struct Network {
     /// Records that one replica fetches from another take this much longer, and so does each read
     /// of a log's readback. That stands for servers with far more state than a run has time to write.
     pub fetch_delay: Duration,
+    /// If set, all packets pass one queue, in which each takes this long. None is lost, as with TCP.
+    pub packet_time: Option<Duration>,
+    /// When that queue will be empty.
+    busy_until: Time,
     /// A link keeps its order, unless noise or a cut holds a message up.
     last_arrivals: FxHashMap<(HostId, HostId), Time>,
     /// What one turn sends to one host is one packet, and meets the tail once.
@@ -94,7 +98,18 @@ impl Censor {
 impl Network {
     pub fn new(speeds: Speeds) -> Self {
         let (noise, cuts, censors, fetch_delay, last_arrivals, last_packets) = Default::default();
-        Self { speeds, noise, cuts, censors, fetch_delay, last_arrivals, last_packets }
+        let (packet_time, busy_until) = Default::default();
+        Self {
+            speeds,
+            noise,
+            cuts,
+            censors,
+            fetch_delay,
+            packet_time,
+            busy_until,
+            last_arrivals,
+            last_packets,
+        }
     }
 
     /// Whether messages pass both ways.
@@ -129,8 +144,17 @@ impl Network {
             return Passage::Lost { noticed: dice.chance(self.noise.noticed) };
         }
         let mut at = sent + self.delay(dice);
-        if !self.speeds.tail.is_zero() && self.last_packets.insert((from, to), now) != Some(now) {
-            at = at + self.speeds.tail * 500 / dice.between(250, 100_000);
+        let has_tail = !self.speeds.tail.is_zero();
+        if (has_tail || self.packet_time.is_some())
+            && self.last_packets.insert((from, to), now) != Some(now)
+        {
+            if has_tail {
+                at = at + self.speeds.tail * 500 / dice.between(250, 100_000);
+            }
+            if let Some(packet_time) = self.packet_time {
+                self.busy_until = self.busy_until.max(now) + packet_time;
+                at = at + self.busy_until.since(now);
+            }
         }
         if dice.chance(self.noise.late) {
             at = at + Self::lateness(dice);

@@ -4,6 +4,8 @@
 //! A replica that starts, or enters an epoch, counts that as following: whatever came earlier it does
 //! not know. Only spans are compared, each measured on one clock.
 
+use std::time::Duration;
+
 use amalgam_wire::replica::Holding;
 
 use super::Group;
@@ -18,6 +20,8 @@ pub struct Answers {
     latest: Option<Time>,
     entry: Option<Sent>,
     round: Option<Sent>,
+    /// What the last round that was timed took, until somebody asks.
+    poll_time: Option<Duration>,
 }
 
 struct Sent {
@@ -34,7 +38,10 @@ impl Answers {
         self.round.get_or_insert(Sent { number: round, at });
     }
 
-    pub fn note_answered(&mut self, index: u64, round: u64) {
+    pub fn note_answered(&mut self, now: Time, index: u64, round: u64) {
+        if let Some(sent) = self.round.as_ref().filter(|sent| sent.number <= round) {
+            self.poll_time = Some(now.since(sent.at));
+        }
         for (sent, answered) in [(&mut self.entry, index), (&mut self.round, round)] {
             let sent = sent.take_if(|sent| sent.number <= answered);
             self.latest = self.latest.max(sent.map(|sent| sent.at));
@@ -47,6 +54,10 @@ impl Group {
     pub fn answered(&self, now: Time) -> Option<Time> {
         let leader = self.leader.as_ref()?;
         if self.seats() == 1 { Some(now) } else { leader.answers.latest }
+    }
+
+    pub fn take_poll_time(&mut self) -> Option<Duration> {
+        self.leader.as_mut()?.answers.poll_time.take()
     }
 
     pub fn is_polling(&self) -> bool {

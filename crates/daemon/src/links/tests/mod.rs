@@ -12,7 +12,10 @@ use amalgam_wire::{
 use mio::Events;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use super::{dials::DIALS_MAX, *};
+use super::{
+    dials::{DIALS_MAX, DIALS_MIN},
+    *,
+};
 use crate::{
     Settings,
     setup::{self, Authority, Layout},
@@ -244,6 +247,36 @@ fn hosts_that_do_not_answer_get_few_dials_and_hold_up_no_inquiry() {
     ends[0].take_turn();
     assert_eq!(dials(&ends[0]), 2 * DIALS_MAX + 1);
     run_until(&mut ends, |ends| ends[1..39].iter().all(|end| end.pinged_by == [0]));
+}
+
+#[test]
+fn while_handshakes_are_slow_few_begin_and_none_is_thrown_away() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 40).iter().map(End::start).collect();
+    let patience = Duration::from_millis(250);
+    ends[0].links.patience = patience;
+    let pass = |end: &mut End, patiences| {
+        for _ in 0..patiences {
+            end.turn.now = end.turn.now + patience;
+            end.take_turn();
+        }
+    };
+    let are_connected =
+        |ends: &[End]| ends[0].links.connections.values().all(Connection::is_connected);
+    (1..4).for_each(|to| ends[0].say(to, 1));
+    ends[0].take_turn();
+    run_until(&mut ends[..1], are_connected);
+    pass(&mut ends[0], 3);
+    run_until(&mut ends[..4], |ends| ends[1..].iter().all(|end| !end.heard.is_empty()));
+
+    (4..40).for_each(|to| ends[0].say(to, 1));
+    ends[0].take_turn();
+    run_until(&mut ends[..1], are_connected);
+    pass(&mut ends[0], SILENCE_PATIENCES - 1);
+    assert_eq!(ends[0].links.opened, 3 + DIALS_MIN as u64);
+    pass(&mut ends[0], 1);
+    run_until(&mut ends, |ends| ends[1..].iter().all(|end| !end.heard.is_empty()));
+    assert_eq!((ends[0].links.opened, ends[0].losses), (39, 0));
 }
 
 /// Hosts 0 and 1 share a machine, and host 2 has one of its own.

@@ -1,0 +1,226 @@
+//! How many transactions may begin here in a second: any number, until the network is full.
+//!
+//! A network that loses packets makes links break and peers seem down. The dials, inquiries and retries
+//! that follow cost more than the work itself, so it would stay full under a load that it used to carry.
+//! The [limit](super::limit) cannot end that, since no host of a wide fleet has many under way.
+//!
+//! The *sign* is that many peers answer, but late, round after round. Hosts that are dead or cut off never
+//! answer, and those that return are late only once, so neither holds anybody back. While the sign lasts,
+//! fewer begin than commit. Then the rate grows as in TCP's slow start: quickly until it covers the demand,
+//! and with care beyond that, or the backlog would fill the network again. It falls whenever the polls of
+//! the guardians stand in queues, which they do before anything is lost.
+
+use std::{mem, time::Duration};
+
+use crate::{Time, peers::Answers};
+
+/// The rate changes once in a round.
+const ROUND: Duration = Duration::from_millis(250);
+/// So many late peers in a round are the sign, if they are this share of those that answer.
+const LATE_MIN: usize = 2;
+const LATE_SHARE: f64 = 0.25;
+/// Nobody is held back until so many of the last eight rounds have shown it, with so many different peers.
+const SIGNS_MIN: u32 = 3;
+const LATE_PEERS_MIN: usize = 6;
+
+/// The least rate, which keeps some answers coming to judge by.
+const RATE_MIN: f64 = 0.25;
+/// It begins at once at most what it may in this long, and one more.
+const BURST: Duration = Duration::from_millis(100);
+/// What the rate is multiplied by in a bad round, and at most in a good one.
+const CUT: f64 = 0.7;
+const GROWTH: f64 = 1.25;
+/// Beyond the demand it grows by this share in a round, times the good rounds that it has had there.
+const CAREFUL_GROWTH: f64 = 0.005;
+/// Polls stand in queues if they all take this much longer than usual.
+const QUEUE_TIME: Duration = Duration::from_millis(10);
+/// The usual time grows by this much in a round at most, so a lasting change becomes usual.
+const AGEING: Duration = Duration::from_micros(250);
+/// After so many rounds without the sign the slow start ends, as soon as nobody waits for it.
+const CALM_ROUNDS: u32 = 20;
+
+#[derive(Default)]
+pub(super) struct SlowStart {
+    /// `None` while there is no need for one.
+    ramp: Option<Ramp>,
+    round_began: Time,
+    commits: Meter<4>,
+    /// First tries that have asked to begin.
+    demand: Meter<16>,
+    /// One bit for each of the last rounds, the latest lowest: whether it showed the sign.
+    signs: u8,
+    /// The quickest of this round.
+    poll_time: Option<Duration>,
+    usual_poll_time: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Ramp {
+    rate: f64,
+    /// When the last begin was due by that rate.
+    began_at: Time,
+    /// Owners that wait ask for less, so the demand before the trouble counts too.
+    old_demand: f64,
+    calm_rounds: u32,
+    careful_rounds: u32,
+    /// Somebody has had to wait in this round.
+    has_held: bool,
+}
+
+/// Events a second, over about so many rounds.
+#[derive(Default)]
+struct Meter<const ROUNDS: u32> {
+    count: u32,
+    rate: f64,
+}
+
+impl<const ROUNDS: u32> Meter<ROUNDS> {
+    fn tick(&mut self, lasted: Duration) {
+        let rate = f64::from(mem::take(&mut self.count)) / lasted.as_secs_f64();
+        self.rate += (rate - self.rate) * lasted.div_duration_f64(ROUND * ROUNDS).min(1.0);
+    }
+}
+
+impl SlowStart {
+    pub fn is_on(&self) -> bool {
+        self.ramp.is_some()
+    }
+
+    /// Somebody is ready to begin, and may unless this says no.
+    pub fn lets_in(&mut self, now: Time) -> bool {
+        let Some(ramp) = &mut self.ramp else { return true };
+        let is_due = now.since(ramp.began_at).as_secs_f64() * ramp.rate >= 1.0;
+        ramp.has_held |= !is_due;
+        is_due
+    }
+
+    pub fn note_first_try(&mut self) {
+        self.demand.count += 1;
+    }
+
+    pub fn note_begin(&mut self, now: Time) {
+        let Some(ramp) = &mut self.ramp else { return };
+        let earliest = Time(now.0.saturating_sub(BURST.as_micros() as u64));
+        ramp.began_at = earliest.max(ramp.began_at + Duration::from_secs_f64(1.0 / ramp.rate));
+    }
+
+    pub fn note_commit(&mut self) {
+        self.commits.count += 1;
+    }
+
+    pub fn note_poll(&mut self, took: Duration) {
+        self.poll_time = Some(self.poll_time.map_or(took, |quickest| quickest.min(took)));
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        now.since(self.round_began) >= ROUND
+    }
+
+    /// Ends a round. On an idle host it stands for several.
+    pub fn tick(&mut self, now: Time, answers: Answers) {
+        let lasted = now.since(mem::replace(&mut self.round_began, now));
+        let rounds = lasted.div_duration_f64(ROUND).min(CALM_ROUNDS.into()) as u32;
+        self.commits.tick(lasted);
+        self.demand.tick(lasted);
+        let do_polls_queue = self.do_polls_queue();
+        let has_sign = answers.late >= LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
+        self.signs = self.signs.checked_shl(rounds).unwrap_or(0) | u8::from(has_sign);
+        if has_sign && self.signs.count_ones() >= SIGNS_MIN && answers.late_peers >= LATE_PEERS_MIN
+        {
+            let (rate, old_demand) = (self.commits.rate, self.demand.rate);
+            self.ramp.get_or_insert(Ramp { rate, old_demand, ..Ramp::default() });
+        }
+        let Some(ramp) = &mut self.ramp else { return };
+        if has_sign {
+            (ramp.rate, ramp.calm_rounds) = (ramp.rate.min(self.commits.rate), 0);
+        } else {
+            ramp.calm_rounds += rounds;
+        }
+        if has_sign || do_polls_queue {
+            (ramp.rate, ramp.careful_rounds) = (RATE_MIN.max(ramp.rate * CUT), 0);
+        } else {
+            (0..rounds).for_each(|_| ramp.grow(self.demand.rate));
+        }
+        if !mem::take(&mut ramp.has_held) && ramp.calm_rounds >= CALM_ROUNDS {
+            self.ramp = None;
+        }
+    }
+
+    fn do_polls_queue(&mut self) -> bool {
+        let Some(took) = self.poll_time.take() else { return false };
+        let usual = self.usual_poll_time.map_or(took, |usual| took.min(usual + AGEING));
+        took > *self.usual_poll_time.insert(usual) + QUEUE_TIME
+    }
+}
+
+impl Ramp {
+    fn grow(&mut self, demand: f64) {
+        let demand = demand.max(self.old_demand);
+        // The share of the demand lets a busy host come back as soon as a quiet one.
+        let quick = (self.rate * GROWTH + demand / 32.0).min(demand * GROWTH);
+        self.careful_rounds += u32::from(quick < self.rate * GROWTH);
+        let careful = GROWTH.min(1.0 + CAREFUL_GROWTH * f64::from(self.careful_rounds));
+        self.rate = quick.max(self.rate * careful);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CALM: Answers = Answers { all: 20, late: 0, late_peers: 0 };
+    const FULL: Answers = Answers { all: 20, late: 10, late_peers: 20 };
+
+    /// How many begin in these rounds. One owner asks again 10 ms after each begin, and commits if it is calm.
+    fn begun(slow_start: &mut SlowStart, rounds: u32, answers: Answers) -> u32 {
+        let mut begun = 0;
+        for _ in 0..rounds {
+            let start = slow_start.round_began;
+            for now in (0..25).map(|step| start + ROUND * step / 25) {
+                if slow_start.lets_in(now) {
+                    begun += 1;
+                    slow_start.note_begin(now);
+                    slow_start.note_first_try();
+                    (answers.late == 0).then(|| slow_start.note_commit());
+                }
+            }
+            slow_start.tick(start + ROUND, answers);
+        }
+        begun
+    }
+
+    #[test]
+    fn a_few_late_peers_hold_nobody_back_and_nor_do_many_that_return_together() {
+        let mut slow_start = SlowStart::default();
+        begun(&mut slow_start, 100, Answers { all: 8, late: 5, late_peers: 5 });
+        begun(&mut slow_start, 100, Answers { all: 100, late: 10, late_peers: 10 });
+        assert!(!slow_start.is_on());
+        begun(&mut slow_start, 2, FULL);
+        assert!(!slow_start.is_on());
+    }
+
+    #[test]
+    fn next_to_nothing_begins_while_it_is_full_and_an_owner_that_waits_is_soon_back_at_its_rate() {
+        let mut slow_start = SlowStart::default();
+        begun(&mut slow_start, 40, CALM);
+        begun(&mut slow_start, 20, FULL);
+        assert!(begun(&mut slow_start, 400, FULL) <= 26);
+        assert!(begun(&mut slow_start, 4, CALM) < 10);
+        begun(&mut slow_start, 8, CALM);
+        assert_eq!(begun(&mut slow_start, 12, CALM), 300);
+        assert!(!slow_start.is_on());
+    }
+
+    #[test]
+    fn it_ends_also_if_there_was_no_demand_before_and_polls_stay_slow() {
+        let mut slow_start = SlowStart::default();
+        slow_start.note_poll(Duration::from_millis(1));
+        (1..=3).for_each(|round| slow_start.tick(Time(0) + ROUND * round, FULL));
+        assert!(slow_start.is_on());
+        for _ in 0..100 {
+            slow_start.note_poll(Duration::from_millis(20));
+            begun(&mut slow_start, 1, CALM);
+        }
+        assert!(!slow_start.is_on());
+    }
+}
