@@ -1,17 +1,24 @@
-# A nearly full store whose checkpoint is cut short takes no writes until its limit is raised
+# A nearly full store whose checkpoint was cut short took no writes until its limit was raised
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If a store that holds more than about a quarter of `log_mib` is killed during a checkpoint, or a smaller one several times in a row, its writes may abort as `overload` until an operator raises the limit.
-It still starts and is read, and nothing is lost.
+If a store that held more than about a quarter of `log_mib` was killed during a checkpoint, or a smaller one several times in a row, its writes aborted as `overload` until an operator raised the limit.
+It still started and was read, and nothing was lost.
 
 ## The cause
-The records of a checkpoint that was cut short stay in the log until a later one is complete, and that one needs room for a whole copy beside them. This is what remains of [a worse bug](bug-store-at-log-limit.md).
+The records of a checkpoint that was cut short stay in the log until a later one is complete, and that one needed room for a whole copy beside them. This was what remained of [a worse bug](bug-store-at-log-limit.md).
 
 ## The fix
-None has been tried. To let a checkpoint go over the limit would only raise the number of kills that it takes, and would weaken the limit. What is left to try: a store that resumes its checkpoint, and writes
-only the keys that a replay from the first of those records would get wrong; or a way for a server to have the daemon drop them.
+Both stores resume it. A checkpoint's first chunk names its base. If recovery finds a base that the tail has not reached, it notes the keys that no chunk and no committed redo has held since. A commit strikes its keys
+off that list. The next checkpoint copies what is left of it, and moves the tail to the old base. So any number of crashes cost the room of one copy.
+
+## What it costs
+One more entry in each checkpoint, which the Rust store of an earlier version takes for somebody else's record: a service cannot go back to that version. Older records are read as before, but a checkpoint that an
+earlier version began is not resumed. A recovery that finds an unfinished checkpoint holds a second set of the keys for a while.
+
+The daemon still asks for no checkpoint with less than 1 MiB left. A full store leaves a sixteenth of its limit, so with a limit under 20 MiB a kill late in a checkpoint can still call for a higher one.
 
 ## Tests
-`test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short` is expected to fail.
+`a_checkpoint_takes_the_room_of_one_copy_however_often_it_is_cut_short`, `test_a_store_that_resumes_its_checkpoints_recovers_the_state` and `test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short`.
+The last was the expected failure. It stages the records of a checkpoint itself, and now does that with the store's own function, which adds the base.

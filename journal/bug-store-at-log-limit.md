@@ -18,8 +18,7 @@ Redo could fill the whole limit. The daemon then asked for a checkpoint, and clo
 ## What it costs
 One optional field in `Reply`. A store can hold 14/32 of `log_mib`. Before, it could hold more until its next checkpoint ended it. One that is full writes a checkpoint after each refusal, one at a time.
 
-The records of a checkpoint that a crash cut short stay until the next one is complete. With the advised limit of four times the live data there is room for one such, and in a full store for none.
-A store whose checkpoint no longer fits is read, but [takes no writes until the limit is raised](bug-checkpoint-cut-short.md).
+The records of a checkpoint that a crash cut short stay in the log, so the stores [resume it](bug-checkpoint-cut-short.md). A store whose checkpoint does not fit is read, but takes no writes until the limit is raised.
 
 ## Tests
 `an_idle_transaction_cannot_hold_a_store_at_its_log_limit`, `a_store_that_is_full_refuses_more_and_can_still_be_read_and_emptied`,

@@ -14,7 +14,7 @@ from amalgam._link import Link, answer
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
 from amalgam.server import Log
-from amalgam.store._records import encode
+from amalgam.store._records import encode_checkpoint
 
 
 @pytest.mark.anyio
@@ -100,8 +100,6 @@ def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Clust
         assert once(host, 1, "bank", "count other") == "0"
 
 
-# Known issue: journal/bug-checkpoint-cut-short.md
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its records take the room")
 def test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short(
     cluster: Cluster, host: Host
 ) -> None:
@@ -110,7 +108,8 @@ def test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short(
         attach = local.Attach(name="bank", style=txn_pb2.STYLE_TWO_PHASE, coordinator_log=True)
         attached = await answer(link.ask(attach))
         log = Log(link, attached.tail, attached.next)
-        for chunk in encode({b"key%d" % key: b"7" * 100_000 for key in range(28)}):
+        copied = {b"key%d" % key: b"7" * 100_000 for key in range(28)}
+        for chunk in encode_checkpoint(log.next, copied):
             log.write(None, chunk)
             await log.force()
         link.close()

@@ -3,6 +3,8 @@
 //! A record that belongs to a transaction is *redo*. One that does not is a *chunk* of a
 //! checkpoint. Each write is the key's length, the value's length plus one (zero for a delete),
 //! both as varints, and then the key and the value.
+//!
+//! A checkpoint deletes nothing. So its first chunk begins with a delete, whose key is the checkpoint's base.
 
 use amalgam_wire::PAYLOAD_BYTES_MAX;
 use bytes::Bytes;

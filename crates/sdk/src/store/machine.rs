@@ -282,9 +282,9 @@ impl Machine {
         self.replay_backlog()?;
         if let Phase::Recovering(mut recovery) = std::mem::replace(&mut self.phase, Phase::Serving)
         {
-            recovery.finish();
+            let unfinished = recovery.finish();
             let undecided = recovery.in_doubt.values().filter_map(|txn| txn.first).collect();
-            self.writer = Writer::new(recovery.next, undecided);
+            self.writer = Writer::new(recovery.next, undecided, unfinished);
             self.values = recovery.values;
             recovery.in_doubt.into_iter().try_for_each(|(txn, part)| self.restore(txn, part))?;
             self.requests.push_back(Ready {}.into());
@@ -332,7 +332,10 @@ impl Machine {
         let Some(part) = self.parts.remove(&txn) else { return };
         self.growth_bytes -= part.growth_bytes;
         if committed {
-            part.writes.into_iter().for_each(|(key, value)| self.values.set(key, value));
+            for (key, value) in part.writes {
+                self.writer.note_commit(&key);
+                self.values.set(key, value);
+            }
         }
         self.writer.retire(&part.redo);
         self.locks.release(txn);

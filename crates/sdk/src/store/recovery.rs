@@ -18,7 +18,8 @@ use bytes::Bytes;
 use super::{
     Values, Writes,
     batch::split_entry,
-    values::{SHARDS, shard_of},
+    values::{Cursor, SHARDS, shard_of},
+    writer::Unfinished,
 };
 use crate::{Error, Result};
 
@@ -29,6 +30,9 @@ pub(super) struct Recovery {
     /// Fetched, and not yet replayed.
     pub backlog: Vec<LogRecord>,
     pub checkpoint_wanted: bool,
+    tail: Lsn,
+    /// The base of the last checkpoint if the tail has not reached it, and the keys found since it began.
+    unfinished: Option<(Lsn, HashSet<Bytes>)>,
     deleted: HashSet<Bytes>,
     /// For each shard, in the order of the log: whether an entry is redo, and then the entry.
     changes: Vec<Vec<u8>>,
@@ -49,6 +53,8 @@ impl Recovery {
             next: attached.next,
             backlog: Vec::new(),
             checkpoint_wanted: false,
+            tail: attached.tail,
+            unfinished: None,
             deleted: HashSet::new(),
             changes: (0..SHARDS).map(|_| Vec::new()).collect(),
             next_shard: 0,
@@ -66,8 +72,14 @@ impl Recovery {
     }
 
     /// Completes the values, after the last page.
-    pub fn finish(&mut self) {
+    pub fn finish(&mut self) -> Option<Unfinished> {
         (0..SHARDS).for_each(|shard| self.apply(shard));
+        let (base, found) = self.unfinished.take()?;
+        let keys = self.values.walk(Cursor::START).map(|(_, key, _)| key);
+        Some(Unfinished {
+            base,
+            missing: keys.filter(|&key| !found.contains(key)).cloned().collect(),
+        })
     }
 
     fn sort(&mut self, record: &LogRecord) -> Result<()> {
@@ -78,8 +90,15 @@ impl Recovery {
             let (key, value) = split_entry(&mut rest).ok_or_else(malformed)?;
             let entry = &entry[..entry.len() - rest.len()];
             match record.txn.map(|txn| self.in_doubt.get_mut(&txn)) {
-                None if value.is_none() => return Err(malformed()),
+                None if value.is_none() => {
+                    let base = key.try_into().ok().map(Lsn::from_le_bytes);
+                    let base = base.filter(|&base| base <= record.lsn).ok_or_else(malformed)?;
+                    self.unfinished = (base > self.tail).then(|| (base, HashSet::new()));
+                }
                 None | Some(None) => {
+                    if let Some((_, found)) = &mut self.unfinished {
+                        found.insert(Bytes::copy_from_slice(key));
+                    }
                     let changes = &mut self.changes[shard_of(key)];
                     changes.push(record.txn.is_some().into());
                     changes.extend_from_slice(entry);

@@ -277,6 +277,30 @@ fn a_stale_chunk_does_not_bring_back_a_deleted_key() {
 }
 
 #[test]
+fn a_checkpoint_takes_the_room_of_one_copy_however_often_it_is_cut_short() {
+    let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
+    let mut rig = Rig::new(Durability::Recoverable);
+    (0..).zip(keys).for_each(|(txn, key)| rig.commit(txn, &put(key, 1, LARGE)));
+    let base = rig.log.len();
+    for _ in 0..4 {
+        rig.tell(CheckpointWanted {});
+        rig = rig.restarted();
+    }
+    // What has been written since needs no copy, whether before the last restart or after it.
+    rig.commit(20, &put("k", 2, LARGE));
+    rig = rig.restarted();
+    (30..).zip(keys).for_each(|(txn, key)| rig.commit(txn, &put(key, 3, 1)));
+    rig.checkpoint();
+    assert_eq!(rig.tail as usize, base);
+    let bytes: usize = rig.log[base..].iter().map(|record| record.data.len()).sum();
+    assert_eq!(bytes / LARGE, 4 * 2 + 1);
+    assert_eq!(rig.restarted().contents(), rig.contents());
+
+    rig.checkpoint();
+    assert!(rig.log[rig.tail as usize..].iter().all(|record| record.txn.is_none()));
+}
+
+#[test]
 fn somebody_elses_records_are_an_error() {
     let mut machine = Machine::new("store", Durability::Recoverable);
     machine.handle_notice(&Attached { next: 1, ..Attached::default() }.into()).unwrap();

@@ -10,6 +10,9 @@
 //! A chunk of an earlier checkpoint promises that only for its own, lower base. If it outlived that
 //! redo it could bring back a deleted key. So a checkpoint waits until its base can be above all
 //! earlier chunks.
+//!
+//! The chunks of a checkpoint that a crash cut short stay in the log, which may have no room for another
+//! copy. So the next one *resumes* it, with the same base, and copies only the keys that are missing.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -17,6 +20,8 @@ use amalgam_wire::{
     Lsn, TxnId,
     local::{Force, MoveTail, Request, Write},
 };
+
+use bytes::Bytes;
 
 use super::{Values, batch::Batch, values::Cursor};
 
@@ -48,14 +53,23 @@ pub(super) enum Turn {
     Checkpoint,
 }
 
+/// A checkpoint that was cut short.
+pub(super) struct Unfinished {
+    pub base: Lsn,
+    /// The keys that a replay from the base might not find.
+    pub missing: BTreeSet<Bytes>,
+}
+
 #[derive(Default)]
 enum Checkpoint {
     #[default]
     Idle,
     /// Until no undecided redo lies below `floor`.
     Waiting { floor: Lsn },
-    /// Has yet to copy the values from `next` on.
-    Copying { base: Lsn, next: Cursor },
+    /// Has yet to copy the values from `next` on, or to begin.
+    Copying { base: Lsn, next: Option<Cursor> },
+    /// Copies what the unfinished one lacks.
+    Resuming,
     /// Until its last chunk is forced.
     Copied { base: Lsn },
 }
@@ -66,13 +80,15 @@ pub(super) struct Writer {
     /// The first record of each transaction that has not ended.
     undecided: BTreeSet<Lsn>,
     checkpoint: Checkpoint,
+    unfinished: Option<Unfinished>,
     turns: VecDeque<Turn>,
     forcing: bool,
 }
 
 impl Writer {
-    pub fn new(next: Lsn, undecided: BTreeSet<Lsn>) -> Self {
-        Self { next, undecided, ..Self::default() }
+    pub fn new(next: Lsn, undecided: BTreeSet<Lsn>, unfinished: Option<Unfinished>) -> Self {
+        let unfinished = unfinished.filter(|it| undecided.range(..it.base).next().is_none());
+        Self { next, undecided, unfinished, ..Self::default() }
     }
 
     pub fn write_redo(&mut self, txn: TxnId, redo: &mut Redo, out: &mut VecDeque<Request>) {
@@ -91,10 +107,24 @@ impl Writer {
         }
     }
 
+    /// A write has committed. Its redo lies above the base of a checkpoint that is unfinished.
+    pub fn note_commit(&mut self, key: &Bytes) {
+        if let Some(unfinished) = &mut self.unfinished {
+            unfinished.missing.remove(key);
+        }
+    }
+
     pub fn want_checkpoint(&mut self) {
-        if let Checkpoint::Idle = self.checkpoint {
-            self.checkpoint = Checkpoint::Waiting { floor: self.next };
-            self.begin_copying();
+        match self.checkpoint {
+            Checkpoint::Idle if self.unfinished.is_some() => {
+                self.checkpoint = Checkpoint::Resuming;
+                self.want_turn(Turn::Checkpoint);
+            }
+            Checkpoint::Idle => {
+                self.checkpoint = Checkpoint::Waiting { floor: self.next };
+                self.begin_copying();
+            }
+            _ => {}
         }
     }
 
@@ -124,16 +154,17 @@ impl Writer {
 
     /// Takes the checkpoint's turn.
     pub fn write_chunk(&mut self, values: &Values, out: &mut VecDeque<Request>) {
-        let Checkpoint::Copying { base, next } = self.checkpoint else { return };
         let mut chunk = Batch::default();
-        self.checkpoint = Checkpoint::Copied { base };
-        for (next, key, value) in values.walk(next) {
-            if chunk.is_full() {
-                self.checkpoint = Checkpoint::Copying { base, next };
-                self.turns.push_back(Turn::Checkpoint);
-                break;
+        self.checkpoint = match (&self.checkpoint, &mut self.unfinished) {
+            (&Checkpoint::Copying { base, next }, _) => copy(&mut chunk, values, base, next),
+            (Checkpoint::Resuming, Some(unfinished)) => {
+                copy_missing(&mut chunk, values, unfinished)
             }
-            chunk.push((key, Some(value)));
+            _ => return,
+        };
+        match self.checkpoint {
+            Checkpoint::Copied { .. } => self.unfinished = None,
+            _ => self.turns.push_back(Turn::Checkpoint),
         }
         if !chunk.is_empty() {
             self.write(None, &mut chunk, out);
@@ -145,7 +176,7 @@ impl Writer {
         let Checkpoint::Waiting { floor } = self.checkpoint else { return };
         let base = self.undecided.first().copied().unwrap_or(self.next);
         if base >= floor {
-            self.checkpoint = Checkpoint::Copying { base, next: Cursor::START };
+            self.checkpoint = Checkpoint::Copying { base, next: None };
             self.want_turn(Turn::Checkpoint);
         }
     }
@@ -154,4 +185,28 @@ impl Writer {
         out.push_back(Write { lsn: self.next, txn, data: batch.take() }.into());
         self.next += 1;
     }
+}
+
+/// Fills a chunk, and returns what is left to do.
+fn copy(chunk: &mut Batch, values: &Values, base: Lsn, next: Option<Cursor>) -> Checkpoint {
+    if next.is_none() && !values.is_empty() {
+        chunk.push((&base.to_le_bytes(), None));
+    }
+    for (next, key, value) in values.walk(next.unwrap_or(Cursor::START)) {
+        if chunk.is_full() {
+            return Checkpoint::Copying { base, next: Some(next) };
+        }
+        chunk.push((key, Some(value)));
+    }
+    Checkpoint::Copied { base }
+}
+
+fn copy_missing(chunk: &mut Batch, values: &Values, unfinished: &mut Unfinished) -> Checkpoint {
+    while !chunk.is_full() {
+        let Some(key) = unfinished.missing.pop_first() else {
+            return Checkpoint::Copied { base: unfinished.base };
+        };
+        chunk.push((&key, Some(values.get(&key).expect("a delete would have struck it off"))));
+    }
+    Checkpoint::Resuming
 }

@@ -10,7 +10,16 @@ from .._link import Link, Path
 from ..server import Call, Door, Server, Start, Style, Vote
 from ..server._serve import attach
 from ..server._session import Session
-from ._records import ENTRY_BYTES_MAX, HEADER_BYTES, Part, encode, entry_size, replay
+from ._records import (
+    ENTRY_BYTES_MAX,
+    HEADER_BYTES,
+    Part,
+    Unfinished,
+    encode,
+    encode_checkpoint,
+    entry_size,
+    replay,
+)
 
 #: So much of a transaction's redo is written with its replies. More goes in batches.
 _SMALL_BYTES = 128 << 10
@@ -122,9 +131,11 @@ class _Store(Server):
         recoverable: bool,
         values: dict[bytes, bytes],
         parts: dict[TxnId, Part],
+        unfinished: Unfinished | None = None,
     ) -> None:
         self.locks, self.values, self.parts = start.locks, values, parts
         self._log, self._handler, self._recoverable = start.log, handler, recoverable
+        self._unfinished = unfinished
         self._ended = asyncio.Event()
         self._turn_at_log = asyncio.Lock()
         self._live_bytes = sum(entry_size(key, value) for key, value in values.items())
@@ -173,6 +184,8 @@ class _Store(Server):
         part = self.parts.pop(txn, None)
         self._live_bytes -= part.growth if part else 0
         if part and committed:
+            if self._unfinished:
+                self._unfinished.missing.difference_update(part.writes)
             for key, value in part.writes.items():
                 self._live_bytes += self._growth(key, value)
                 if value is None:
@@ -186,12 +199,20 @@ class _Store(Server):
 
         An earlier checkpoint's chunks must all fall below `base`. One that outlived the redo that
         followed it could bring back a deleted key.
+
+        The chunks of one that a crash cut short stay in the log, which may have no room for another
+        copy. So that one is resumed, with its own base and only the keys that are missing.
         """
-        floor = self._log.next
-        while (base := self._first_undecided()) < floor:
-            self._ended.clear()
-            await self._ended.wait()
-        for chunk in encode(self.values.copy()):
+        if unfinished := self._unfinished:
+            base, self._unfinished = unfinished.base, None
+            chunks = encode({key: self.values[key] for key in unfinished.missing})
+        else:
+            floor = self._log.next
+            while (base := self._first_undecided()) < floor:
+                self._ended.clear()
+                await self._ended.wait()
+            chunks = encode_checkpoint(base, self.values.copy())
+        for chunk in chunks:
             self._log.write(None, chunk)
             await self._log.force()
         self._log.move_tail(base)
