@@ -43,7 +43,7 @@ struct Cursor {
 #[derive(Default)]
 struct Checkpoint {
     written_bytes: u64,
-    /// The transactions that it may be waiting for have been aborted.
+    /// The transactions that it may be waiting for have been aborted, and no other has written since.
     is_way_cleared: bool,
 }
 
@@ -157,6 +157,10 @@ impl Streams {
             data.clear();
         } else if txn.is_some() {
             cursor.reserve_bytes = cursor.reserve_bytes.saturating_add(data.len() as u64);
+            // The server may have written this before it heard of the checkpoint, which then waits for it.
+            if let Some(checkpoint) = &mut cursor.checkpoint {
+                checkpoint.is_way_cleared = false;
+            }
         } else if let Some(checkpoint) = &mut cursor.checkpoint {
             checkpoint.written_bytes += data.len() as u64 + RECORD_OVERHEAD_BYTES;
         }

@@ -9,6 +9,7 @@ mod implicit_votes;
 mod impostors;
 mod learners;
 mod leases;
+mod log_limits;
 mod lost_calls;
 mod offers;
 mod old_copies;

@@ -1,0 +1,45 @@
+//! A server whose redo meets its share of the log.
+
+use amalgam_wire::{Reason, TxnId, Vote, local};
+
+use crate::stage::{Stage, hears};
+
+const LIMIT_BYTES: u64 = 64 << 10;
+
+#[test]
+fn a_transaction_whose_redo_is_refused_does_not_commit_on_its_offer() {
+    for birth in [0, 1] {
+        let mut stage = Stage::new(4);
+        stage.host(1).allow_log_bytes(LIMIT_BYTES);
+        let (owner, server) = (stage.owner(birth), stage.server(1, "store"));
+        let txn = stage.work(owner, &[server], Vote::Recoverable);
+        stage.redo_bytes = 40 << 10;
+        stage.send_call(owner, None, txn, server);
+        let call = hears!(stage, server, Invoke).call;
+        stage.reply(server, call);
+        assert_eq!(stage.returned(owner), Err(Reason::Overload));
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Err(Reason::Overload));
+    }
+}
+
+/// All of its records are on their way before it hears that a checkpoint is wanted, so that will wait for
+/// the small one too.
+#[test]
+fn a_small_writer_that_follows_the_refused_ones_cannot_hold_the_checkpoint_back() {
+    let mut stage = Stage::new(4);
+    stage.host(1).allow_log_bytes(LIMIT_BYTES);
+    let (owners, server) = ([(); 4].map(|()| stage.owner(0)), stage.server(1, "store"));
+    let txns = owners.map(|owner| {
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, server);
+        hears!(stage, server, Invoke);
+        txn
+    });
+    let write =
+        |lsn, txn: TxnId, bytes| local::Write { lsn, txn: Some(txn), data: vec![0; bytes].into() };
+    for (lsn, txn) in (0..).zip(txns) {
+        stage.ask(server, write(lsn, txn, if lsn == 2 { 10 } else { 40 << 10 }));
+    }
+    assert_eq!(owners.map(|owner| stage.returned(owner)), [Err(Reason::Overload); 4]);
+}
