@@ -13,12 +13,13 @@ The records of a checkpoint that was cut short stay in the log until a later one
 Both stores resume it. A checkpoint's first chunk names its base. If recovery finds a base that the tail has not reached, it notes the keys that no chunk and no committed redo has held since. A commit strikes its keys
 off that list. The next checkpoint copies what is left of it, and moves the tail to the old base. So any number of crashes cost the room of one copy.
 
+The daemon asked for no checkpoint with less than 1 MiB left, though a resumed one may need less. It now holds back only from a server that it has closed for going over the present limit.
+
 ## What it costs
 One more entry in each checkpoint, which the Rust store of an earlier version takes for somebody else's record: a service cannot go back to that version. Older records are read as before, but a checkpoint that an
 earlier version began is not resumed. A recovery that finds an unfinished checkpoint holds a second set of the keys for a while.
-
-The daemon still asks for no checkpoint with less than 1 MiB left. A full store leaves a sixteenth of its limit, so with a limit under 20 MiB a kill late in a checkpoint can still call for a higher one.
+A server whose checkpoint does not fit is closed once after each start of its daemon.
 
 ## Tests
 `a_checkpoint_takes_the_room_of_one_copy_however_often_it_is_cut_short`, `test_a_store_that_resumes_its_checkpoints_recovers_the_state` and `test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short`.
-The last was the expected failure. It stages the records of a checkpoint itself, and now does that with the store's own function, which adds the base.
+The last was the expected failure. It stages the records of a checkpoint itself, and now does that with the store's own function, which adds the base. A second case leaves less than 1 MiB.

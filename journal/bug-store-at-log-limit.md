@@ -13,7 +13,7 @@ Redo could fill the whole limit. The daemon then asked for a checkpoint, and clo
 - Both stores say with each reply how much is live, and redo may then fill all but twice that. Without this, a store that was rewritten whole by each transaction was refused at an eighth of its limit.
 - Redo that does not fit aborts its transaction as overload. The record keeps its number, empty and aborted, and the connection stays.
 - If redo is refused while a checkpoint has yet to begin, the open transactions that have written there are aborted.
-- A server with less room than one record is not asked for a checkpoint, so it starts and is read. The Rust `serve` no longer takes being closed for a name that is taken, and Python logs it as a warning.
+- A server that was closed for a checkpoint that did not fit is not asked for another, so it starts and is read. The Rust `serve` no longer takes being closed for a name that is taken, and Python logs it as a warning.
 
 ## What it costs
 One optional field in `Reply`. A store can hold 14/32 of `log_mib`. Before, it could hold more until its next checkpoint ended it. One that is full writes a checkpoint after each refusal, one at a time.

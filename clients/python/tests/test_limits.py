@@ -100,24 +100,25 @@ def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Clust
         assert once(host, 1, "bank", "count other") == "0"
 
 
+@pytest.mark.parametrize(("log_mib", "keys", "keys_copied"), [(8, 32, 28), (4, 18, 17)])
 def test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short(
-    cluster: Cluster, host: Host
+    cluster: Cluster, host: Host, log_mib: int, keys: int, keys_copied: int
 ) -> None:
     async def write_most_of_a_checkpoint() -> None:
         link = await Link.open(str(cluster.socket(1)))
         attach = local.Attach(name="bank", style=txn_pb2.STYLE_TWO_PHASE, coordinator_log=True)
         attached = await answer(link.ask(attach))
         log = Log(link, attached.tail, attached.next)
-        copied = {b"key%d" % key: b"7" * 100_000 for key in range(28)}
+        copied = {b"key%d" % key: b"7" * 100_000 for key in range(keys_copied)}
         for chunk in encode_checkpoint(log.next, copied):
             log.write(None, chunk)
             await log.force()
         link.close()
 
     cluster.serve(1, "bank")
-    once(host, 1, "bank", "fill key 32 100000")
+    once(host, 1, "bank", f"fill key {keys} 100000")
     eventually(lambda: cluster.status(1).counters.get("checkpoints"))
-    cluster.set_limits(1, "log_mib = 8")
+    cluster.set_limits(1, f"log_mib = {log_mib}")
     assert once(host, 1, "bank", "add a 1") == "1"
     cluster.kill_service(1, "bank")
     asyncio.run(write_most_of_a_checkpoint())

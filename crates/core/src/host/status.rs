@@ -68,6 +68,11 @@ impl Host {
         self.streams.set_quota(bytes);
     }
 
+    /// This server is being closed for a write beyond that. Another checkpoint would end the same way.
+    pub fn note_log_outgrown(&mut self, session: SessionId) {
+        self.streams.note_outgrown(session);
+    }
+
     /// How many queues and claims the detector holds.
     pub fn reported_waits(&self) -> usize {
         self.detector.entries()

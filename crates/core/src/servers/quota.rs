@@ -5,8 +5,6 @@
 //! fill more if the server says that less is live. A transaction whose redo does not fit is aborted, and
 //! the server goes on.
 
-use amalgam_wire::PAYLOAD_BYTES_MAX;
-
 /// Such a record may be a delete, so it finds room when larger ones no longer do.
 const SMALL_BYTES: u64 = 4 << 10;
 
@@ -32,11 +30,5 @@ impl Quota {
     /// Whether to checkpoint before the records have doubled, so that redo fits until that is done.
     pub fn is_nearly_used(self, used: u64, kept: u64) -> bool {
         used > self.0 / 32 * 11 && used.saturating_sub(kept) > self.0 / 32
-    }
-
-    /// After checkpoints that were cut short, or a lowering of the quota, the next one may not fit. A
-    /// server that was closed for trying has less room left than one record, and is not asked again.
-    pub fn has_room_for_checkpoint(self, used: u64) -> bool {
-        self.0.saturating_sub(used) >= (PAYLOAD_BYTES_MAX as u64).min(self.0 / 3)
     }
 }

@@ -36,6 +36,9 @@ struct Cursor {
     reserve_bytes: u64,
     /// The one that it has been asked for.
     checkpoint: Option<Checkpoint>,
+    /// It has been closed for going over so many bytes, as its checkpoint may after the quota was lowered.
+    /// It is asked for none until it has more.
+    outgrown_bytes: u64,
     forces: usize,
     scans: usize,
 }
@@ -61,6 +64,8 @@ pub(crate) struct Streams {
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
     quota: Quota,
+    /// The quota that each server was closed for going over, until it moves its tail.
+    outgrown: FxHashMap<String, u64>,
 }
 
 impl Streams {
@@ -93,6 +98,12 @@ impl Streams {
 
     pub fn set_quota(&mut self, bytes: u64) {
         self.quota = Quota(bytes);
+    }
+
+    pub fn note_outgrown(&mut self, session: SessionId) {
+        if let Some(cursor) = self.cursors.get(&session) {
+            self.outgrown.insert(cursor.server.clone(), self.quota.0);
+        }
     }
 
     /// Goes on with the servers that may start now.
@@ -244,9 +255,10 @@ impl Streams {
         let kept_bytes = in_ledger(cursor.tail.max(lsn)) + on_their_way;
         cursor.tail = cursor.tail.max(lsn);
         (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
-        cursor.checkpoint = None;
-        let server = cursor.server.clone();
-        cx.replicas.write(Tail { server, lsn: cursor.tail, kept_bytes }.into());
+        (cursor.checkpoint, cursor.outgrown_bytes) = (None, 0);
+        let (server, lsn) = (cursor.server.clone(), cursor.tail);
+        self.outgrown.remove(&server);
+        cx.replicas.write(Tail { server, lsn, kept_bytes }.into());
         cx.out.count("checkpoints");
         Ok(())
     }
@@ -270,7 +282,9 @@ impl Streams {
                     cx.notify(session, Forced { tag });
                 }
                 AfterForce::Attached { tag, in_doubt } => {
-                    let cursor = Cursor::new(cx, &cx.servers[id].name);
+                    let name = &cx.servers[id].name;
+                    let cursor =
+                        Cursor::new(cx, name, self.outgrown.get(name).copied().unwrap_or(0));
                     let (tail, next) = (cursor.tail, cursor.next);
                     self.cursors.insert(session, cursor);
                     cx.notify(session, Attached { tag, tail, next, in_doubt });
@@ -314,7 +328,7 @@ impl Streams {
 }
 
 impl Cursor {
-    fn new(cx: &Context, server: &str) -> Self {
+    fn new(cx: &Context, server: &str, outgrown_bytes: u64) -> Self {
         let &Stream { tail, next, bytes, kept_bytes, .. } =
             stream(cx, server).expect("attaching made the stream");
         let server = server.into();
@@ -326,6 +340,7 @@ impl Cursor {
             kept_bytes,
             reserve_bytes: u64::MAX,
             checkpoint: None,
+            outgrown_bytes,
             forces: 0,
             scans: 0,
         }
@@ -346,7 +361,7 @@ impl Cursor {
     }
 
     fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
-        if self.checkpoint.is_none() && quota.has_room_for_checkpoint(self.used_bytes()) {
+        if self.checkpoint.is_none() && quota.0 > self.outgrown_bytes {
             self.checkpoint = Some(Checkpoint::default());
             cx.notify(session, CheckpointWanted {});
         }

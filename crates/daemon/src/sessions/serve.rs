@@ -78,7 +78,13 @@ impl Sessions {
             effort += self.guard.spend(client, &request, frame_bytes);
             match self.guard.judge(client, &mut request, turn.now, || host.log_bytes(id)) {
                 Ok(()) => self.carry_out(id, request, host, turn)?,
-                Err(Ruling::Expel(why)) => return Err(why),
+                Err(Ruling::Expel(why)) => {
+                    if matches!(request, Request::Write(_)) {
+                        host.allow_log_bytes(self.guard.log_bytes_max());
+                        host.note_log_outgrown(id);
+                    }
+                    return Err(why);
+                }
                 Err(Ruling::PushBack(call, abort)) => host.push_back(id, &call, abort),
                 Err(Ruling::Withhold { issue, why, aborts }) => {
                     self.complaints.make(turn.now, &client.identity, &why);
