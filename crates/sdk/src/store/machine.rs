@@ -73,7 +73,7 @@ pub struct Machine {
 
 enum Phase {
     Attaching,
-    Recovering(Recovery),
+    Recovering(Box<Recovery>),
     Serving,
 }
 
@@ -262,7 +262,7 @@ impl Machine {
         if has_records && self.durability == Durability::Volatile {
             return Err(Error::Unrecoverable("a volatile store's name has records".into()));
         }
-        self.phase = Phase::Recovering(Recovery::new(attached));
+        self.phase = Phase::Recovering(Recovery::new(attached).into());
         self.scan_or_serve(has_records.then_some(attached.tail))
     }
 
