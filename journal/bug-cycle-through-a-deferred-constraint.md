@@ -17,3 +17,6 @@ Such a cycle is left to the sweeps, so it stands for some hundreds of millisecon
 
 ## Tests
 `a_cycle_through_a_deferred_constraint_is_a_deadlock`, the first reproducer, and `so_is_one_through_what_the_voter_has_prepared_elsewhere`.
+
+## An independent check
+By reading, no false victim can come of it: a root stays in `Preparing` from one round to the next and never returns to it, so a transaction that was inactive is never active again. Its tests passed again.

@@ -13,3 +13,6 @@ Every backend whose connection is dropped without a clean end goes to the janito
 
 ## Tests
 `the_rows_of_an_abort_are_freed_when_a_cut_is_mended`, the first reproducer. The other, with a real cut of 150 s between two network namespaces, passes too.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

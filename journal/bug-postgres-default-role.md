@@ -13,3 +13,6 @@ Connections stay in the login role, and each transaction takes the default role 
 
 ## Tests
 `handlers_have_the_default_role_of_the_login_role` replaces the first reproducer, which asked only for no panic.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

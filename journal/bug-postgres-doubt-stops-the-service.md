@@ -14,3 +14,6 @@ So does every statement while a change to the catalog is in doubt, since no lock
 
 ## Tests
 `a_transaction_in_doubt_holds_up_only_those_who_want_its_rows`. `a_read_waits_for_a_change_to_the_catalog_that_may_have_been_acknowledged`. `a_read_waits_for_what_may_have_been_acknowledged` is unchanged.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

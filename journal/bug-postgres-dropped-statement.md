@@ -13,3 +13,6 @@ It quits at once.
 
 ## Tests
 `a_request_that_drops_a_statement_aborts_at_once` replaces the three reproducers, each of which accepted an abort at that point and had nothing more to check after one.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

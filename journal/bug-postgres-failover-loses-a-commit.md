@@ -23,3 +23,6 @@ A second connection for the adapter itself. The service's records have a new for
 ## Tests
 `a_commit_survives_a_failover_to_a_synchronous_standby` is the first reproducer, and passes for both triggers. Also `a_commit_that_an_old_disk_has_prepared_is_committed_again` and
 `a_vote_that_no_standby_has_is_not_cast`. `the_commits_of_the_first_version_are_finished_and_not_missed` reads the older records.
+
+## An independent check
+Tests found that [a former primary that lives on](bug-postgres-former-primary.md) was still read from, and that [the warning could be turned off](bug-postgres-silent-standby.md). Both are fixed. By reading, the floors are sound.

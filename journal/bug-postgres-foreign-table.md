@@ -13,3 +13,6 @@ The vote looks for a writer's lock on any foreign table, and vetoes. A locking s
 
 ## Tests
 `a_write_to_a_foreign_table_is_vetoed_and_leaves_no_trace`, which has the first reproducer's write, and demands the abort without a second cause for it.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

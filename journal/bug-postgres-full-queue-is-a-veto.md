@@ -13,3 +13,6 @@ It quits with that reason, as a statement does.
 
 ## Tests
 `a_full_queue_for_a_name_is_overload_whatever_the_handler_answers`, the first reproducer.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -13,3 +13,6 @@ That rule is gone. The waiter's wait must still have the same start at both look
 
 ## Tests
 `a_cycle_through_a_holder_that_is_at_work_is_broken`, the first reproducer.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -13,3 +13,6 @@ The connection keeps its last error, and the part quits with it.
 
 ## Tests
 `an_idle_timeout_is_a_timeout`, the first reproducer, which now waits for the abort instead of sleeping.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

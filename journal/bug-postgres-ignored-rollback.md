@@ -13,3 +13,6 @@ Every error of `Sql` goes through one function, which dooms the part and quits.
 
 ## Tests
 Two more cases of `no_handler_commits_half_a_call`, which are the first reproducer.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -14,3 +14,6 @@ For an entry that was left in another role, the janitor takes that role.
 
 ## Tests
 `a_commit_under_a_local_role_is_applied`, which now also demands the commit, and `what_was_left_prepared_in_another_role_of_ours_is_finished`.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

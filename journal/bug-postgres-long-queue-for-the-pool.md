@@ -13,3 +13,6 @@ The SDK notes which waits for a pool the detector has asked about (`Waits::suspe
 
 ## Tests
 `a_cycle_through_a_pool_with_a_long_queue_is_broken_in_time`, the first reproducer.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -13,3 +13,6 @@ That error is a `conflict`. The copy is dropped, so the next try parses anew.
 
 ## Tests
 `a_new_column_vetoes_nobody`, the first reproducer.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

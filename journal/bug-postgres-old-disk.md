@@ -18,3 +18,6 @@ A service whose database was restored stays down until somebody says so. Commits
 
 ## Tests
 `a_database_on_an_old_disk_gives_no_old_answer`, which extends the first reproducer.
+
+## An independent check
+Its test passed again. Another showed that [a successor does not notice an old disk](bug-postgres-successor-on-an-old-disk.md), which is open.

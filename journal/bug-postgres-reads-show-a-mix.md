@@ -35,3 +35,8 @@ scanning, commits fell from 7,700 to 220.
 `plain_selects_show_no_mix` and `for_share_shows_no_mix` are the first reproducers, and now also demand that the reader commits. `nobody_can_change_what_a_statement_has_read_however_it_read_it` tries 22 ways to read.
 Also `a_statement_with_a_key_leaves_the_other_rows_free`, `a_statement_that_is_run_again_takes_effect_once`, `a_cursor_skips_no_row` and `a_snapshot_that_locks_cannot_protect_must_be_asked_for_by_name`.
 `a_serialization_failure_is_a_conflict_also_at_the_vote` and `a_wait_that_ended_since_the_last_look_makes_no_victim` now ask for unlocked reads, so that they run the statements that they always ran.
+
+## An independent check
+Tests found four ways to read without a lock, all since fixed: [operators, casts and domains](bug-postgres-unnamed-calls.md), [a caught insert](bug-postgres-caught-insert.md),
+[a read before `TRUNCATE`](bug-postgres-read-before-truncate.md) and [a deferred trigger](bug-postgres-deferred-trigger.md). By reading, views, rules, row security, inheritance and partial or deferrable keys are sound.
+The two older tests that now ask for unlocked reads assert what they did.

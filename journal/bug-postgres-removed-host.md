@@ -17,3 +17,6 @@ The operator has to finish those entries, within the day for which outcomes are 
 
 ## Tests
 `a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits`, which now also follows the advice and reads the commit.
+
+## An independent check
+Its test passed again, and the advice is safe: once the outcome is no longer kept, the answer is "forgotten" and not "aborted". But [the operator is then left without one](bug-postgres-stranded-commit-is-forgotten.md), which is open.

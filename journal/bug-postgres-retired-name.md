@@ -13,3 +13,6 @@ It compares with the tail.
 
 ## Tests
 `a_retired_name_can_be_used_again`, the first reproducer, which now also reads.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -19,3 +19,6 @@ Services that shared a database, even with separate tables, each need their own.
 `a_second_service_is_refused_and_does_not_disturb_the_first` replaces the two reproducers, which needed the second service to start. Also
 `a_service_whose_database_was_taken_while_it_had_no_connection_waits`. The tests in `http.rs`, `work_that_comes_by_a_token_keeps_the_same_rules` and
 `an_unfit_or_strange_database_is_refused_with_advice` had two services on one database by the way. They now stop the first, and assert the same.
+
+## An independent check
+By reading, the rule holds across a cut and a restart, since a named session or a prepared entry always shows. It cannot hold across [two primaries](bug-postgres-successor-on-an-old-disk.md). The changed tests assert what they did.

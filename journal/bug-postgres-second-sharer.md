@@ -17,3 +17,6 @@ One more round trip for such an unlocked statement.
 
 ## Tests
 `a_cycle_through_the_second_sharer_of_a_row_is_broken`, the first reproducer, and `so_is_one_among_unlocked_statements_that_lock_a_row_by_its_key`.
+
+## An independent check
+By reading, a sharer that had let go at its read-only vote still counted as a blocker until PostgreSQL's answer came. Its rows are now struck out first. No test shows that moment.

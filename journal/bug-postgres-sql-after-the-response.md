@@ -13,3 +13,6 @@ A statement that begins after its call has returned aborts the transaction. So d
 
 ## Tests
 `work_after_the_response_does_not_commit_in_part`, the first reproducer, and `a_statement_that_is_still_running_when_its_call_returns_aborts`.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -13,3 +13,6 @@ A part's end stops whatever it is doing, and its backend is ended if it was busy
 
 ## Tests
 `a_statement_that_waited_for_the_pool_does_not_run_after_its_abort`, the first reproducer.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

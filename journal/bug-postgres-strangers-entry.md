@@ -13,3 +13,6 @@ An entry without a promise is left alone if the service cannot take its owner's 
 
 ## Tests
 `a_stranger_who_prepares_under_our_name_stops_nothing`, which is the first reproducer with a forged rival added.
+
+## An independent check
+Tests found two more ways for a stranger, both since fixed: [the name of an old commit](bug-postgres-strangers-old-name.md), and [making the adapter's table first](bug-postgres-strangers-table.md).

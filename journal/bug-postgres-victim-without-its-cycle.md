@@ -16,3 +16,6 @@ its victim is told `conflict`.
 
 ## Tests
 `a_victim_of_postgres_is_told_of_all_the_members` and `a_cycle_through_the_backend_of_an_aborted_transaction_is_no_deadlock`.
+
+## An independent check
+Its test passed again, and reading the change found no way round it.

@@ -17,7 +17,7 @@ use std::{
 
 use amalgam::{Caller, Reason};
 use futures::TryStreamExt;
-use tokio_postgres::Row;
+use tokio_postgres::{Row, error::SqlState};
 
 use crate::{
     adapter::Adapter,
@@ -33,6 +33,10 @@ use crate::{
 /// These read no table, and some would not work in a savepoint.
 const SETTINGS: [&str; 6] = ["lock", "release", "reset", "savepoint", "set", "show"];
 
+const CHECK_DEFERRED: Query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
+const DEFERRED_TRIGGER: &str =
+    "SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal LIMIT 1";
+
 #[derive(Clone, Copy)]
 pub struct Query<'a> {
     pub text: &'a str,
@@ -46,6 +50,8 @@ pub struct Done {
     pub may_have_written: bool,
     /// If not, it has run nothing but what its text shows.
     pub may_hide_code: bool,
+    /// It was undone, so that a table could be locked.
+    pub has_locked_table: bool,
 }
 
 /// A part's rows, as far as keys name them. PostgreSQL does not say who shares a row.
@@ -79,7 +85,13 @@ impl Query<'_> {
             let mut stream = pin!(connection.client.query_raw(&statement, parameters).await?);
             let rows = stream.as_mut().try_collect().await?;
             let count = stream.rows_affected().unwrap_or(0);
-            Ok(Done { rows, count, may_have_written: true, may_hide_code: true })
+            Ok(Done {
+                rows,
+                count,
+                may_have_written: true,
+                may_hide_code: true,
+                has_locked_table: false,
+            })
         };
         // A change to a table can spoil a statement that was parsed before it.
         done.await.inspect_err(|_| connection.forget_statements())
@@ -140,16 +152,32 @@ impl Locking<'_> {
         query.run(self.connection).await
     }
 
+    /// Runs the deferred triggers and undoes them, to lock now what they will read at the vote.
+    pub async fn rehearse(&self) -> Result<(), Trouble> {
+        let mut goes_on = !self.connection.query(DEFERRED_TRIGGER, &[]).await?.is_empty();
+        while goes_on {
+            // They were not written for this moment, and may not come to an end. The vote checks again.
+            self.command("SAVEPOINT amalgam; SET LOCAL statement_timeout = '1s'").await?;
+            let unlocked = match self.try_scanning(CHECK_DEFERRED).await {
+                Err(trouble) if trouble.is(&SqlState::QUERY_CANCELED) => BTreeMap::new(),
+                trial => trial?.1,
+            };
+            self.undo_and_lock(&unlocked).await?;
+            goes_on = !unlocked.is_empty();
+        }
+        Ok(())
+    }
+
     /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
-    pub async fn check_deferred(&self, locks_tables: bool) -> Result<(), Trouble> {
-        let query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
+    pub async fn check_deferred(&self, locks_tables: bool) -> Result<Done, Trouble> {
         let way = if locks_tables { Way::Scanning } else { Way::Own };
-        self.persist(query, way).await.map(drop)
+        self.persist(CHECK_DEFERRED, way).await
     }
 
     /// Each round but one locks another table, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
         let mut is_caught_up = self.adapter.promises.is_caught_up();
+        let mut has_locked_table = false;
         loop {
             self.command("SAVEPOINT amalgam").await?;
             let (done, unlocked) = match way {
@@ -161,22 +189,27 @@ impl Locking<'_> {
             };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
-                let done = done?;
+                let done = Done { has_locked_table, ..done? };
                 return self.command("RELEASE amalgam").await.map(|()| done);
             }
-            let mut again = "ROLLBACK TO amalgam; RELEASE amalgam".to_owned();
-            for (table, &is_written) in &unlocked {
-                // Two writers that each took SHARE would then wait for each other.
-                let mode = if is_written { "SHARE ROW EXCLUSIVE" } else { "SHARE" };
-                again += &format!("; LOCK {table} IN {mode} MODE");
-                way = Way::Scanning;
-            }
-            self.command(&again).await?;
+            self.undo_and_lock(&unlocked).await?;
             if unlocked.is_empty() {
                 self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
+            } else {
+                (way, has_locked_table) = (Way::Scanning, true);
             }
         }
+    }
+
+    async fn undo_and_lock(&self, tables: &BTreeMap<String, bool>) -> Result<(), Trouble> {
+        let mut text = "ROLLBACK TO amalgam; RELEASE amalgam".to_owned();
+        for (table, &is_written) in tables {
+            // Two writers that each took SHARE would then wait for each other.
+            let mode = if is_written { "SHARE ROW EXCLUSIVE" } else { "SHARE" };
+            text += &format!("; LOCK {table} IN {mode} MODE");
+        }
+        self.command(&text).await
     }
 
     async fn try_keyed(&self, query: Query<'_>, shape: &Shape, key: &Key) -> Trial {

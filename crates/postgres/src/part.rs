@@ -1,6 +1,6 @@
 //! One transaction's part in the database, from its first statement to its end.
 
-use std::sync::Mutex;
+use std::{collections::HashSet, sync::Mutex};
 
 use amalgam::{Abort, Caller, Error, Lsn, Reason, Vote};
 use futures::FutureExt;
@@ -66,6 +66,10 @@ struct State {
     may_notify: bool,
     /// One of its statements may have run a function, a view or a rule.
     may_hide_code: bool,
+    /// The locking statements that may have left a trigger for the vote.
+    rehearsed: HashSet<String>,
+    /// How many promises had been made here when its last statement ended.
+    promises_seen: u64,
     /// From just before PREPARE is sent.
     gid: Option<String>,
     is_prepared: bool,
@@ -159,8 +163,14 @@ impl Part {
                 true => locking.run(query).await?,
                 false => locking.run_unlocked(query).await?,
             };
+            let may_defer = locks_reads && done.may_have_written && done.may_hide_code;
+            // Once for each text, or a loop of statements would take quadratic time.
+            if may_defer && lock(&self.state).rehearsed.insert(query.text.to_owned()) {
+                locking.rehearse().await?;
+            }
             connection.check_server()?;
             let mut state = lock(&self.state);
+            state.promises_seen = adapter.promises.made();
             state.may_have_written |= done.may_have_written;
             state.may_hide_code |= done.may_hide_code;
             Ok(done)
@@ -205,9 +215,7 @@ impl Part {
             return Ok(Vote::ReadOnly);
         }
         if let Some(has_triggers) = deferred {
-            let locking = self.locking(adapter, connection);
-            let locks_tables = has_triggers && adapter.locks_reads;
-            self.attempt(adapter, locking.check_deferred(locks_tables)).await?;
+            self.attempt(adapter, self.check_deferred(adapter, connection, has_triggers)).await?;
         }
         let (gid, floor) = self.reserve(adapter);
         let row = history::row(&gid, floor);
@@ -269,6 +277,25 @@ impl Part {
         state.activity.backend = Some(loan.connection.backend);
         state.sentry = (!state.is_closed).then(|| Task::spawn(loan.connection.closed().map(quit)));
         Ok(loan)
+    }
+
+    /// Servers that it only read may have let go by now. Whoever has used that to get past it there has
+    /// voted here since its last statement, and may have changed a table that is locked only now.
+    async fn check_deferred(
+        &self,
+        adapter: &Adapter,
+        connection: &Connection,
+        has_triggers: bool,
+    ) -> Result<(), Trouble> {
+        let locking = self.locking(adapter, connection);
+        let done = locking.check_deferred(has_triggers && adapter.locks_reads).await?;
+        let state = lock(&self.state);
+        let may_be_overtaken = adapter.promises.made() != state.promises_seen;
+        if done.has_locked_table && may_be_overtaken && !state.rehearsed.is_empty() {
+            let why = "a deferred trigger read a table that was not locked before the vote";
+            return Err(Trouble::Refused(Reason::Conflict, why.into()));
+        }
+        Ok(())
     }
 
     /// Its gid, and the floor for its row.

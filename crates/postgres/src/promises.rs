@@ -37,6 +37,8 @@ struct State {
     /// Committed in PostgreSQL.
     kept: HashMap<String, Promise>,
     is_away: bool,
+    /// How many this run has made.
+    made: u64,
 }
 
 #[derive(Clone)]
@@ -108,9 +110,14 @@ impl Promises {
         self.state.send_modify(|state| {
             let lsn = self.log.write(Some(txn), format!("{gid}{HAS_ROW}")).expect("a gid is short");
             state.reserved.remove(gid);
+            state.made += 1;
             let promise = Promise { lsn, keeper: Keeper::Part, has_row: true, may_change_catalog };
             state.open.insert(gid.to_owned(), promise);
         });
+    }
+
+    pub fn made(&self) -> u64 {
+        self.state.borrow().made
     }
 
     /// PostgreSQL has committed it.

@@ -154,6 +154,23 @@ async fn a_database_on_an_old_disk_gives_no_old_answer() {
     assert_eq!(fleet.read(1, 0).await, 0);
 }
 
+// Known issue: journal/bug-postgres-successor-on-an-old-disk.md
+#[tokio::test]
+#[should_panic(expected = "it answered from before the commit")]
+async fn nor_does_it_through_a_service_that_has_moved_to_another_host() {
+    let mut fleet = Fleet::start(2).await;
+    tamper(&fleet, COPY).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    tamper(&fleet, SWAP).await;
+    let successor = amalgam_postgres::serve(fleet.cluster.socket(3), "db", fleet.database(1), obey);
+    tokio::select! {
+        _refused = successor => {}
+        read = fleet.read(3, 0) => assert_eq!(read, 1, "it answered from before the commit"),
+    }
+}
+
 #[tokio::test]
 async fn a_commit_that_an_old_disk_has_prepared_is_committed_again() {
     let mut fleet = Fleet::start(2).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam::Error;
+use amalgam::{Error, Reason};
 use tokio::time::{sleep, timeout};
 
 use crate::fleet::{BANKS, Fleet, bump, get, signal, sql};
@@ -322,4 +322,42 @@ async fn a_cursor_skips_no_row() {
     assert_eq!(sql(&*fleet.begin().await, 1, read).await.unwrap(), "0");
     let error = sql(&*fleet.begin().await, 1, &format!("unlocked {read}")).await.unwrap_err();
     assert!(error.to_string().contains("cursor"), "{error}");
+}
+
+/// It runs at the vote, when the second bank has let go of what the same transaction read there. In the
+/// second case nothing shows before the vote that it will read the table.
+#[tokio::test]
+async fn a_deferred_trigger_is_shown_no_mix() {
+    let fleet = Fleet::start(2).await;
+    let schema = "
+        CREATE TABLE switch (id int PRIMARY KEY, is_on bool); INSERT INTO switch VALUES (0, true);
+        CREATE TABLE asked (id int); CREATE TABLE saw (n bigint);
+        CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF is_on FROM switch THEN
+            INSERT INTO saw SELECT n FROM cells WHERE id = 0; END IF; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER look AFTER INSERT ON asked INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION look()";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (ask, turn) =
+        ("INSERT INTO asked VALUES (0)", "UPDATE switch SET is_on = NOT is_on WHERE id = 0");
+    for (lines, ended) in
+        [(ask, Ok(())), (&format!("{turn}\n{ask}\n{turn}"), Err(Some(Reason::Conflict)))]
+    {
+        let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+        sql(&reader, 2, &get(0)).await.unwrap();
+        sql(&reader, 1, lines).await.unwrap();
+        let writer = tokio::spawn(async move {
+            for bank in BANKS {
+                sql(&writer, bank, &bump(0)).await?;
+            }
+            writer.commit().await
+        });
+        tokio::select! {
+            () = fleet.wait_until_blocked(1, 1) => {}
+            () = fleet.wait_until_blocked(2, 1) => {}
+        }
+        assert_eq!(reader.commit().await.map_err(|error| error.reason()), ended);
+        writer.await.unwrap().unwrap();
+        fleet.settle().await;
+        assert_eq!(fleet.peek(1, "SELECT n::text FROM saw").await, ["0"]);
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use amalgam::{Outcome, TxnId};
+use amalgam_daemon::Settings;
 use amalgam_lab::faults::Fault;
 use tokio::time::timeout;
 
@@ -43,10 +45,8 @@ async fn a_service_whose_database_was_taken_while_it_had_no_connection_waits() {
     assert_eq!(fleet.read(1, 0).await, 0);
 }
 
-/// The database outlives its host.
-#[tokio::test]
-async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits() {
-    let mut fleet = Fleet::with_hosts(5, 2, Default::default()).await;
+/// The first bank's host dies before it has finished a commit, and is removed. The database outlives it.
+async fn strand_a_commit(fleet: &mut Fleet) -> TxnId {
     let txn = fleet.begin().await;
     for bank in BANKS {
         sql(&txn, bank, &bump(0)).await.unwrap();
@@ -60,16 +60,36 @@ async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits(
     remove.args(["fleet", "remove", "1", "--dead", "--yes", "--timeout", "90", "--dir"]);
     let removed = remove.arg(fleet.cluster.directory()).output().unwrap();
     assert!(removed.status.success(), "{removed:?}");
+    id
+}
 
+#[tokio::test]
+async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits() {
+    let mut fleet = Fleet::with_hosts(5, 2, Default::default()).await;
+    let id = strand_a_commit(&mut fleet).await;
     let (why, gid) = (refusal(&fleet, 4).await, fleet.prepared(1).await.remove(0));
     assert!(why.contains(&gid) && gid.ends_with(&format!(":{id}")), "{why}");
 
     // The operator does as the refusal says.
-    eventually(async || fleet.hosts[0].outcome(id).await == Ok(amalgam::Outcome::Committed)).await;
+    eventually(async || fleet.hosts[0].outcome(id).await == Ok(Outcome::Committed)).await;
     fleet.bypass(1).await.batch_execute(&format!("COMMIT PREPARED '{gid}'")).await.unwrap();
     tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(4), "db", fleet.database(1), obey));
     eventually(async || fleet.hosts[4].status().await.unwrap().servers.len() == 2).await;
     assert_eq!(fleet.read(4, 0).await, 1);
+}
+
+// Known issue: journal/bug-postgres-stranded-commit-is-forgotten.md
+#[tokio::test]
+#[should_panic(expected = "it is still prepared, and Ok(Forgotten)")]
+async fn a_removed_hosts_commit_is_remembered_while_it_is_prepared() {
+    let settings = Settings { outcome_retention_s: Some(1), ..Settings::default() };
+    let mut fleet = Fleet::with_hosts(5, 2, settings).await;
+    let id = strand_a_commit(&mut fleet).await;
+    let is_told = |it| matches!(it, Outcome::Forgotten | Outcome::Aborted);
+    let changed = eventually(async || fleet.hosts[0].outcome(id).await.is_ok_and(is_told));
+    if timeout(LIMIT / 2, changed).await.is_ok() && !fleet.prepared(1).await.is_empty() {
+        panic!("it is still prepared, and {:?}", fleet.hosts[0].outcome(id).await);
+    }
 }
 
 #[tokio::test]

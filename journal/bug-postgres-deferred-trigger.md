@@ -1,0 +1,20 @@
+# A deferred trigger was shown a mix, and its transaction committed
+
+New. Fixed.
+
+## How it showed
+A transaction read a row in one database, and left a deferred trigger in another. At the vote the first database let go, a writer changed both and committed, and the trigger then read the new value.
+
+## The cause
+The trigger took its locks at the vote. Two-phase locking allows none once another has been given up.
+
+## The fix
+After a locking statement that may have left such a trigger, the adapter runs the deferred triggers in a savepoint, for at most a second, undoes them, and locks the tables that they read.
+If they need yet another table at the vote, and anybody has voted in this database since the transaction's last statement, it aborts as `conflict`.
+
+## What it costs
+One more round trip for each different write of a transaction that is not plain. Deferred triggers run more often, and their tables are locked from the write on.
+One that shows only at the vote what it reads may often meet a `conflict` in a busy database. A `LOCK` of that table beforehand prevents it.
+
+## Tests
+`a_deferred_trigger_is_shown_no_mix`. `an_abort_that_overtakes_prepare_leaves_nothing` is unchanged, and showed that the trial needs its limit.
