@@ -4,8 +4,15 @@
 //! whether it is still active. Every one of these facts was seen before the confirmation began and
 //! is vouched for after, and none of them returns once it has ended. So all were true together when
 //! it began. No clocks are compared, and loss, delay or a restart can only make it fail.
+//!
+//! A confirmation that has only servers left to hear from *lingers* after its last repeat, or a slow server's
+//! cycles would never be broken. It then holds up no other, and if it is answered after all, it asks the roots
+//! again, so that a cycle which has lost a member meanwhile loses no second one.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId, TxnId, Wait,
@@ -32,6 +39,7 @@ use crate::{Outbox, Recipient, SessionId, Time};
 /// More than one, so that a stale accusation does not keep out a true one.
 const CONFIRMATIONS_PER_VICTIM_MAX: usize = 3;
 const CHECKS_MAX: usize = 1 << 16;
+const LINGERING_TIME: Duration = Duration::from_secs(2);
 
 /// The recent deadlocks are kept up to this many steps in all.
 const RECENT_STEPS_MAX: usize = 2048;
@@ -57,6 +65,7 @@ struct Confirmation {
     /// Question 2n is about the edges of step n, and question 2n + 1 about its waiter.
     unanswered: BTreeSet<u32>,
     patience: Patience,
+    is_lingering: bool,
 }
 
 struct PassedOn {
@@ -103,10 +112,21 @@ impl Confirmations {
             return;
         }
         out.count("confirmations_begun");
-        let id = self.random.random();
         let unanswered = (0..2 * accusation.steps.len() as u32).collect();
+        self.start(now, (accusation, accuser, onward), unanswered, post);
+    }
+
+    fn start(
+        &mut self,
+        now: Time,
+        (accusation, accuser, onward): (Accusation, Route, Routes),
+        unanswered: BTreeSet<u32>,
+        post: &mut Post,
+    ) {
+        let (id, victim) = (self.random.random(), accusation.precedence.victim);
         let patience = Patience::due_at(now + post.round_trip.first_silence());
-        let confirmation = Confirmation { accusation, accuser, onward, unanswered, patience };
+        let confirmation =
+            Confirmation { accusation, accuser, onward, unanswered, patience, is_lingering: false };
         confirmation.ask(id, |host| [direct(host)], post);
         self.timers.insert((confirmation.patience.due(), id));
         self.by_victim.entry(victim).or_default().push(id);
@@ -143,7 +163,8 @@ impl Confirmations {
         self.checks.insert(id, PassedOn { session, asker, topic, question, reported });
     }
 
-    /// Asks a server that has waits about no edge at all, to see whether it answers.
+    /// Asks a server that has waits about no edge at all, to see whether it answers. One that reads nothing, and
+    /// so has no room for the question, owes an answer all the same.
     pub fn check_on(
         &mut self,
         now: Time,
@@ -151,9 +172,11 @@ impl Confirmations {
         queues: &mut Queues,
         out: &mut Outbox,
     ) {
-        let any = queues.reported_by(reporter).next();
-        if let Some(queue) = any.filter(|_| out.reserve(Recipient::Session(session), 0)) {
+        let Some(queue) = queues.reported_by(reporter).next() else { return };
+        if out.reserve(Recipient::Session(session), 0) {
             self.check(now, (session, queue), Vec::new(), queues, out);
+        } else {
+            queues.witnesses.note_check(now, reporter, self.last_check + 1);
         }
     }
 
@@ -180,7 +203,7 @@ impl Confirmations {
         queues: &mut Queues,
         post: &mut Post,
     ) {
-        queues.witnesses.note_answer(reporter, checked.id);
+        queues.witnesses.note_answer(now, reporter, checked.id);
         if self.checks.get(&checked.id).is_some_and(|check| check.session == session)
             && let Some(PassedOn { asker, topic, question, reported, .. }) =
                 self.checks.remove(&checked.id)
@@ -201,6 +224,7 @@ impl Confirmations {
         id: u64,
         testimony: Testimony,
         txns: &impl Transactions,
+        post: &mut Post,
         out: &mut Outbox,
     ) {
         let Some(confirmation) = self.running.get_mut(&id) else { return };
@@ -209,9 +233,14 @@ impl Confirmations {
             out.count("confirmations_refuted");
             self.end(id);
         } else if confirmation.unanswered.is_empty()
-            && let Some(accusation) = self.end(id)
+            && let Some(Confirmation { accusation, accuser, onward, is_lingering, .. }) =
+                self.end(id)
             && self.is_alive(accusation.precedence.victim, txns)
         {
+            if is_lingering {
+                let of_roots = (1..2 * accusation.steps.len() as u32).step_by(2).collect();
+                return self.start(now, (accusation, accuser, onward), of_roots, post);
+            }
             out.count("deadlocks");
             self.condemn(now, accusation);
         }
@@ -221,13 +250,18 @@ impl Confirmations {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
             let Some(confirmation) = self.running.get_mut(&id) else { continue };
-            if confirmation.patience.persist(now, post.round_trip) {
+            let has_heard_roots = confirmation.unanswered.iter().all(|it| it % 2 == 0);
+            if !confirmation.is_lingering && confirmation.patience.persist(now, post.round_trip) {
                 confirmation.ask_again(id, post);
-                self.timers.insert((confirmation.patience.due(), id));
+            } else if !confirmation.is_lingering && has_heard_roots {
+                confirmation.is_lingering = true;
+                confirmation.patience = Patience::due_at(now + LINGERING_TIME);
             } else {
                 out.count("confirmations_abandoned");
                 self.end(id);
+                continue;
             }
+            self.timers.insert((confirmation.patience.due(), id));
         }
     }
 
@@ -252,18 +286,20 @@ impl Confirmations {
     }
 
     fn against(&self, victim: TxnId) -> impl Iterator<Item = &Accusation> {
-        self.by_victim.get(&victim).into_iter().flatten().map(|id| &self.running[id].accusation)
+        let all = self.by_victim.get(&victim).into_iter().flatten().map(|id| &self.running[id]);
+        all.filter(|it| !it.is_lingering).map(|it| &it.accusation)
     }
 
-    fn end(&mut self, id: u64) -> Option<Accusation> {
-        let Confirmation { accusation, patience, .. } = self.running.remove(&id)?;
-        self.timers.remove(&(patience.due(), id));
-        let others = self.by_victim.get_mut(&accusation.precedence.victim)?;
+    fn end(&mut self, id: u64) -> Option<Confirmation> {
+        let confirmation = self.running.remove(&id)?;
+        let victim = confirmation.accusation.precedence.victim;
+        self.timers.remove(&(confirmation.patience.due(), id));
+        let others = self.by_victim.get_mut(&victim)?;
         others.retain(|&other| other != id);
         if others.is_empty() {
-            self.by_victim.remove(&accusation.precedence.victim);
+            self.by_victim.remove(&victim);
         }
-        Some(accusation)
+        Some(confirmation)
     }
 
     fn condemn(&mut self, now: Time, accusation: Accusation) {

@@ -283,6 +283,9 @@ impl Detector {
             }
             Kind::Neighbours(it) => sweeps.handle_neighbours(now, topic, from, it, post),
             Kind::AskWaits(ask) => {
+                // No confirmation would accept such a wait, so it could only draw accusations from true cycles.
+                let session = |reporter: u64| SessionId(reporter.wrapping_sub(self.run));
+                queues.retain_waits(|txn, reporter| txns.has_joined(txn, session(reporter)));
                 for part in sweeps.show(now, ask, queues, txns, post) {
                     post.send(from.clone(), topic, part);
                 }
@@ -307,7 +310,7 @@ impl Detector {
                 confirmations.pass_on((now, from, topic), ask, session, queues, post, out);
             }
             Kind::Testimony(testimony) => {
-                confirmations.handle_testimony(now, topic, testimony, txns, out);
+                confirmations.handle_testimony(now, topic, testimony, txns, post, out);
             }
         }
     }

@@ -10,8 +10,11 @@ use amalgam_wire::deadlock::QueueId;
 
 use crate::Time;
 
-/// A server that has owed an answer for so long is hidden until it gives one.
-const SILENCE_MAX: Duration = Duration::from_millis(300);
+/// A server whose answer is overdue by so long is hidden until it gives one.
+const OVERDUE_MAX: Duration = Duration::from_millis(300);
+/// An answer is due when the server's last ones were, so that slow servers of one cycle are not hidden in turn.
+/// But no later than this, or one that was slow and is then paused would be shown for too long.
+const LAG_MAX: Duration = Duration::from_millis(1200);
 /// While sweeps come, each server is asked something this often. All that are paused are then found at once,
 /// and not by one failed confirmation after the other.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,6 +33,8 @@ struct Witness {
     asked_at: Time,
     /// The first check that it was sent after it had caught up, and when.
     owed: Option<(u64, Time)>,
+    /// How long its answers have taken of late. It rises at once, and falls by halves.
+    lag: Duration,
     /// The queue of which it last denied edges that it had reported, its version then, and when that was.
     denial: Option<(QueueId, u64, Time)>,
 }
@@ -47,9 +52,11 @@ impl Witnesses {
     }
 
     /// A later answer counts too, so that one which is lost hides nobody for ever.
-    pub fn note_answer(&mut self, reporter: u64, check: u64) {
-        if let Some(witness) = self.by_reporter.get_mut(&reporter) {
-            witness.owed.take_if(|(owed, _)| *owed <= check);
+    pub fn note_answer(&mut self, now: Time, reporter: u64, check: u64) {
+        if let Some(witness) = self.by_reporter.get_mut(&reporter)
+            && let Some((_, since)) = witness.owed.take_if(|(owed, _)| *owed <= check)
+        {
+            witness.lag = now.since(since).clamp(witness.lag / 2, LAG_MAX);
         }
     }
 
@@ -76,8 +83,8 @@ impl Witnesses {
             self.now.since(since) >= DISBELIEF || version_of(queue) != Some(version)
         };
         self.by_reporter.get(&reporter).is_none_or(|witness| {
-            witness.denial.is_none_or(is_over)
-                && witness.owed.is_none_or(|(_, since)| self.now.since(since) < SILENCE_MAX)
+            let is_in_time = |(_, since)| self.now.since(since) < witness.lag + OVERDUE_MAX;
+            witness.denial.is_none_or(is_over) && witness.owed.is_none_or(is_in_time)
         })
     }
 }

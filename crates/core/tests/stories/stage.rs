@@ -6,7 +6,8 @@ use std::{
 };
 
 use amalgam_core::{
-    Config, Fatal, Host, Input, Output, Placement, SessionId, Site, Time, log::MemoryStorage,
+    Config, Fatal, Host, Input, Output, Placement, Recipient, SessionId, Site, Time,
+    log::MemoryStorage,
 };
 use amalgam_wire::{
     Answer, HostId, Outcome, Reason, Style, TxnId, VERSION, Vote,
@@ -63,6 +64,7 @@ pub struct Stage {
     pub redo_bytes: usize,
     /// This host may stop because its log is overruled, and is then started again.
     pub may_be_overruled: Option<HostId>,
+    clogged: Vec<Process>,
     old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
@@ -98,6 +100,7 @@ impl Stage {
             contended: Vec::new(),
             redo_bytes: 4,
             may_be_overruled: None,
+            clogged: Vec::new(),
             old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
@@ -320,6 +323,9 @@ impl Stage {
                     break;
                 }
             }
+            for process in self.clogged.iter().filter(|it| it.host == from) {
+                host.outbox().note_unread(Recipient::Session(process.session), 1 << 30);
+            }
         }
         let any = !outputs.is_empty();
         outputs.into_iter().for_each(|(from, output)| self.carry_out(from, output));
@@ -430,6 +436,12 @@ impl Stage {
         let Notice::Attached(attached) = self.next(server)? else { panic!("it was refused") };
         self.next_lsns.insert(server.session, attached.next);
         Some(attached.in_doubt)
+    }
+
+    /// From now on its daemon takes the process to have so much unread that there is room for nothing more.
+    pub fn clog(&mut self, process: Process) {
+        self.clogged.push(process);
+        self.settle();
     }
 
     pub fn kill(&mut self, process: Process) {

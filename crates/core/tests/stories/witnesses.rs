@@ -1,10 +1,13 @@
 //! Whose word the detector takes about waits, and what a report may cost it.
 
+use std::{collections::VecDeque, time::Duration};
+
+use amalgam_core::Time;
 use amalgam_wire::{
-    Reason, TxnId,
+    Reason, Style, TxnId,
     deadlock::{
-        Change, Checked, Claim, Open, Report, Standing, ToDetector, from_detector::Kind::Check,
-        letter::Kind::Sighting,
+        Change, Checked, Claim, FromDetector, Open, Report, Standing, ToDetector,
+        from_detector::Kind::Check, letter::Kind::Sighting,
     },
     local::Notice,
     peer::Message,
@@ -111,6 +114,41 @@ fn a_server_that_denies_its_own_reports_keeps_no_cycle_of_its_callers_standing()
     assert_broken(&mut stage, &servers, &[liar], &members);
 }
 
+/// The gateway has replied, and keeps no state, so the members owe it nothing any more.
+#[test]
+fn a_wait_that_outlasts_its_servers_part_keeps_no_cycle_standing() {
+    let mut stage = Stage::new(8);
+    let members = parties::<3>(&mut stage);
+    let gateway = stage.styled_server(4, "gateway", Style::Stateless);
+    let calls = members.map(|(owner, txn)| {
+        stage.send_call(owner, None, txn, gateway);
+        hears!(stage, gateway, Invoke).call
+    });
+    invent_waits(&mut stage, gateway, &members);
+    for (call, (owner, _)) in calls.into_iter().zip(members) {
+        stage.reply(gateway, call);
+        assert_eq!(stage.returned(owner), Ok(()));
+    }
+    let names = ["a", "b", "c"];
+    let servers = [0, 1, 2]
+        .map(|at| block(&mut stage, (4, names[at]), members[at], &[members[(at + 1) % 3]]));
+    assert_broken(&mut stage, &servers, &[gateway], &members);
+}
+
+#[test]
+fn a_paused_server_with_no_room_for_a_check_keeps_no_cycle_of_other_servers_standing() {
+    let mut stage = Stage::new(8);
+    let [middle, reader, bystander, last] = parties(&mut stage);
+    let paused = block(&mut stage, (7, "paused"), bystander, &[last]);
+    stage.clog(paused);
+    let servers = [
+        block(&mut stage, (4, "s"), last, &[reader, bystander]),
+        block(&mut stage, (5, "s"), reader, &[middle]),
+        block(&mut stage, (6, "s"), middle, &[last]),
+    ];
+    assert_broken(&mut stage, &servers, &[], &[reader, middle, last]);
+}
+
 /// `last` waits for many readers. All but one wait for it at servers that answer nothing, and that one closes
 /// a longer cycle, whose servers all do.
 #[test]
@@ -174,7 +212,7 @@ fn a_quick_search_is_shown_only_a_few_waits_of_a_wide_transaction() {
 }
 
 /// What this thread takes to report 20,000 waits of so many transactions, and to close their queue.
-fn processor_time(txns: usize) -> std::time::Duration {
+fn processor_time(txns: usize) -> Duration {
     let clock = || nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap();
     let mut stage = Stage::new(4);
     let owner = stage.owner(0);
@@ -191,4 +229,118 @@ fn processor_time(txns: usize) -> std::time::Duration {
 fn waits_cost_no_more_in_one_transaction_than_in_many() {
     let (narrow, wide) = (processor_time(200), processor_time(1));
     assert!(wide < 4 * narrow, "{wide:?}, against {narrow:?}");
+}
+
+/// Servers that say yes to every check, each so long after it has come.
+struct SlowServers {
+    servers: Vec<Process>,
+    lag: Duration,
+    owed: VecDeque<(Time, Process, u64)>,
+}
+
+impl SlowServers {
+    fn new(servers: &[Process], lag_ms: u64) -> Self {
+        Self { servers: servers.into(), lag: Duration::from_millis(lag_ms), owed: VecDeque::new() }
+    }
+
+    /// Lets time pass, but only until one of the members hears something.
+    fn pass_ms(&mut self, stage: &mut Stage, ms: u64, members: &[Party]) -> Option<Notice> {
+        (0..ms / 10).find_map(|_| {
+            for &server in &self.servers {
+                while let Some(notice) = stage.next(server) {
+                    if let Notice::Deadlock(FromDetector { kind: Some(Check(check)) }) = notice {
+                        self.owed.push_back((stage.now + self.lag, server, check.id));
+                    }
+                }
+            }
+            while let Some(&(_, server, id)) = self.owed.front().filter(|it| it.0 <= stage.now) {
+                self.owed.pop_front();
+                stage.ask(server, ToDetector { kind: Some(Checked { id, stands: true }.into()) });
+            }
+            stage.pass_ms(10);
+            members.iter().find_map(|&(owner, _)| stage.next(owner))
+        })
+    }
+}
+
+/// The waits of a ring of four begin this far apart, so its servers owe their answers at different times.
+fn slow_ring(lag_ms: u64, apart_ms: u64) -> (Stage, SlowServers, [Party; 4]) {
+    let mut stage = Stage::new(8);
+    let (members, mut slow) = (parties::<4>(&mut stage), SlowServers::new(&[], lag_ms));
+    for at in 0..4 {
+        assert_eq!(slow.pass_ms(&mut stage, apart_ms, &members), None);
+        let holder = members[(at + 1) % 4];
+        slow.servers.push(block(&mut stage, (4 + at as u32, "s"), members[at], &[holder]));
+    }
+    (stage, slow, members)
+}
+
+fn assert_slow_rings_are_broken(lags_ms: &[u64], within_ms: u64) {
+    let mut late = Vec::new();
+    for &lag_ms in lags_ms {
+        for apart_ms in (0..1500).step_by(50) {
+            let (mut stage, mut slow, members) = slow_ring(lag_ms, apart_ms);
+            let heard = slow.pass_ms(&mut stage, within_ms, &members);
+            if !format!("{heard:?}").contains("reason: Deadlock") {
+                late.push((lag_ms, apart_ms));
+            }
+        }
+    }
+    assert_eq!(late, []);
+}
+
+#[test]
+fn slow_servers_are_not_hidden_in_turn_while_their_cycle_stands() {
+    assert_slow_rings_are_broken(&[600, 750], 3000);
+}
+
+#[test]
+fn a_cycle_is_broken_although_its_servers_answer_after_the_last_repeat() {
+    assert_slow_rings_are_broken(&[800], 3000);
+    // The first answer only shows how slow a server is, so two must be waited for.
+    assert_slow_rings_are_broken(&[1200], 5000);
+}
+
+/// The servers answer from before they heard of the abort.
+#[test]
+fn a_late_answer_makes_no_victim_of_a_cycle_that_has_been_broken_meanwhile() {
+    let (mut stage, mut slow, members) = slow_ring(1200, 0);
+    assert_eq!(slow.pass_ms(&mut stage, 1000, &members), None);
+    stage.kill(members[0].0);
+    assert_eq!(slow.pass_ms(&mut stage, 3000, &members[1..]), None);
+}
+
+#[test]
+fn a_slow_server_that_is_then_paused_keeps_no_cycle_of_other_servers_standing() {
+    for (lag_ms, phase_ms) in
+        [500, 1000, 2500].into_iter().flat_map(|it| (0..10).map(move |n| (it, n * 70)))
+    {
+        let mut stage = Stage::new(8);
+        let [middle, reader, bystander, last] = parties(&mut stage);
+        let server = block(&mut stage, (7, "slow"), bystander, &[last]);
+        SlowServers::new(&[server], lag_ms).pass_ms(&mut stage, 4000 + phase_ms, &[]);
+        let servers = [
+            block(&mut stage, (4, "s"), last, &[reader, bystander]),
+            block(&mut stage, (5, "s"), reader, &[middle]),
+            block(&mut stage, (6, "s"), middle, &[last]),
+        ];
+        assert_broken(&mut stage, &servers, &[], &[reader, middle, last]);
+    }
+}
+
+// Known issue: journal/bug-a-called-server-can-shield-a-cycle.md
+#[test]
+#[should_panic(expected = "a liar has kept the cycle standing")]
+fn a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing() {
+    let mut stage = Stage::new(8);
+    let members = parties(&mut stage);
+    let liar = called_by(&mut stage, (7, "liar"), &members);
+    invent_waits(&mut stage, liar, &members);
+    let mut honest = SlowServers::new(&ring_of_three(&mut stage, members), 0);
+    let heard = (0..300).find_map(|_| {
+        answer(&mut stage, liar, false);
+        invent_waits(&mut stage, liar, &members);
+        honest.pass_ms(&mut stage, 10, &members)
+    });
+    assert!(heard.is_some(), "a liar has kept the cycle standing");
 }

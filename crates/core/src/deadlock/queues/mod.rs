@@ -144,6 +144,15 @@ impl Queues {
         self.witnesses.forget(reporter);
     }
 
+    /// Drops the waits whose transactions no longer have a part at their reporters.
+    pub fn retain_waits(&mut self, has_joined: impl Fn(TxnId, u64) -> bool) {
+        let left = self.waits.iter().filter(|(txn, wait)| !has_joined(*txn, wait.queue.reporter));
+        for ClaimId { queue, place: (.., id) } in Vec::from_iter(left.map(|&(_, wait)| wait)) {
+            self.version += 1;
+            self.remove(queue, id);
+        }
+    }
+
     pub fn reported_by(&self, reporter: u64) -> impl Iterator<Item = QueueId> {
         let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
         self.copies.range(first..).map(|(&id, _)| id).take_while(move |id| id.reporter == reporter)
