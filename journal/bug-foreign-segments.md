@@ -18,3 +18,6 @@ To restore a backup of format 4, restore its file `cluster` with it.
 
 ## Tests
 `a_file_of_another_cluster_is_refused_and_nothing_is_changed`, `another_clusters_segments_are_refused` and `segments_of_format_4_need_the_name_beside_them_and_later_ones_do_not`. In the first reproducer the host now refuses to start, and the others serve the right balance.
+
+## An independent check
+The first test fails when the label's cluster is ignored, and the first reproducer passes. By reading, no other way in was found.

@@ -16,3 +16,6 @@ A disk with no room beside the kept files cannot be rebuilt until an operator mo
 
 ## Tests
 `a_wreck_goes_once_the_host_has_caught_up_but_not_with_a_log_that_was_founded_anew`. `a_wreck_stays_even_when_the_disk_is_full` replaces a test that demanded the bug. `logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back` also looks at `status`.
+
+## An independent check
+By reading only, beside the first reproducers, which no longer give up a log: no way was found to lose the last copy of a group's log.

@@ -16,3 +16,6 @@ An `open` for each read, and for each force where there is no io_uring.
 
 ## Tests
 `a_long_log_keeps_no_files_open`. The first reproducer passes.
+
+## An independent check
+The first reproducer passes. By reading, a handle lasts from each write to its sync.

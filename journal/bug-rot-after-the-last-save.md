@@ -11,6 +11,7 @@ Such a replica cannot tell what the damaged frames did to its ledger and promise
 
 ## The fix
 [Saves](bug-rot-on-every-disk.md) confine this to the newest frames. Left to try: a replica could keep the entries beyond a hole, and ask the others for the missing ones before it comes to the gate.
+A smaller step is to keep the log up to the damage, as a lost disk, so that the last resort would give up only that second and not the whole log.
 
 ## Tests
 `rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing` is expected to fail.

@@ -25,3 +25,6 @@ A host with guardians writes its ledgers and promises again each second while it
 
 Three tests demanded that old damage stop the daemon and lose the log. They now demand that it is found, and that all data is there without either: `a_readback_finds_all_damage_that_a_start_skips_and_shows_every_other_frame`,
 `damage_in_an_old_segment_costs_only_the_records_that_it_hits` and `damage_before_the_restart_point_is_repaired_without_a_stop`. The replicas' fuzzer must reach a hole where it had to reach such a stop.
+
+## An independent check
+The tests fail without the start from the last save, and the first reproducer passes in all three forms. The check found that holes [took intact records](bug-hole-took-intact-records.md), [revived a dropped entry](bug-hole-revived-a-dropped-entry.md) and [were cleaned away](bug-cleaner-erased-unmended-damage.md), all of which is fixed. By reading, the three changed tests are as strict.

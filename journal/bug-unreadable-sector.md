@@ -14,3 +14,6 @@ An unreadable page at the log's end is damage too, since it may have held more. 
 
 ## Tests
 `an_unreadable_page_is_damage_only_if_it_may_have_held_a_frame`, `a_bad_sector_is_a_loss_and_a_lack_of_open_files_is_not` and `lost_headers_labels_and_sectors_on_all_four_hosts_lose_nothing`. The first reproducer passes in all its forms.
+
+## An independent check
+The tests fail when a failed read is no damage, and the first reproducer passes. None failed when an unreadable end passed for a torn tail, so `an_unreadable_page_is_damage_even_if_nothing_vouches_for_its_frames` was added. The fix had brought [a bug of its own](bug-start-zeroed-unread-frames.md).

@@ -13,3 +13,6 @@ A disk with gaps, or with a replica that is not yet rebuilt, is called "incomple
 
 ## Tests
 `a_disk_that_has_yet_to_fetch_records_says_so_when_it_is_examined`. The first reproducer passes.
+
+## An independent check
+The first reproducer passes, and the command calls logs of format 4 sound. The rest was by reading.

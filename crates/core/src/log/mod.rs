@@ -33,7 +33,7 @@ use self::{
     pace::Pace,
     readback::Readback,
     recovery::Found,
-    segments::{SPARES_MAX, Segments},
+    segments::Segments,
 };
 use crate::{Config, Fatal, Outbox, Output, Time};
 
@@ -136,6 +136,7 @@ impl SharedLog {
             config.segment_bytes,
             Marks::default(),
             VecDeque::new(),
+            None,
         );
         let nothing = Self::new(config, Found { segments, ..Found::default() });
         Ok((Self { stopped: true, ..nothing }, condition))
@@ -240,6 +241,11 @@ impl SharedLog {
         self.marks.floor..=self.head()
     }
 
+    /// Whether an earlier version wrote this segment.
+    pub fn is_plain(&self, segment: u64) -> bool {
+        !self.segments.identity().is_keyed(segment)
+    }
+
     /// Gives up the segments below this one. They are reused once all frames appended so far are
     /// durable and all reads asked so far are done; until then a crash may bring them back.
     pub fn release_below(&mut self, segment: u64) {
@@ -312,7 +318,7 @@ impl SharedLog {
     /// since others may fill the disk at any time.
     pub fn set_reserve(&mut self, bytes: u64) {
         let segment_bytes = u64::from(self.segments.segment_bytes());
-        self.reserve_bytes = bytes.min((SPARES_MAX - 1) * segment_bytes);
+        self.reserve_bytes = bytes;
         self.segments.want_spares(self.reserve_bytes.div_ceil(segment_bytes) + 1, self.head());
     }
 
@@ -392,7 +398,7 @@ impl SharedLog {
             || Marks { floor: self.reusable_below(), durable: self.durable, ..self.durable_marks };
         if self.chore_at().is_some_and(|at| at <= now) {
             let marks = marks();
-            let chore = self.segments.start_chore(marks, self.head());
+            let chore = self.segments.start_chore(marks, self.head(), self.is_cramped(0));
             out.count(match chore {
                 Work::Create { .. } => "log_segments_created",
                 Work::Remove { .. } => "log_segments_removed",
@@ -408,7 +414,7 @@ impl SharedLog {
     }
 
     fn chore_at(&self) -> Option<Time> {
-        self.segments.chore_at(self.reusable_below(), self.head())
+        self.segments.chore_at(self.reusable_below(), self.head(), self.is_cramped(0))
     }
 
     fn reusable_below(&self) -> u64 {

@@ -132,11 +132,17 @@ pub fn recover(
         survey.identity = Identity::new(config, end.segment + 1);
     }
     survey.marks.durable = end;
-    let kept = survey.settle(storage, end)?;
+    let kept = survey.settle(storage, end, buffer)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         storage.remove(file)?;
     }
-    let segments = Segments::new(survey.identity, survey.segment_bytes, survey.marks, kept);
+    let segments = Segments::new(
+        survey.identity,
+        survey.segment_bytes,
+        survey.marks,
+        kept,
+        storage.free_bytes(),
+    );
     Ok(Some(Found { segments, marks: survey.marks, end, last_frame, has_skipped }))
 }
 
@@ -302,21 +308,33 @@ impl Survey {
 
     /// Makes the log durable as it was found, and returns its files, spares included. Whatever was
     /// under way is written again, because after a failed fsync the page cache shows bytes that no
-    /// later fsync would save.
-    fn settle(&self, storage: &mut impl Storage, end: Position) -> Result<VecDeque<u64>, Fatal> {
+    /// later fsync would save. `last` is the last segment as it was replayed: a second read might fail
+    /// for once, and zeros would then replace frames that are intact.
+    fn settle(
+        &self,
+        storage: &mut impl Storage,
+        end: Position,
+        mut last: Vec<u8>,
+    ) -> Result<VecDeque<u64>, Fatal> {
         // A backlog that the crash took may have left many more spares, and no chore removes those.
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
-        let mut buffer = Vec::new();
         if end == self.identity.start_of(end.segment) && end.segment > self.marks.floor {
-            self.read(storage, end.segment - 1, &mut buffer)?;
-            write_durably(storage, self.file(end.segment - 1)?, 0, &buffer)?;
+            let (file, mut buffer) = (self.file(end.segment - 1)?, Vec::new());
+            let lost_pages = self.read(storage, end.segment - 1, &mut buffer)?;
+            let mut from = 0;
+            for until in lost_pages.into_iter().chain([self.segment_bytes]) {
+                if from < until {
+                    let bytes = &buffer[from as usize..until as usize];
+                    write_durably(storage, file, from, bytes)?;
+                }
+                from = until + PAGE_BYTES;
+            }
         }
         // Zeros replace the torn tail, whose pieces might otherwise line up with future frames.
-        self.read(storage, end.segment, &mut buffer)?;
-        buffer[end.offset as usize..].fill(0);
-        write_durably(storage, self.file(end.segment)?, 0, &buffer)?;
+        last[end.offset as usize..].fill(0);
+        write_durably(storage, self.file(end.segment)?, 0, &last)?;
         for &(segment, file) in kept.iter().filter(|(segment, _)| *segment >= end.segment) {
             let Self { identity, segment_bytes, marks, .. } = *self;
             let label = Label { identity, segment, segment_bytes, marks };
@@ -363,7 +381,7 @@ pub fn erase(
     storage.remove(ERASE_MARKER)?;
 
     let files = (FIRST_SEGMENT..=end.segment).collect();
-    let segments = Segments::new(identity, segment_bytes, marks, files);
+    let segments = Segments::new(identity, segment_bytes, marks, files, None);
     let last_frame = locations.last().copied().unwrap_or_default();
     Ok((Found { segments, marks, end, last_frame, has_skipped: false }, locations))
 }

@@ -43,8 +43,10 @@ impl Segments {
         segment_bytes: u32,
         recorded: Marks,
         files: VecDeque<u64>,
+        free_bytes: Option<u64>,
     ) -> Self {
-        Self { identity, segment_bytes, first: recorded.floor, files, recorded, ..Self::default() }
+        let first = recorded.floor;
+        Self { identity, segment_bytes, first, files, recorded, free_bytes, ..Self::default() }
     }
 
     pub fn identity(&self) -> Identity {
@@ -93,24 +95,25 @@ impl Segments {
     }
 
     /// When the next chore may start, if `head` is being written and nothing below `floor` is needed.
-    pub fn chore_at(&self, floor: u64, head: u64) -> Option<Time> {
+    /// A log that is cramped keeps asking for more files, and so hears when the disk has room again.
+    pub fn chore_at(&self, floor: u64, head: u64, is_cramped: bool) -> Option<Time> {
         if self.busy {
             None
         } else if self.first < floor {
             Some(Time::default())
         } else {
-            (self.end() <= head + self.spares()).then_some(self.create_at)
+            (self.end() <= head + self.spares() || is_cramped).then_some(self.create_at)
         }
     }
 
     /// Starts the chore that [`Self::chore_at`] announced.
-    pub fn start_chore(&mut self, marks: Marks, head: u64) -> Work {
+    pub fn start_chore(&mut self, marks: Marks, head: u64, is_cramped: bool) -> Work {
         self.busy = true;
         let label = self.next_label(marks);
         if self.first >= marks.floor {
             // Files are numbered after their first segment, so no other has this number.
             Work::Create { file: label.segment, label }
-        } else if label.segment <= head + SPARES_MAX {
+        } else if label.segment <= head + SPARES_MAX || is_cramped {
             Work::Relabel { file: self.take_oldest(), label }
         } else if self.first < self.recorded.floor {
             Work::Remove { file: self.take_oldest() }
@@ -142,6 +145,7 @@ impl Segments {
 
     pub fn handle_removed(&mut self) {
         self.busy = false;
+        self.free_bytes = self.free_bytes.map(|it| it.saturating_add(self.segment_bytes.into()));
     }
 
     pub fn handle_no_space(&mut self, now: Time) {

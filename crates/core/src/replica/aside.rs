@@ -67,7 +67,7 @@ impl Replicas {
             None => tracing::error!(group, "a replica is void, and set aside until it is rebuilt"),
         }
         self.cleaner.rename(group, name);
-        store.set_aside(Aside { name, excess: excess.map(str::to_owned) }, disk);
+        store.set_aside(Aside { name, excess: excess.map(str::to_owned), at: None }, disk);
         self.groups.push(Group::new(store, disk, now));
         out.count(if excess.is_some() {
             "copies_set_aside_with_excess"
@@ -93,7 +93,7 @@ impl Replicas {
     /// The copies that this host has set aside.
     pub fn copies_aside(&self) -> Vec<CopyAside> {
         let describe = |copy: &Group| {
-            let Aside { name, excess } = copy.store.promises.aside.clone()?;
+            let Aside { name, excess, .. } = copy.store.promises.aside.clone()?;
             let (group, bytes) = (copy.roster().group, copy.store.live_bytes());
             Some(CopyAside { group, name, last: copy.last().index, bytes, excess })
         };

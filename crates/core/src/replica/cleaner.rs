@@ -7,7 +7,9 @@
 //! but the records, and sets a *restart point*, from which a start replays.
 //!
 //! It makes the same *save* a second after anything was written. Damage before the last save then costs
-//! only the records that it hits, which other replicas have, and not the whole log.
+//! only the records that it hits, which other replicas have, and not the whole log. It stops short of
+//! such damage until those records are fetched: they may have no other copy, and a read that has failed
+//! may yet succeed.
 
 use std::time::Duration;
 
@@ -112,6 +114,9 @@ impl Cleaner {
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
         turn.disk.log.set_reserve(reserve(groups, turn));
+        // Nobody sends records to an apprentice unasked, or ever to a copy that is set aside.
+        let is_whole = |group: &Group| group.is_apprentice() || !group.store.has_holes();
+        turn.disk.first_hole.take_if(|_| groups.iter().all(is_whole));
         let has_written = self.plan_save(groups, turn);
         if self
             .next_save
@@ -120,7 +125,7 @@ impl Cleaner {
             self.save(groups, turn);
         }
         self.rests_with.take_if(|live| live_bytes(groups, turn) < *live);
-        if self.rests_with.is_none() || self.pass.is_some() || needs_room(turn.disk) {
+        if self.rests_with.is_none() || self.pass.is_some() || turn.disk.needs_room() {
             self.clean(groups, turn);
             self.plan_save(groups, turn);
         }
@@ -224,17 +229,13 @@ impl Cleaner {
 }
 
 /// The room that one pass may need before it frees any: for a segment of records, for all that it
-/// saves, and for the last entries that were let in. A short log has nothing to win back.
+/// saves with their frames, and for the last entries that were let in. A short log has nothing to win back.
 fn reserve(groups: &[Group], turn: &Turn) -> u64 {
     let (oldest, newest) = turn.disk.log.segments().into_inner();
     if newest - oldest < SLACK_SEGMENTS {
         return 0;
     }
-    turn.disk.limits.frame_bytes as u64 * 3 / 2 + saved_bytes(groups, turn)
-}
-
-fn needs_room(disk: &Disk) -> bool {
-    disk.log.is_short_of_space() || disk.log.is_cramped(0)
+    turn.disk.limits.frame_bytes as u64 * 3 / 2 + saved_bytes(groups, turn) * 9 / 8
 }
 
 fn live_bytes(groups: &[Group], turn: &Turn) -> u64 {
@@ -251,7 +252,7 @@ fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) ->
     grown >= restart_segments
         && grown * turn.disk.limits.frame_bytes as u64
             >= GROWTH_PER_SAVE * saved_bytes(groups, turn)
-        && !needs_room(turn.disk)
+        && !turn.disk.needs_room()
 }
 
 fn set_restart_point(groups: &mut [Group], turn: &mut Turn) {
@@ -277,7 +278,7 @@ fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
     let segment_bytes = disk.limits.frame_bytes as u64;
     let live = live_bytes(groups, turn);
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
-    if needs_room(disk) {
+    let worth_it = if disk.needs_room() {
         // Large records leave at most a quarter of each segment unused.
         let is_worth_it = garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk);
         // A pass takes room before it frees any. One after another, they could prolong the shortage.
@@ -289,7 +290,8 @@ fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
         let stride =
             || (newest - oldest).div_ceil(4).max(saved_bytes(groups, turn) / segment_bytes + 1);
         (garbage >= live + SLACK_SEGMENTS * segment_bytes).then(|| oldest + stride())
-    }
+    };
+    Some(worth_it?.min(disk.first_hole.unwrap_or(u64::MAX))).filter(|&horizon| horizon > oldest)
 }
 
 impl Pass {

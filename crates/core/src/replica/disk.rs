@@ -83,6 +83,8 @@ pub enum Done {
 pub struct Disk {
     pub log: SharedLog,
     pub limits: Limits,
+    /// The first segment in which the readback has met damage, until all that it took is fetched.
+    pub first_hole: Option<u64>,
     synced: Option<Location>,
     readings: FxHashMap<u64, Reading>,
     last_token: u64,
@@ -91,6 +93,8 @@ pub struct Disk {
     bulk_at: Time,
     has_news: bool,
     cramped_since: Option<Time>,
+    /// The room beyond the reserve that somebody waits for.
+    wanted_bytes: usize,
 }
 
 impl Disk {
@@ -99,6 +103,7 @@ impl Disk {
         Self {
             limits: Limits::new(log.frame_bytes_max()),
             log,
+            first_hole: None,
             synced,
             readings: FxHashMap::default(),
             last_token: 0,
@@ -106,6 +111,7 @@ impl Disk {
             bulk_at: Time::default(),
             has_news: false,
             cramped_since: None,
+            wanted_bytes: 0,
         }
     }
 
@@ -135,9 +141,27 @@ impl Disk {
         self.log.backlog_bytes() > self.limits.backlog_bytes || self.log.is_cramped(0)
     }
 
+    /// Whether there is room for so many bytes at once. If not, the cleaner makes it.
+    pub fn ask_for_room(&mut self, bytes: usize) -> bool {
+        self.wanted_bytes = self.wanted_bytes.max(bytes);
+        !self.log.is_cramped(bytes)
+    }
+
+    pub fn needs_room(&self) -> bool {
+        self.log.is_short_of_space() || self.log.is_cramped(self.wanted_bytes)
+    }
+
+    /// Whether the cleaner can win nothing back before the records of a hole are fetched.
+    pub fn is_held_by_hole(&self) -> bool {
+        self.first_hole == Some(*self.log.segments().start())
+    }
+
     /// Called at the end of every turn.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         self.log.flush(now, out);
+        if !self.log.is_cramped(self.wanted_bytes) {
+            self.wanted_bytes = 0;
+        }
         self.cramped_since = self.cramped_since.or(Some(now)).filter(|_| self.log.is_cramped(0));
     }
 

@@ -125,11 +125,11 @@ impl Replicas {
         let reopened = directory.news_in_map();
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
+            indexer: disk.log.is_reading_back().then(|| Indexer::new(config, &stores)),
             groups: stores.into_iter().map(|store| Group::new(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             stalled_reads: Vec::new(),
             cleaner: Cleaner::new(config),
-            indexer: disk.log.is_reading_back().then(|| Indexer::new(config)),
             refounded: Vec::new(),
             checked_with: None,
             was_behind: false,
@@ -300,7 +300,7 @@ impl Replicas {
             return out.push(Output::Stop(fatal));
         }
         if let Some(indexer) = self.indexer.take_if(|_| !disk.log.is_reading_back()) {
-            indexer.finish(self.groups.iter_mut().map(|group| &mut group.store));
+            indexer.finish(self.groups.iter_mut().map(|group| &mut group.store), disk);
             out.count("readbacks");
         }
     }

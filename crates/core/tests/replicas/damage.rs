@@ -4,7 +4,10 @@ use amalgam_core::{
     log::{MemoryStorage, Storage},
     replica::Replicas,
 };
-use amalgam_wire::{Lsn, record::Data};
+use amalgam_wire::{
+    Lsn,
+    record::{Data, Tail},
+};
 
 use crate::{
     stories::open,
@@ -148,4 +151,61 @@ fn a_record_that_is_rotten_on_every_disk_keeps_its_ward_closed_and_no_other() {
         [0, 1, 2, 3].map(|host| world.process(host).ward.is_open),
         [false, true, true, true]
     );
+}
+
+/// Host 1 fills so many segments with garbage, or as many as it can.
+fn churn(world: &mut World, segments: u64) {
+    for _ in 0..segments * 4 {
+        world.turn(world.runs[1], |process, _| {
+            let lsn = process.replicas.ledger(1).unwrap().stream("litter").map_or(0, |it| it.next);
+            let data = vec![7; SEGMENT_BYTES as usize / 5].into();
+            let record = Data { server: "litter".into(), lsn, txn: None, data, void: false };
+            process.replicas.write(record.into());
+            process.replicas.write(Tail { server: "litter".into(), lsn, kept_bytes: 0 }.into());
+            process.ward.force(&mut process.replicas);
+        });
+        world.pass_until(ms(5000), |world| !world.process(1).ward.is_waiting()).unwrap();
+    }
+}
+
+#[test]
+fn damage_that_no_replica_can_mend_is_not_cleaned_away() {
+    let mut world = after_power_loss(40, 3000);
+    let rotten = Vec::from_iter(world.shelf.values_mut().map(|disk| places(disk, 20)));
+    harm_each_disk(&mut world, [20; 4], FLIP);
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 3000);
+    churn(&mut world, 40);
+
+    // It was a fault of the path to the disks, and one of them reads right again.
+    (0..4).for_each(|host| world.kill(world.runs[host]));
+    rotten[2].iter().for_each(|&(file, at)| FLIP(world.shelf.get_mut(&2).unwrap(), file, at));
+    assert_recovers(&mut world, 40);
+    for host in 0..4 {
+        assert!(world.process(host).storage.used_bytes() < 25 * u64::from(SEGMENT_BYTES));
+    }
+}
+
+#[test]
+fn a_hole_in_the_oldest_segment_does_not_keep_a_disk_full() {
+    // The others still have its record, or have dropped it.
+    for lsn in [0, 5] {
+        let mut world = after_power_loss(40, 3000);
+        let disk = world.shelf.get_mut(&3).unwrap();
+        places(disk, 1).into_iter().for_each(|(file, offset)| FLIP(disk, file, offset));
+        disk.set_capacity(Some(disk.used_bytes() + 6 * u64::from(SEGMENT_BYTES)));
+        world.fetch_delay = ms(3_600_000);
+        (0..4).for_each(|host| world.start(host));
+        idle(&mut world, 3000);
+        churn(&mut world, 40);
+        world.force_record(Tail { server: "archive".into(), lsn, kept_bytes: 0 });
+        idle(&mut world, 3000);
+        assert!(world.process(3).replicas.is_short_of_space());
+
+        world.fetch_delay = ms(0);
+        idle(&mut world, 5000);
+        let replicas = &world.process(3).replicas;
+        assert!(replicas.is_caught_up() && !replicas.is_short_of_space(), "{lsn}");
+        assert_eq!(replicas.ledger(0), world.process(0).replicas.ledger(0));
+    }
 }

@@ -4,10 +4,11 @@ use amalgam_wire::{
     Outcome,
     record::{Data, Tail},
 };
+use rand::Rng;
 
 use crate::{
     stories::open,
-    world::{Process, SEGMENT_BYTES, ms},
+    world::{Process, SEGMENT_BYTES, World, ms},
 };
 
 const HOUR_MS: u64 = 3_600_000;
@@ -43,14 +44,16 @@ fn a_guardian_whose_disk_hangs_does_not_keep_four_of_six_from_taking_over() {
     }
 }
 
+const RECORDS: u64 = 40;
+
+fn record(server: &str, lsn: u64) -> Data {
+    let data = vec![7; SEGMENT_BYTES as usize / 10].into();
+    Data { server: server.into(), lsn, txn: None, data, void: false }
+}
+
 /// A server writes all of its data again and again, in one go each time, beside one that never does.
 #[test]
 fn a_log_wins_back_its_garbage_on_a_disk_that_is_too_small_for_it() {
-    const RECORDS: u64 = 40;
-    let record = |server: &str, lsn| {
-        let data = vec![7; SEGMENT_BYTES as usize / 10].into();
-        Data { server: server.into(), lsn, txn: None, data, void: false }
-    };
     for (seed, small_disks) in (0..30).flat_map(|seed| [(seed, 0..4), (seed, 0..1), (seed, 3..4)]) {
         let mut world = open(seed, 4);
         for host in small_disks {
@@ -74,4 +77,58 @@ fn a_log_wins_back_its_garbage_on_a_disk_that_is_too_small_for_it() {
             assert_eq!(replicas.ledger(0), world.process(0).replicas.ledger(0));
         }
     }
+}
+
+/// The same on disks of so many segments, with so many restarts of a guardian during each checkpoint,
+/// and with a ledger that names so many more servers.
+fn assert_outlives_full_disks(segments: u64, restarts: u32, servers: u32) {
+    for (seed, small_disks) in (0..10).flat_map(|seed| [(seed, 0..4), (seed, 3..4)]) {
+        let mut world = open(seed, 4);
+        for host in small_disks.clone() {
+            let storage = &mut world.processes.get_mut(&world.runs[host]).unwrap().storage;
+            storage.set_capacity(Some(segments * u64::from(SEGMENT_BYTES)));
+        }
+        for server in (0..servers).map(|number| format!("{number:0200}")) {
+            world.force_record(Tail { server, lsn: 0, kept_bytes: 0 });
+        }
+        (0..10).for_each(|lsn| world.force_record(record("idle", lsn)));
+        for first in (0..30).map(|round| round * RECORDS) {
+            world.turn(world.runs[0], |Process { replicas, ward, .. }, _| {
+                (first..first + RECORDS).for_each(|lsn| replicas.write(record("busy", lsn).into()));
+                replicas.write(Tail { server: "busy".into(), lsn: first, kept_bytes: 0 }.into());
+                ward.force(replicas);
+            });
+            for _ in 0..restarts {
+                let (millis, host) = (world.rng.random_range(0..30), world.rng.random_range(1..4));
+                world.pass(ms(millis));
+                let host = world.kill_daemon(world.runs[small_disks.start.max(host)]).unwrap();
+                world.start(host);
+            }
+            assert!(world.finish_force().is_some(), "seed {seed} stays full at record {first}");
+        }
+        world.pass(ms(5000));
+        let is_well = |world: &World, host| {
+            let replicas = &world.process(host).replicas;
+            let has_all = replicas.ledger(0) == world.process(0).replicas.ledger(0);
+            has_all && replicas.is_caught_up() && !replicas.is_short_of_space()
+        };
+        assert!((0..4).all(|host| is_well(&world, host)), "seed {seed} stays full");
+    }
+}
+
+#[test]
+fn a_restart_on_a_full_disk_leaves_the_cleaner_its_reserve() {
+    assert_outlives_full_disks(20, 1, 0);
+}
+
+#[test]
+fn a_ledger_of_several_segments_does_not_keep_a_disk_full() {
+    assert_outlives_full_disks(26, 0, 100);
+}
+
+// Known issue: journal/bug-crash-loop-on-a-full-disk.md
+#[test]
+#[should_panic(expected = "stays full")]
+fn any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve() {
+    assert_outlives_full_disks(20, 20, 0);
 }

@@ -96,3 +96,65 @@ fn an_unreadable_page_is_damage_only_if_it_may_have_held_a_frame() {
         assert_eq!(is_damaged(&disk), file == 1 && page < 2, "page {page} of file {file}");
     }
 }
+
+/// A disk that cannot read a file for a moment: that many reads succeed, and the next two fail.
+struct Flaky(MemoryStorage, i32);
+
+impl Storage for Flaky {
+    fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        self.1 -= 1;
+        match self.1 {
+            -2..0 => Err(std::io::ErrorKind::InvalidData.into()),
+            _ => self.0.read(file, offset, buffer),
+        }
+    }
+
+    fn list(&mut self) -> std::io::Result<Vec<(u64, u64)>> {
+        self.0.list()
+    }
+
+    fn create(&mut self, file: u64, len: u64) -> std::io::Result<()> {
+        self.0.create(file, len)
+    }
+
+    fn remove(&mut self, file: u64) -> std::io::Result<()> {
+        self.0.remove(file)
+    }
+
+    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: u64) -> std::io::Result<()> {
+        self.0.sync(file)
+    }
+}
+
+#[test]
+fn a_read_that_fails_for_a_moment_during_a_start_destroys_nothing() {
+    // After an upgrade the log ends at the start of a segment.
+    let mut upgraded = Rig::plain(0);
+    upgraded.force(1000);
+    upgraded.restart().unwrap();
+    upgraded.log.sync();
+    upgraded.settle();
+    for rig in [three_segments(), upgraded] {
+        for reads in 0..20 {
+            let mut disk = Flaky(rig.disk.clone(), reads);
+            SharedLog::recover(&config(), &mut disk, Start::Floor, |_, _| {}).unwrap();
+            let (_, condition, frames) = recover(&mut disk.0).unwrap();
+            assert!(condition == Condition::Sound && frames == rig.appended, "after {reads} reads");
+        }
+    }
+}
+
+#[test]
+fn an_unreadable_page_is_damage_even_if_nothing_vouches_for_its_frames() {
+    let mut rig = Rig::with(0, Config { segment_bytes: 4 * PAGE_BYTES, ..config() });
+    rig.force(10);
+    rig.force(PAGE_BYTES as usize);
+    let mut torn = rig.disk.clone();
+    torn.flip_bit(1, PAGE_BYTES.into(), 0);
+    rig.disk.lose_sector(1, PAGE_BYTES.into());
+    assert_eq!([&torn, &rig.disk].map(is_damaged), [false, true]);
+}

@@ -21,7 +21,7 @@ use rand::Rng;
 use super::{Group, backoff};
 use crate::{
     Time,
-    replica::{Seat, Turn, WARD, disk::Disk},
+    replica::{Seat, Turn, WARD, disk::Disk, store::Store},
 };
 
 /// How long to wait for records, which the holder must read. The wait doubles, twice at most.
@@ -51,12 +51,13 @@ impl Backfill {
         self.lacking.clear();
     }
 
-    pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
+    pub fn wake_at(&self, store: &Store, disk: &Disk) -> Option<Time> {
         self.holder?;
         if self.is_waiting {
             return Some(self.due_at);
         }
-        Some(disk.bulk_at().filter(|_| !disk.log.is_cramped(0))?.max(self.due_at))
+        let has_room = !disk.log.is_cramped(0) || store.has_holes() && disk.is_held_by_hole();
+        Some(disk.bulk_at().filter(|_| has_room)?.max(self.due_at))
     }
 }
 
@@ -90,7 +91,7 @@ impl Group {
         if gives_way {
             (backfill.holder, backfill.is_waiting) = (None, false);
         }
-        if backfill.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
+        if backfill.wake_at(&self.store, turn.disk).is_none_or(|due| due > turn.now) {
             return;
         }
         if backfill.is_waiting {
@@ -107,6 +108,10 @@ impl Group {
     pub(super) fn handle_fetched(&mut self, from: Seat, fetched: Fetched, turn: &mut Turn) {
         let is_ours = |it: &&mut Backfill| it.id.wrapping_sub(fetched.id) <= it.turns;
         let Some(backfill) = self.backfill.as_mut().filter(is_ours) else { return };
+        if fetched.is_needless() {
+            // The ward has moved a tail since, and had every record when it did.
+            self.store.write_off_holes();
+        }
         if fetched.id != backfill.id {
             let server = fetched.records.first().map(|data| data.server.as_str());
             if server.is_none() || !self.store.turn_to_gaps(server) {

@@ -48,12 +48,13 @@ impl Group {
         let Fetch { id, server, from, until } = request;
         let reader = Reader::Puller { group: self.store.group, seat, id };
         if turn.disk.read(reader, &server, self.store.index.run(&server, from..until)).is_none() {
-            self.send_fetched(seat, id, Vec::new(), turn);
+            let is_needless = Some(from < self.store.extent(&server, 0).start);
+            self.send(seat, Fetched { id, records: Vec::new(), is_needless }, turn);
         }
     }
 
     pub fn send_fetched(&mut self, to: Seat, id: u64, records: Vec<Data>, turn: &mut Turn) {
-        self.send(to, Fetched { id, records }, turn);
+        self.send(to, Fetched { id, records, is_needless: None }, turn);
     }
 
     pub(super) fn expire_copies(&mut self, now: Time) {

@@ -277,7 +277,7 @@ impl Group {
             self.census.ask_at.filter(|_| self.gate.is_some()),
             self.rival.as_ref().and_then(Rival::wake_at),
             self.pull.as_ref().map(Pull::wake_at),
-            self.backfill.as_ref().and_then(|backfill| backfill.wake_at(disk)),
+            self.backfill.as_ref().and_then(|backfill| backfill.wake_at(&self.store, disk)),
             self.election_wake_at(),
             self.leader.as_ref().and_then(Leader::wake_at),
             self.kept_copies.iter().flatten().map(KeptCopy::expires_at).min(),

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{self, CaughtUp, LogCopy, Point, Pulled};
+use amalgam_wire::replica::{self, Append, CaughtUp, LogCopy, Point, Position, Pulled};
 use prost::Message;
 use rand::Rng;
 
@@ -105,13 +105,10 @@ impl Group {
         self.pull = None;
         let tail = &copy.tail;
         self.note_copy(holder, consensus::end_of(tail), turn.now);
-        let bytes: usize = tail.entries.iter().map(|entry| entry.batch.len()).sum();
-        // A snapshot copies the records of the entries that it replaces, and a pass of the cleaner may
-        // have to write the new ones again. The reserve allows for a few.
-        let needed = self.store.unapplied_bytes() + 2 * bytes;
-        let beyond_reserve = needed.saturating_sub(turn.disk.limits.frame_bytes / 2);
+        // The reserve allows for a few entries.
+        let beyond_reserve = self.room_for(tail).saturating_sub(turn.disk.limits.frame_bytes / 2);
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()))
-            && !turn.disk.log.is_cramped(beyond_reserve);
+            && turn.disk.ask_for_room(beyond_reserve);
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
             return self.note_overruled(turn);
         }
@@ -130,6 +127,14 @@ impl Group {
             self.election.note_pulled(turn.now);
             self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
         }
+    }
+
+    /// What it takes to adopt a log. A pass of the cleaner may have to write the new entries again.
+    fn room_for(&self, tail: &Append) -> usize {
+        let entries = (tail.after.index.saturating_add(1)..u64::MAX).zip(&tail.entries);
+        let new = entries.filter(|&(index, it)| !self.node.has(Position { term: it.term, index }));
+        let bytes: usize = new.map(|(_, entry)| entry.batch.len()).sum();
+        2 * bytes + if self.node.has(tail.after) { 0 } else { self.store.install_bytes() }
     }
 
     fn adopt(&mut self, LogCopy { tail, snapshot }: LogCopy, turn: &mut Turn) {

@@ -58,14 +58,20 @@ pub struct Store {
     spares: BTreeMap<(String, Lsn), Data>,
     /// The index lacks the records from before the restart point, so those count as gaps.
     awaits_index: bool,
+    /// The readback has met damage, which may be what its gaps come from.
+    has_holes: bool,
     /// The newest frame that a promise may rest on.
     pub written: Option<Location>,
     unapplied: VecDeque<(Entry, Location)>,
     unapplied_bytes: usize,
-    /// Before this segment, recovery needs only records. Zero until this run has saved a snapshot.
+    /// Before this segment, recovery needs only records.
     saved_in: u64,
     snapshot_bytes: usize,
     promises_bytes: usize,
+}
+
+fn place_of(Location { segment, offset, .. }: Location) -> Place {
+    Place { segment, offset }
 }
 
 impl Store {
@@ -80,8 +86,7 @@ impl Store {
     pub fn create(promises: Promises, disk: &mut Disk) -> Self {
         let mut store = Self::blank(promises);
         store.write_snapshot(&store.snapshot(), disk);
-        store.promises.made_at =
-            store.written.map(|Location { segment, offset, .. }| Place { segment, offset });
+        store.promises.made_at = store.written.map(place_of);
         store.write_promises(disk);
         store
     }
@@ -96,16 +101,17 @@ impl Store {
 
     /// Leaves its group with all that it holds, in one frame.
     pub fn set_aside(&mut self, aside: Aside, disk: &mut Disk) {
-        let name = aside.name;
-        self.promises.aside = Some(aside);
-        self.write(SetAside { promises: self.promises.clone() }, disk);
-        self.group = name;
+        self.promises.aside = Some(aside.clone());
+        let frame = self.write(SetAside { promises: self.promises.clone() }, disk);
+        self.group = aside.name;
+        self.promises.aside = Some(Aside { at: Some(place_of(frame)), ..aside });
     }
 
     /// Goes over to a later epoch, and gives up the entries that are not applied, in one frame.
     pub fn enter(&mut self, promises: Promises, disk: &mut Disk) {
         self.drop_unapplied(0);
-        let promises = Promises { made_at: self.promises.made_at, ..promises };
+        let Promises { made_at, gave_up_at, .. } = self.promises;
+        let promises = Promises { made_at, gave_up_at, ..promises };
         self.promises = promises.clone();
         self.write(Entered { promises }, disk);
     }
@@ -180,16 +186,31 @@ impl Store {
         self.awaits_index
     }
 
+    /// Whether the damaged parts of this disk may hold records that it still lacks.
+    pub fn has_holes(&self) -> bool {
+        self.awaits_index || self.has_holes && self.lacks_records()
+    }
+
+    /// Another disk is known to have had them all.
+    pub fn write_off_holes(&mut self) {
+        self.has_holes = false;
+    }
+
     /// Takes the index as it was at the start, and adds what has happened since.
-    fn complete_index(&mut self, at_start: Index) {
+    fn complete_index(&mut self, at_start: Index, spares: Vec<Data>, disk: &mut Disk) {
         let later = std::mem::replace(&mut self.index, at_start);
         self.index.extend(later);
         for (server, stream) in self.ledger.streams() {
             self.index.drop_below(server, stream.tail);
         }
         self.gaps = Gaps::between(&self.index, &self.ledger);
-        self.awaits_index = false;
+        (self.awaits_index, self.has_holes) = (false, disk.first_hole.is_some());
+        let has_new_spares = !spares.is_empty();
+        self.add_spares(spares);
         self.drop_needless_spares();
+        if has_new_spares {
+            self.write_spares(disk);
+        }
     }
 
     /// The server and the records to fetch next.
@@ -289,15 +310,21 @@ impl Store {
             return;
         }
         self.write_snapshot(&self.snapshot(), disk);
-        self.rewrite_unapplied(disk);
+        self.rewrite_unapplied(self.written, disk);
+        self.write_spares(disk);
     }
 
     /// Recovery may start at any segment, so a snapshot is followed by all entries that it lacks.
-    fn rewrite_unapplied(&mut self, disk: &mut Disk) {
-        for (index, entry) in (self.applied.index + 1..).zip(self.unapplied().collect::<Vec<_>>()) {
+    fn rewrite_unapplied(&mut self, snapshot: Option<Location>, disk: &mut Disk) {
+        let entries = (self.applied.index + 1..).zip(self.unapplied.clone());
+        for (index, (entry, _)) in entries.skip_while(|(_, (_, frame))| Some(*frame) > snapshot) {
             self.write_entry(index, entry, disk);
         }
-        self.write_spares(disk);
+    }
+
+    /// What [`Self::install`] may write besides the snapshot.
+    pub fn install_bytes(&self) -> usize {
+        2 * self.unapplied_bytes + self.spare_bytes()
     }
 
     /// Replaces the log by another replica's snapshot, whose records may be lacking here.
@@ -322,8 +349,9 @@ impl Store {
         let (proven, rest) =
             entries.split_at(entries.iter().position(is_last).map_or(0, |at| at + 1));
         self.write_copies(now, named(proven), disk);
-        self.add_spares(named(rest));
-        self.write_spares(disk);
+        let spares = named(rest);
+        spares.iter().for_each(|data| self.write_spare(data.clone(), disk));
+        self.add_spares(spares);
         self.write_snapshot(snapshot, disk);
         self.drop_unapplied(0);
         self.restore(snapshot, ledger);
@@ -406,8 +434,10 @@ impl Store {
     }
 
     fn drop_unapplied(&mut self, kept: usize) {
-        let dropped = self.unapplied.drain(kept..);
-        self.unapplied_bytes -= dropped.map(|(entry, _)| entry.batch.len()).sum::<usize>();
+        for (entry, location) in self.unapplied.drain(kept..) {
+            self.unapplied_bytes -= entry.batch.len();
+            self.promises.gave_up_at = self.promises.gave_up_at.max(Some(place_of(location)));
+        }
     }
 
     fn restore(&mut self, snapshot: &Snapshot, ledger: Ledger) {

@@ -10,19 +10,20 @@
 //! If a start meets damage, it tries again from the log's last save. Records that damage has taken
 //! are gaps like any others. Only damage after the last save loses the whole log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
-    HostId,
+    HostId, Lsn,
+    record::Data,
     replica::{
-        Append, Content, Entered, Entry, Frame, NumberedEntry, Part, Place, Position, Promises,
-        SetAside, Snapshot,
+        Append, Aside, Content, Entered, Entry, Frame, NumberedEntry, Part, Place, Position,
+        Promises, SetAside, Snapshot,
     },
 };
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Gaps, Index, Store};
+use super::{Gaps, Index, Store, place_of};
 use crate::{
     Config, Fatal, Outbox,
     ledger::Ledger,
@@ -171,11 +172,20 @@ pub fn replay(
 pub struct Indexer {
     replays: BTreeMap<HostId, Replay>,
     directory: Directory,
+    /// The copies whose `SetAside` frames are still to come, each with its group and its name.
+    asides: BTreeMap<Place, (HostId, HostId)>,
 }
 
 impl Indexer {
-    pub fn new(config: &Config) -> Self {
-        Self { replays: BTreeMap::new(), directory: Directory::new(config) }
+    pub fn new(config: &Config, stores: &[Store]) -> Self {
+        let asides = stores.iter().filter_map(|store| {
+            Some((store.promises.aside.as_ref()?.at?, (store.promises.roster.group, store.group)))
+        });
+        Self {
+            replays: BTreeMap::new(),
+            directory: Directory::new(config),
+            asides: asides.collect(),
+        }
     }
 
     /// Takes about a chunk of frames, so that no turn is long.
@@ -190,21 +200,38 @@ impl Indexer {
                     "bad frame in segment {segment} at {offset}; its records will be fetched"
                 );
                 out.count("log_holes");
-                self.replays.values_mut().for_each(|replay| replay.skip_hole(location));
+                disk.first_hole.get_or_insert(segment);
+                let is_plain = disk.log.is_plain(segment);
+                self.replays.values_mut().for_each(|replay| replay.skip_hole(location, is_plain));
                 continue;
             };
+            self.follow_asides(place_of(location));
             bytes += frame.len();
             dispatch(&mut self.replays, &mut self.directory, location, frame)?;
         }
         Ok(())
     }
 
+    /// Does what those `SetAside` frames before this place did that holes have taken.
+    fn follow_asides(&mut self, place: Place) {
+        while let Some(next) = self.asides.first_entry().filter(|it| *it.key() <= place) {
+            let (at, (group, name)) = next.remove_entry();
+            if at < place
+                && let Some(mut replay) = self.replays.remove(&group)
+            {
+                replay.store.group = name;
+                self.replays.insert(name, replay);
+            }
+        }
+    }
+
     /// Once the readback is over. A store that was made since the start gets nothing: an earlier replica
     /// of its group may have had other records under the same names.
-    pub fn finish<'a>(mut self, stores: impl Iterator<Item = &'a mut Store>) {
+    pub fn finish<'a>(mut self, stores: impl Iterator<Item = &'a mut Store>, disk: &mut Disk) {
         for store in stores.filter(|store| store.awaits_index) {
             let found = self.replays.remove(&store.group_at_start).map(|it| it.into_index(store));
-            store.complete_index(found.unwrap_or_default());
+            let (index, spares) = found.unwrap_or_default();
+            store.complete_index(index, spares, disk);
         }
     }
 }
@@ -238,14 +265,20 @@ fn dispatch(
         Content::Entry(entry) if (1..NUMBER_MAX).contains(&entry.index) => {
             replay.visit_entry(entry, location)
         }
-        Content::Part(part) => replay.visit_part(&part, applied)?,
-        Content::Copies(copies) if copies.are_spares() => replay.store.add_spares(copies.records),
+        Content::Part(part) => replay.visit_part(&part, applied, location)?,
+        Content::Copies(copies) if copies.are_spares() => {
+            for data in &copies.records {
+                replay.unsaved_spares.remove(&(data.server.clone(), data.lsn));
+            }
+            replay.store.add_spares(copies.records)
+        }
         Content::Copies(copies) => {
             copies.records.iter().for_each(|data| replay.store.index.insert(data, location));
         }
-        Content::SetAside(SetAside { promises }) => {
+        Content::SetAside(SetAside { mut promises }) => {
             let mut replay = replays.remove(&group).expect("it was just found or made");
-            replay.store.group = promises.aside.as_ref().ok_or_else(foreign)?.name;
+            let Aside { name, at, .. } = promises.aside.as_mut().ok_or_else(foreign)?;
+            (replay.store.group, *at) = (*name, Some(place_of(location)));
             replay.visit_promises(promises, directory)?;
             replays.insert(replay.store.group, replay);
         }
@@ -259,11 +292,16 @@ fn dispatch(
 struct Replay {
     store: Store,
     assembly: Assembly,
+    /// The first frames of the snapshot that is being assembled, and of the last that was whole.
+    assembly_at: Location,
+    snapshot_at: Location,
+    /// The spares that have not been written since.
+    unsaved_spares: BTreeSet<(String, Lsn)>,
     has_promises: bool,
     /// The ledger stems from a snapshot and every entry since.
     has_ledger: bool,
-    /// The last hole, unless promises have followed it.
-    hole: Option<Location>,
+    /// The last hole in a plain segment, unless promises have followed it.
+    plain_hole: Option<Location>,
     /// The entries that were not applied when a hole came. It may have held their replacements.
     unsettled: Vec<(Entry, Location)>,
 }
@@ -273,31 +311,41 @@ impl Replay {
         Self { store, ..Self::default() }
     }
 
-    fn skip_hole(&mut self, hole: Location) {
+    fn skip_hole(&mut self, hole: Location, is_plain: bool) {
         for (entry, location) in &self.store.unapplied {
             // A slice would keep the whole of a segment in memory.
             let batch = Bytes::copy_from_slice(&entry.batch);
             self.unsettled.push((Entry { batch, ..*entry }, *location));
         }
         self.store.drop_unapplied(0);
-        (self.assembly, self.hole) = (Assembly::default(), Some(hole));
+        self.assembly = Assembly::default();
+        if is_plain {
+            self.plain_hole = Some(hole);
+        }
     }
 
-    /// The replica's present ledger says which records of the unsettled entries were committed.
-    fn into_index(self, present: &Store) -> Index {
-        let mut index = Index::default();
+    /// The replica's present ledger says which records of the unsettled entries were committed. But it
+    /// knows them only by name. So those of an entry that may have been given up are mere spares.
+    fn into_index(mut self, present: &Store) -> (Index, Vec<Data>) {
+        let Promises { made_at, gave_up_at, .. } = present.promises;
+        // A hole may have held the end of a void replica, with other records under the same names.
+        if let Some(Place { segment, offset }) = made_at {
+            let beginning = Location { segment, offset, len: 0 };
+            self.store.index.drop_before(beginning);
+            self.unsettled.retain(|&(_, location)| location > beginning);
+        }
+        let (mut index, mut spares) = (Index::default(), Vec::new());
         for (Entry { term, batch, .. }, location) in self.unsettled {
             let records = data_in(batch).into_iter().flatten();
-            records
-                .filter(|it| present.ledger.names(it, term))
-                .for_each(|it| index.insert(&it, location));
+            let named = records.filter(|it| present.ledger.names(it, term));
+            if Some(place_of(location)) > gave_up_at {
+                named.for_each(|it| index.insert(&it, location));
+            } else {
+                spares.extend(named);
+            }
         }
         index.extend(self.store.index);
-        // A hole may have held the end of a void replica, with other records under the same names.
-        if let Some(Place { segment, offset }) = present.promises.made_at {
-            index.drop_before(Location { segment, offset, len: 0 });
-        }
-        index
+        (index, spares)
     }
 
     fn visit_promises(&mut self, promises: Promises, directory: &Directory) -> Result<(), Fatal> {
@@ -316,11 +364,11 @@ impl Replay {
         if !makes_sense {
             return Err(foreign());
         }
-        if let Some(hole) = self.hole.take()
+        if let Some(hole) = self.plain_hole.take()
             && promises.made_at.is_none()
-            && roster.epoch != self.store.promises.roster.epoch
+            && roster.founded != self.store.promises.roster.founded
         {
-            // An earlier version may have made it in the hole, and then in another epoch.
+            // An earlier version may have made it in the hole, in place of a void replica.
             self.store.index.drop_before(hole);
             self.unsettled.clear();
         }
@@ -339,9 +387,9 @@ impl Replay {
         store.place(index, entry, location);
     }
 
-    fn visit_part(&mut self, part: &Part, applied: u64) -> Result<(), Fatal> {
+    fn visit_part(&mut self, part: &Part, applied: u64, location: Location) -> Result<(), Fatal> {
         if part.offset == 0 {
-            self.assembly = Assembly::default();
+            (self.assembly, self.assembly_at) = (Assembly::default(), location);
         }
         let Some(whole) = self.assembly.add(part) else { return Ok(()) };
         let store = &mut self.store;
@@ -354,7 +402,8 @@ impl Replay {
             store.drop_unapplied(0);
         }
         store.restore(&snapshot, ledger);
-        self.has_ledger = true;
+        self.unsaved_spares = store.spares.keys().cloned().collect();
+        (self.has_ledger, self.snapshot_at) = (true, self.assembly_at);
         Ok(())
     }
 
@@ -382,8 +431,13 @@ impl Replay {
         for (entry, _) in &mut store.unapplied {
             entry.batch = Bytes::copy_from_slice(&entry.batch);
         }
-        // The crash may have come between a snapshot and these.
-        store.rewrite_unapplied(disk);
+        // The crash may have come between a snapshot and these. Nothing else is written again, since on
+        // a full disk each start would take some more of the cleaner's reserve.
+        store.rewrite_unapplied(Some(self.snapshot_at), disk);
+        if store.spares.keys().any(|it| self.unsaved_spares.contains(it)) {
+            store.write_spares(disk);
+        }
+        store.saved_in = self.snapshot_at.segment;
         Ok(store)
     }
 }

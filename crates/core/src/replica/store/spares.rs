@@ -35,8 +35,12 @@ impl Store {
     /// Recovery may start at any snapshot, so they are written with each.
     pub(super) fn write_spares(&mut self, disk: &mut Disk) {
         for data in Vec::from_iter(self.spares.values().cloned()) {
-            self.write(Copies { records: vec![data], are_spares: Some(true) }, disk);
+            self.write_spare(data, disk);
         }
+    }
+
+    pub(super) fn write_spare(&mut self, data: Data, disk: &mut Disk) {
+        self.write(Copies { records: vec![data], are_spares: Some(true) }, disk);
     }
 
     pub(super) fn spare_bytes(&self) -> usize {

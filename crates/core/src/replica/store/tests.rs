@@ -6,7 +6,11 @@ use super::*;
 use crate::{Config, Outbox, Output, Placement, log::MemoryStorage};
 
 fn entry(lsn: Lsn) -> Entry {
-    let data = vec![7; 1500].into();
+    entry_of(lsn, 7)
+}
+
+fn entry_of(lsn: Lsn, byte: u8) -> Entry {
+    let data = vec![byte; 1500].into();
     let data = Data { server: "stock".into(), lsn, txn: None, data, void: false };
     let records = vec![RecordFrame { record: Some(data.into()) }];
     let batch = Batch { id: BatchId { run: 1, number: lsn + 1, long_lease: None }, records };
@@ -62,4 +66,123 @@ fn a_tail_beyond_the_last_record_names_nothing() {
     let mut store = Store::default();
     store.ledger.apply(1, &[Tail { server: "stock".into(), lsn: 5, kept_bytes: 0 }.into()]);
     assert_eq!(store.named_bytes(), store.saved_bytes());
+}
+
+/// A guardian's disk, with its replica of one group in hand.
+struct Guardian {
+    config: Config,
+    storage: MemoryStorage,
+    disk: Disk,
+    others: Vec<Store>,
+}
+
+impl Guardian {
+    fn new() -> (Self, Store) {
+        let mut config = Config::new(0, Placement::ring(4, 4));
+        (config.segment_bytes, config.force_pace) = (8192, std::time::Duration::ZERO);
+        let mut storage = MemoryStorage::new();
+        init(&config, &mut storage).unwrap();
+        let (disk, _, mut others) = recover(&config, &mut storage).unwrap();
+        let store = others.pop().unwrap();
+        (Self { config, storage, disk, others }, store)
+    }
+
+    /// Writes and applies the entries for these records, and returns their frames.
+    fn commit(&mut self, store: &mut Store, lsns: Range<Lsn>, byte: u8) -> Vec<Location> {
+        let commit = |lsn| {
+            store.write_entry(lsn + 1, entry_of(lsn, byte), &mut self.disk);
+            store.apply(lsn + 1).unwrap();
+            store.written.unwrap()
+        };
+        lsns.map(commit).collect()
+    }
+
+    fn work(&mut self) {
+        let (now, mut out) = (Time::default(), Outbox::default());
+        self.disk.log.flush(now, &mut out);
+        while let Some(Output::Disk(request)) = out.poll() {
+            self.disk.log.handle_disk(now, request.execute(&mut self.storage), &mut out);
+            self.disk.log.flush(now, &mut out);
+        }
+    }
+
+    /// Saves, lets these frames rot, starts, and reads the log back. Returns the last store given.
+    fn restart_without(mut self, frames: &[Location], stores: Vec<Store>) -> Store {
+        let group = stores.last().unwrap().group;
+        let save = self.disk.log.begin_save();
+        for mut store in self.others.drain(..).chain(stores) {
+            store.save_beyond(u64::MAX, &mut self.disk);
+            store.write_promises(&mut self.disk);
+        }
+        self.disk.log.end_save(save);
+        while !self.disk.log.hurry_to_rest() {
+            self.work();
+        }
+        frames.iter().for_each(|it| self.storage.flip_bit(it.segment, it.offset as u64 + 22, 0));
+
+        let mut stores;
+        (self.disk, _, stores) = recover(&self.config, &mut self.storage).unwrap();
+        let mut indexer = Indexer::new(&self.config, &stores);
+        while self.disk.log.is_reading_back() {
+            self.work();
+            indexer.step(&mut self.disk, &mut Outbox::default()).unwrap();
+        }
+        indexer.finish(stores.iter_mut(), &mut self.disk);
+        stores.into_iter().find(|store| store.group == group).unwrap()
+    }
+}
+
+fn held(store: &Store) -> Vec<Lsn> {
+    store.index.find("stock", 0..Lsn::MAX).map(|(lsn, _)| lsn).collect()
+}
+
+#[test]
+fn a_copy_keeps_its_records_although_the_frame_that_set_it_aside_has_rotted() {
+    let (mut host, mut copy) = Guardian::new();
+    host.commit(&mut copy, 0..6, 7);
+    let promises = copy.promises.clone();
+    copy.set_aside(Aside { name: HostId::MAX, excess: None, at: None }, &mut host.disk);
+    let frame = copy.written.unwrap();
+    let mut successor = Store::create(promises, &mut host.disk);
+    let later = host.commit(&mut successor, 0..3, 8);
+    let copy = host.restart_without(&[frame], vec![successor, copy]);
+    assert_eq!(held(&copy), [0, 1, 2, 3, 4, 5]);
+    assert!(copy.index.find("stock", 0..6).all(|(_, at)| !later.contains(&at)));
+}
+
+#[test]
+fn a_void_replicas_records_do_not_fill_the_holes_of_its_successor() {
+    let (mut host, mut void) = Guardian::new();
+    host.commit(&mut void, 0..6, 7);
+    let (promises, end) = (void.promises.clone(), void.write(Dropped {}, &mut host.disk));
+    let mut successor = Store::create(promises, &mut host.disk);
+    let frames = host.commit(&mut successor, 0..4, 8);
+    assert_eq!(held(&host.restart_without(&[end, frames[1]], vec![successor])), [0, 2, 3]);
+}
+
+#[test]
+fn an_entry_that_was_given_up_does_not_stand_in_for_its_rotten_replacement() {
+    // After a fork the two have the same term, and so their records have the same names.
+    for term in [1, 2] {
+        let (mut host, mut store) = Guardian::new();
+        store.promises.term = term;
+        host.commit(&mut store, 0..2, 7);
+        store.write_entry(3, Entry { checksum: Some(1), ..entry_of(2, 7) }, &mut host.disk);
+        store.write_entry(3, Entry { term, checksum: Some(2), ..entry_of(2, 8) }, &mut host.disk);
+        store.apply(3).unwrap();
+        let store = host.restart_without(&[store.written.unwrap()], vec![store]);
+        assert_eq!((held(&store), store.spares.len()), (vec![0, 1], usize::from(term == 1)));
+    }
+}
+
+#[test]
+fn a_hole_before_a_change_of_members_costs_only_the_records_in_it() {
+    for founded in [0, 1] {
+        let (mut host, mut store) = Guardian::new();
+        let frames = host.commit(&mut store, 0..6, 7);
+        let (mut promises, after) = (store.promises.clone(), store.applied);
+        promises.roster = Roster { epoch: 1, founded, after, ..promises.roster };
+        store.enter(promises, &mut host.disk);
+        assert_eq!(held(&host.restart_without(&[frames[4]], vec![store])), [0, 1, 2, 3, 5]);
+    }
 }

@@ -1,0 +1,15 @@
+# An entry that had been given up could stand in for its rotten replacement
+
+New. Fixed.
+
+## How it showed
+In a test, a replica held the wrong bytes for a committed record, and would have served them. It takes a machine that was set back with its memory, and later damage to one particular frame.
+
+## The cause
+Entries that were not applied before a hole counted if the ledger named their records with the same term. After a fork, two different records have that name.
+
+## The fix
+A replica notes in its promises the place of the latest entry that it has given up. Up to there, such records are only spares: they are fetched, and count only if no majority can have another.
+
+## Tests
+`an_entry_that_was_given_up_does_not_stand_in_for_its_rotten_replacement`.
