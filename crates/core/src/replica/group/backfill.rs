@@ -144,7 +144,9 @@ impl Group {
     fn pass_over_server(&mut self) {
         let tries = 2 * self.others().count() as u32;
         let is_due = |it: &&mut Backfill| it.failures.saturating_sub(it.turned_after) >= tries;
-        if let Some(backfill) = self.backfill.as_mut().filter(is_due)
+        // A leader would take an apprentice's changing questions for progress.
+        if !self.is_apprentice()
+            && let Some(backfill) = self.backfill.as_mut().filter(is_due)
             && self.store.turn_to_gaps(None)
         {
             backfill.note_turn();
