@@ -17,3 +17,6 @@ Each `show` costs every host one force and one poll. `Summary` has a new field.
 
 ## Tests
 `show_finds_a_disk_that_hangs_even_while_all_is_idle_and_so_does_status_then` and `show_finds_two_hosts_that_do_not_reach_each_other_even_while_all_is_idle`. In both first reproducers `show --wait` now fails.
+
+## An independent check
+The first reproducers were run again, and pass. The checkup was otherwise only read.

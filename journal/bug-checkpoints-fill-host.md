@@ -16,3 +16,6 @@ An owner that is at its limit can no longer checkpoint.
 
 ## Tests
 `a_checkpoint_counts_as_two_transactions`. In the first reproducer root now begins at once.
+
+## An independent check
+The first reproducer was run again, and passes. Nothing else was tried.

@@ -13,3 +13,6 @@ Beside a lost disk and a restart, a group waited at the gate for a dead member. 
 
 ## Tests
 `a_dead_host_is_removed_although_its_groups_wait_for_it_at_the_gate`. In the first reproducer the host opens.
+
+## An independent check
+The first reproducer was run again, and passes. The rest was checked by reading.

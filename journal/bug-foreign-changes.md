@@ -17,3 +17,6 @@ One signature is checked for each decree, at each start, reload and command.
 ## Tests
 `the_changes_of_another_cluster_are_refused_by_a_host_and_by_an_operator`. In the first reproducer the host now refuses to start, and the balance stays.
 The fuzzer `the_file_of_changes` now signs what it has spoiled, so that as many senseless maps get past the check as before.
+
+## An independent check
+The test fails when the file's signatures are not checked, and the reproducer passes. By reading, the changed fuzzer spoils as before and keeps its floor of accepted maps, so it is as strict.

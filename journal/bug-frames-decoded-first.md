@@ -16,3 +16,6 @@ A `Report` of more than some 8,000 changes must be split. Both SDKs send at most
 
 ## Tests
 `a_request_with_very_many_fields_is_not_read_to_its_end`, `one_that_overdraws_its_share_sits_out_as_many_turns` and the fuzzer `protocols::long_lists`.
+
+## An independent check
+By reading only: the decoder's early end yields an error, and the steps are charged before that is returned.

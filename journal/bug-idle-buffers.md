@@ -13,3 +13,6 @@ A buffer for reading or for writing is copied afresh once more has been taken fr
 
 ## Tests
 `one_byte_that_is_left_does_not_keep_a_large_buffer`. In the first reproducer the daemon now grows by 48 MiB.
+
+## An independent check
+The first reproducer was run again, and passes. By reading, a request's fields are copies and keep no buffer alive, and the factor of two is the one that security.md states.

@@ -14,3 +14,6 @@ elsewhere, since it would have left that log behind and pointed the host at an e
 
 ## Tests
 `a_host_is_installed_only_once_its_daemon_has_stopped` and `a_host_is_not_installed_without_a_log_that_is_elsewhere`. The first reproducer is now refused.
+
+## An independent check
+The first reproducer was run again, and passes. By reading, the script's lock is the daemon's own, also where `log` is a link.

@@ -21,4 +21,7 @@ An operator may have to wait for a fetch, or to choose. The operator's protocol 
 ## Tests
 `the_last_resort_keeps_the_complete_replica_beside_those_that_are_still_fetching`, `a_replica_that_votes_while_it_fetches_counts_against_the_last_resort` and
 `the_last_resort_does_not_choose_by_itself_among_replicas_that_all_lack_records`. `nor_does_it_choose_an_empty_replica_while_a_member_is_silent` and `logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back` are for the third rule.
-The first reproducers keep every piece. One of them gave the command 0.1 s, before the hosts listened, and was rightly refused; it was run again with 0.5 s.
+The first reproducers keep every piece.
+
+## An independent check
+The first test fails without the ranking, and all three reproducers keep every piece. The one that gives the hosts 0.1 s to start was refused without loss; with `--accept-data-loss` the command now looks a second time after 3 s, as it did for an idle leader. To wait while survivors fetch from each other [did not always help](bug-one-lost-record-stopped-all-fetching.md).

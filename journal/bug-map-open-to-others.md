@@ -17,3 +17,6 @@ A start protects `cluster.toml`, `cluster.changes` and `host.pem` too, and the d
 ## Tests
 `nobody_becomes_the_authority_by_writing_to_the_file`, `the_map_and_its_directory_are_closed_to_other_writers` and, as root, `not_even_root_starts_from_the_files_of_a_third_user`.
 In the first reproducer the other user can no longer write the file.
+
+## An independent check
+`nobody_becomes_the_authority_by_writing_to_the_file` fails when the file's signatures are not checked, and the reproducer passes. By reading, only a file's own directory is protected, and not those above it.

@@ -18,3 +18,6 @@ A host whose disk fills in this way still refuses its own work for up to ten sec
 ## Tests
 `a_newcomer_whose_disk_fills_gives_its_copy_up_and_another_takes_the_seat`, `a_copy_that_does_not_grow_keeps_no_other_group_from_its_newcomer` and
 `nor_does_a_group_that_has_lost_its_majority_in_the_middle_of_a_move`. In both first reproducers the dead guardian loses its seats.
+
+## An independent check
+The first reproducers were run again, and pass. The rest was checked by reading.

@@ -17,3 +17,6 @@ A command's first question to each host is answered with every roster that has c
 
 ## Tests
 `a_host_whose_whole_group_is_down_is_not_taken_for_one_that_never_ran`. In the first reproducer both commands now fail, and the later `replace` succeeds.
+
+## An independent check
+The first reproducer was run again, and passes. Wiped guardians and a second `add` were gone through by reading only, and nothing was found.

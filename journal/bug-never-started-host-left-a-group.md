@@ -14,3 +14,6 @@ For a host that was removed by an earlier build, run `remove` again.
 
 ## Tests
 `a_host_that_never_ran_leaves_nothing_behind_whenever_its_guardians_restart`. All commands of the first reproducer succeed.
+
+## An independent check
+The first reproducer was run again, and passes. The rest was checked by reading.

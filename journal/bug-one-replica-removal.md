@@ -20,3 +20,6 @@ With one replica a commit across hosts takes plain two-phase commit by default: 
 ## Tests
 `the_only_replica_of_a_log_is_removed_only_once_nobody_needs_it`, `with_one_replica_a_lost_host_takes_no_other_hosts_stores_along`,
 `stores_that_wait_for_a_log_with_no_replica_left_open_at_the_operators_word` and `with_two_replicas_the_guardian_of_a_removed_host_answers_for_it`. In both first reproducers the removal is now refused.
+
+## An independent check
+A birth host was removed under load, with and without the coordinator log, and also beside a participant that restarted or was paused; all other hosts were killed as soon as the command returned. In six runs every store opened with every commit. The first test fails when the command asks nobody, and both reproducers pass.

@@ -22,3 +22,6 @@ Nothing since Linux 6.16. Before that, one more system call and copy for each re
 ## Tests
 `a_passed_socket_holds_nobody_up` and `nor_on_a_kernel_that_cannot_refuse_it`. The second hides the option with a seccomp filter; no older kernel was at hand. It also fails without the timer.
 The first reproducer passes, with and without that filter.
+
+## An independent check
+With the option hidden, three processes of another user passed descriptors for ten seconds: inotify instances, whose close cannot be interrupted, files in memory, and sockets that held a hundred lingering ones each. The loop always answered within 16 ms. The inotify instances kept the closers behind, so that a new connection waited up to 0.8 s.

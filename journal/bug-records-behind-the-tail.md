@@ -13,3 +13,6 @@ The ledger drops those names when a tail passes them. It keeps the last for each
 
 ## Tests
 `records_of_an_open_transaction_that_a_tail_has_passed_take_nothing`. In the first reproducer no daemon now grows by more than 7 MiB.
+
+## An independent check
+The first reproducer was run again, and passes. Nothing else was tried.

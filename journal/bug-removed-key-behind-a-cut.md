@@ -13,3 +13,6 @@ Every new link waits for a recent look, and only an operator who has asked all h
 
 ## Tests
 `a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key`.
+
+## An independent check
+The test fails without the quarantine. Links that break during a look at the maps were gone through by reading only.

@@ -13,3 +13,6 @@ An entry of a later term that is no handover can only be a leader's, and so show
 
 ## Tests
 `it_leaves_a_group_alone_once_a_missing_host_has_returned`. The first reproducer ends at once.
+
+## An independent check
+The first reproducer was run again, and passes. The ward was deposed once, and all 20 transactions committed.

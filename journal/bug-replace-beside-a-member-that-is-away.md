@@ -18,3 +18,6 @@ Replacing a host beside another that is down needs that word.
 ## Tests
 `a_host_is_not_replaced_while_its_old_machine_could_go_on_with_a_member_that_is_away`. In the first reproducer the command now fails.
 The audit's last resort replaces three machines that it has killed, and now says so. It judges what it did before.
+
+## An independent check
+In the reproducer the command waits and then fails, which is right. The audit's added `--old-machine-is-off` is true of machines that it has killed. The rest was checked by reading.

@@ -15,3 +15,6 @@ intermediates, or a certificate of over 2 KB, and passes on at most two of one n
 
 ## Tests
 `a_strangers_long_chain_is_refused_unread_whoever_dials`, and the fuzzer `no_chain_has_many_paths`, which counts steps. The first reproducer now costs the daemon no time that shows.
+
+## An independent check
+The first reproducer was run again, and passes. The bound was checked by reading only.

@@ -13,3 +13,6 @@ The unit kept systemd's limit of five starts in ten seconds, and restarts each s
 
 ## Tests
 `the_unit_never_gives_up_starting_the_daemon` reads the unit. It has not been run under systemd.
+
+## An independent check
+Only the test was read, which demands the setting in the section where systemd looks for it. Nothing was run under systemd.

@@ -72,6 +72,7 @@ impl Fleet {
             anyhow::Ok((plan, reply.answer.remark.unwrap_or_default()))
         };
         // An idle leader refuses at first, and then finds out for itself that it has no majority.
+        // Members that were only starting also answer by then.
         let (plan, lost) = attempt(self).or_else(|_| {
             thread::sleep(DOUBT_TIME);
             self.canvass().and_then(|()| attempt(self))

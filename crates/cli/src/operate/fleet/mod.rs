@@ -267,8 +267,8 @@ fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Re
 }
 
 fn refound(fleet: &mut Fleet, host: HostId, from: Option<HostId>, is_sure: bool) -> Result<Effect> {
-    let Refounding { survivor, members, gaps, silent } = fleet.plan_refounding(host, from)?;
     if !is_sure {
+        let Refounding { survivor, members, gaps, silent } = fleet.plan_refounding(host, from)?;
         let gaps = gaps.map(|gaps| {
             format!("That replica {gaps}, which keep only those before their first gap.\n")
         });
