@@ -231,3 +231,21 @@ async def test_a_request_that_is_given_up_just_after_its_response_came_aborts(
                 await asyncio.wait([request])
                 assert request.cancelled()
     serving.cancel()
+
+
+@pytest.mark.anyio
+async def test_a_commit_that_waits_for_a_request_heeds_its_veto(cluster: Cluster) -> None:
+    is_sent = asyncio.Event()
+
+    async def cache(**_: object) -> httpx.Response:
+        is_sent.set()
+        await asyncio.sleep(0.05)
+        return httpx.Response(200)
+
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(amalgam.Vetoed):
+            async with host.transaction() as tx:
+                request = asyncio.create_task(tx.request(cache))
+                await is_sent.wait()
+        with pytest.raises(amalgam.Vetoed):
+            await request

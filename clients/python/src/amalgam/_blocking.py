@@ -51,9 +51,7 @@ class Caller:
 
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """See `AsyncCaller.request`."""
-        response = self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
-        _wait(self._loop, self._caller._judge(response))
-        return response
+        return self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
 
     def carry(self, send: Callable[[str], T], receipt: Callable[[T], str | None]) -> T:
         """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""

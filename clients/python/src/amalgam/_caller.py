@@ -18,7 +18,7 @@ from ._errors import (
 )
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, within_limit
-from ._token import Response, Token, is_turned_away, receipt_of, with_token
+from ._token import Response, Token, receipt_of, with_token
 from ._wire import local_pb2 as local
 
 P = ParamSpec("P")
@@ -93,9 +93,7 @@ class AsyncCaller:
         `send` is a method of any client that takes `headers`, as httpx and aiohttp do. See `carry`.
         A response that is not the handler's aborts the transaction, unless it is an error.
         """
-        response = await self.carry(lambda it: send(*args, **with_token(kwargs, it)), receipt_of)
-        await self._judge(response)
-        return response
+        return await self.carry(lambda it: send(*args, **with_token(kwargs, it)), receipt_of)
 
     async def carry(
         self, send: Callable[[str], Awaitable[T]], receipt: Callable[[T], str | None]
@@ -127,6 +125,7 @@ class AsyncCaller:
         txn, secret = id_to_wire(self.id), secrets.token_bytes(16)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
+        returned.add_done_callback(lambda _: self._judge(token))
         issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
         try:
             async with before_commit(self._deadline):
@@ -150,13 +149,19 @@ class AsyncCaller:
             if token.has_receipt:
                 self._doom(Failure("a request was carried out, and its response was given up"))
             raise
-        if token.has_wrong_receipt:
-            raise self._doom(Vetoed("a response had the receipt for another request"))
+        if veto := self._judge(token):
+            raise veto
 
-    async def _judge(self, response: Response) -> None:
-        """No retry follows, since a service outside of the transaction may have done the work."""
-        if not (receipt_of(response) or is_turned_away(response)):
-            raise self._doom(Vetoed("a response was not the handler's"))
+    def _judge(self, token: Token) -> Aborted | None:
+        """Runs as the token returns, ahead of a commit or a reply that waits for that.
+
+        No retry follows, since a service outside of the transaction may have done the work.
+        """
+        notice = token.returned.result()
+        goes_on = isinstance(notice, local.Returned) and not notice.result.HasField("aborted")
+        if goes_on and token.has_wrong_receipt:
+            return self._doom(Vetoed("a response was not the handler's"))
+        return None
 
     def _doom(self, abort: Aborted) -> Aborted:
         """Aborts the transaction even if the exception is swallowed."""

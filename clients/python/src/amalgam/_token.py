@@ -25,11 +25,12 @@ def with_token(arguments: dict[str, Any], token: str) -> dict[str, Any]:
 
 
 def receipt_of(response: Response) -> str | None:
+    """A response that has none, and is no mere failure, counts as having a wrong one."""
     receipt: str | None = response.headers.get(RECEIPT_HEADER)
-    return receipt
+    return receipt or (None if _is_turned_away(response) else "none")
 
 
-def is_turned_away(response: Response) -> bool:
+def _is_turned_away(response: Response) -> bool:
     """Whether it says only that the request got nowhere. A cache keeps 404 and 410 unasked."""
     status = getattr(response, "status_code", None) or getattr(response, "status", 0)
     return isinstance(status, int) and status >= 400 and status not in (404, 410)
@@ -40,7 +41,7 @@ class Token:
 
     text = ""
     has_receipt = False
-    #: What came back has the receipt for another request, as if from a cache.
+    #: What came back passes for an answer and is not the handler's, as if from a cache.
     has_wrong_receipt = False
 
     def __init__(self, link: Link, recall: local.Recall, returned: asyncio.Future[Any]) -> None:
