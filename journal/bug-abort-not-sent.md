@@ -16,3 +16,6 @@ One write for each abort, which is no longer shared with other requests.
 
 ## Tests
 `transact_has_sent_its_abort_when_it_returns`, after the first reproducer.
+
+## An independent check
+The first reproducer was run again, and passes.

@@ -17,3 +17,6 @@ A redirect or a 404 from a proxy aborts the transaction, and so does a success f
 
 ## Tests
 `a_response_with_the_receipt_for_another_request_aborts`, which is the first reproducer, `only_an_error_is_passed_on_without_the_receipt` and `test_only_an_error_is_passed_on_without_the_receipt`.
+
+## An independent check
+The Rust test with a cache fails with the fix taken out. In Python a commit that was already waiting for the request overtook the veto, which is [now fixed](bug-python-veto-after-commit.md).

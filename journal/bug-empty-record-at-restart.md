@@ -13,3 +13,6 @@ A scan in either SDK leaves such records out, which also mends the servers that 
 
 ## Tests
 `a_server_that_decodes_every_record_starts_again_after_a_crash`, after the first reproducer.
+
+## An independent check
+The first reproducer was run again, and passes.

@@ -13,3 +13,6 @@ Every function of the example that puts a name into a line rejects one that is e
 
 ## Tests
 `an_upload_leaves_other_files_alone`, which is the first reproducer with more names.
+
+## An independent check
+The first reproducer was run again, and passes. The fix was otherwise checked by reading.

@@ -13,3 +13,6 @@ At a limit it answers with an abort for overload, which both middlewares turn in
 
 ## Tests
 `a_good_token_that_finds_no_room_gets_503_and_not_403`, which is the first reproducer with a low limit in place of a crowd.
+
+## An independent check
+Checked by reading, and by running its test. Nothing was found.

@@ -19,3 +19,6 @@ The body of a response has a new type, `CarriedBody`, and one more allocation. A
 
 ## Tests
 `a_grpc_reply_that_is_lost_after_its_head_is_not_paid_twice`, which is the first reproducer, and `a_body_that_is_lost_aborts_even_if_the_error_is_swallowed`.
+
+## An independent check
+Its test fails with the fix taken out. A request that was dropped between its head and the return of its token still aborted nothing, in both SDKs, which is [now fixed](bug-response-given-up.md).

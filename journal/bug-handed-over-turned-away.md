@@ -13,3 +13,6 @@ A hand-over takes away the marks that speak of the first owner. Those marks now 
 
 ## Tests
 `a_transaction_that_is_handed_over_has_no_tries_to_spare_on_any_host`. The fix is in the daemon, so it holds for both SDKs.
+
+## An independent check
+The first reproducer was run again, and passes.

@@ -13,3 +13,6 @@ A panic in a handler or a voter is caught, and vetoes its own transaction. A pro
 
 ## Tests
 `a_handler_that_panics_vetoes_and_costs_a_volatile_store_nothing`, after the first reproducer.
+
+## An independent check
+The first reproducer was run again, and passes.

@@ -13,3 +13,6 @@ It logs the error and tries again, twice a second. In Rust the application await
 
 ## Tests
 `test_a_door_opens_once_its_predecessor_has_gone`, after the first reproducer.
+
+## An independent check
+The first reproducer was run again, and passes.

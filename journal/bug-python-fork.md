@@ -13,3 +13,6 @@ A hook in the child puts `/dev/null` in the place of every socket to a daemon, a
 
 ## Tests
 `test_a_dead_owner_frees_its_locks_although_it_had_forked` and `test_a_dead_server_frees_its_name_although_it_had_a_pool`, after the first reproducers.
+
+## An independent check
+The owner's test fails with the fix taken out, and both first reproducers pass.

@@ -13,3 +13,6 @@ It replaces any receipt, as the Rust middleware does.
 
 ## Tests
 `test_a_gateway_may_pass_on_the_headers_and_the_rejection_of_a_response`, which begins with the first reproducer.
+
+## An independent check
+Checked by reading, and by running its test. Nothing was found.

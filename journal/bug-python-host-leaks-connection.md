@@ -13,3 +13,6 @@ A host that is collected closes its connection. Its transactions hold it, so non
 
 ## Tests
 `test_a_host_that_nobody_holds_gives_its_connection_back`, after the first reproducer.
+
+## An independent check
+The first reproducer was run again, and passes.

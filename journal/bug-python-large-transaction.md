@@ -16,3 +16,6 @@ The calls of a large transaction now take the time that its vote took.
 
 ## Tests
 `test_a_large_transaction_is_in_the_log_before_it_votes`. The first reproducer now commits.
+
+## An independent check
+The reproducer with 150 MB commits, in 6.3 s on a busy machine. The rest was checked by reading.

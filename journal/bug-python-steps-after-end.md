@@ -17,3 +17,6 @@ The locks of a transaction that aborts during a call go a few turns later, and h
 
 ## Tests
 `test_a_request_takes_no_step_after_its_abort`, which is the first reproducer, and `test_the_tasks_of_a_handler_take_no_step_after_its_end`.
+
+## An independent check
+Both tests fail with the fix taken out. By reading, a thread, a task that no handler awaits, or a handler that resists for over half a second can still change a server's own state after `end`, though not a store's.

@@ -13,3 +13,6 @@ A call marks its transaction's voter as overtaken when it arrives, and such a vo
 
 ## Tests
 `test_a_vote_that_a_late_call_has_voided_ends_nothing`, which is the first reproducer with events in place of its pauses.
+
+## An independent check
+Its test fails with the fix taken out, and the first reproducer passes. By reading, a call that crosses the ballot loses nothing either.

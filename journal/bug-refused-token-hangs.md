@@ -15,3 +15,6 @@ A handler behind a door without a name now counts as a server here, for its call
 ## Tests
 `an_owner_can_commit_after_its_token_was_refused`, `a_handler_whose_token_finds_no_room_is_aborted_as_overload_and_answers` and `test_a_token_that_finds_no_room_hangs_nobody`.
 They are the first reproducers with a low limit in place of a crowd.
+
+## An independent check
+The first reproducers, with their crowds, pass in both SDKs. By reading, a low limit takes the tests through the same code.

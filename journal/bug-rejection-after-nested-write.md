@@ -21,3 +21,6 @@ a call through a daemon or an SDK that does not know the field.
 ## Tests
 `a_rejection_after_a_nested_write_aborts_and_one_after_a_nested_read_does_not`, `an_error_after_a_request_that_wrote_aborts_and_one_after_a_rejected_request_does_not` and
 `test_a_rejection_aborts_after_a_nested_write_but_not_after_a_nested_read`. Their first cases are the first reproducers.
+
+## An independent check
+The tests of a nested call fail with the fix taken out, in both SDKs, and the first reproducers pass. Tokens and abandoned calls were checked by reading.

@@ -18,3 +18,6 @@ Fresh work may wait for one more turn.
 ## Tests
 `an_old_retry_gets_its_turn_at_a_key_whose_queue_is_never_empty`, in Rust and in Python. In the case that first showed it the last of the 20 now commits after 1.8 s. The last
 of the 60, who need 6 s of the key, commits after 14.7 s, with 76 younger ones served meanwhile. Which of several old retries gets the place is still a matter of chance.
+
+## An independent check
+The first reproducer was run again: the last of the 20 commits after 2.3 s. Nothing else was tried.

@@ -23,3 +23,6 @@ The records of a checkpoint that a crash cut short stay in the log, so the store
 ## Tests
 `an_idle_transaction_cannot_hold_a_store_at_its_log_limit`, `a_store_that_is_full_refuses_more_and_can_still_be_read_and_emptied`,
 `a_store_whose_checkpoint_cannot_fit_is_read_until_its_limit_is_raised` and `test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit`. The first reproducer now reads its file, and those with an idle transaction pass.
+
+## An independent check
+Both stores ran near a limit of 16 MiB through 84 kills of the daemon or the Python store, and 4,000 seeds of the simulator ran with small limits: no write was lost or half applied, though in 350 of them the run ended early, nearly always because the cluster never came to rest. A late small writer could still hold the checkpoint back, which is [now fixed](bug-checkpoint-waits-for-a-late-writer.md). `a_transaction_whose_redo_is_refused_does_not_commit_on_its_offer` was added.

@@ -17,3 +17,6 @@ Three small tables for each transaction that waits, and none for one that does n
 
 ## Tests
 `many_waits_of_one_transaction_are_made_granted_and_withdrawn_without_a_walk`. It takes the place of the first reproducer, which compared two short times and would not be steady on a busy machine.
+
+## An independent check
+The first reproducer, which compares two times, passes as well.

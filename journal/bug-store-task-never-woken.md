@@ -13,3 +13,6 @@ They are [withdrawn and woken](bug-wait-outlives-call.md) when their handler ret
 
 ## Tests
 `a_task_that_waits_for_a_lock_is_woken_when_its_transaction_aborts`, after the first reproducer.
+
+## An independent check
+The first reproducer was run again, and passes.

@@ -14,3 +14,6 @@ reply sees every write that got through. `Caller::is_over` gives other servers t
 
 ## Tests
 `a_write_that_a_commit_shows_survives_a_restart`, which is the first reproducer.
+
+## An independent check
+Its test fails with the check moved out of the mutex again, and the first reproducer passes. By reading, parallel calls and an abort during a write leave no gap either.

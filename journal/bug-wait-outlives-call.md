@@ -15,3 +15,6 @@ One that sees its waits from outside, like the adapter for PostgreSQL, uses `Wai
 ## Tests
 `a_request_for_a_lock_that_outlives_its_call_makes_no_victim`, `the_waits_of_a_server_with_its_own_state_end_with_their_call_too` and `test_a_request_for_a_lock_that_outlives_its_call_makes_no_victim`.
 The first reproducer now commits both transactions.
+
+## An independent check
+The Rust store's test fails with the fix taken out, and the first reproducers pass in both SDKs. The rest was checked by reading.
