@@ -24,3 +24,6 @@ Knocks, their answers and the promises on disk each gained an optional field.
 `a_replacement_waits_until_every_member_has_heard_of_it`, `a_replacement_goes_on_beside_a_dead_host_once_the_old_machine_is_said_to_be_off` and `an_old_copy_whose_daemon_restarts_does_not_push_out_its_successor`.
 `a_replacement_must_also_be_heard_in_a_group_that_it_learns_of_late` covers moved seats, `an_old_machine_that_boots_again_must_be_heard_by_all_as_well` the way back, and the model has a counter-example for each rule. The simulator spoils a disk beside an old copy.
 In the first reproducer the successor now commits nothing while the guardian is cut off. Aimed again, with the cut after the successor has opened, it loses nothing.
+
+## An independent check
+The first reproducer now waits, as it should. Aimed again with a successor that shares the machine id and the paths, as containers of one image do, it [lost the commit](bug-clone-with-the-same-machine-id.md).

@@ -27,12 +27,15 @@ use nix::{
 use prost::Message;
 
 use crate::{
-    HostConfig, certificate,
+    HostConfig, certificate, clock,
     durably::{self, SECRET},
 };
 
 /// The extension of a link to the host's config, by which [`sweep`] tells that the host is gone.
 const OWNER: &str = "owner";
+
+/// In the extension of a directory that is used since somebody else has taken the usual name.
+const STAND_IN: &str = "stand-in-";
 
 /// A host's directory may be missing for a moment, while it is restored.
 const SWEEP_AGE: Duration = Duration::from_secs(60);
@@ -59,6 +62,8 @@ impl Machine {
         let path = marker_path(&config.tls.authority, config.host, &config.log)?;
         let marker = open(&path, config).inspect_err(|error| {
             tracing::warn!("there is no marker, so each restart counts as a reboot: {error:#}");
+            // One that stays would prove a backup from before this run.
+            _ = remove(&path);
         });
         let (file, name) = (config.cluster_file.with_file_name("machine"), name_of(&path));
         let is_replacement = fs::read_to_string(&file).ok().as_ref() != Some(&name);
@@ -102,12 +107,13 @@ pub fn marker_path(authority: &Path, host: HostId, log: &Path) -> Result<PathBuf
     let place =
         log.parent().unwrap_or(&log).canonicalize()?.join(log.file_name().unwrap_or_default());
     let place = crc32c::crc32c(place.as_os_str().as_bytes());
-    Ok(directory().join(format!("marker-{cluster:016x}-{host}-{place:08x}")))
+    let directory = private_directory(&usual_directory()).unwrap_or_else(|_| usual_directory());
+    Ok(directory.join(format!("marker-{cluster:016x}-{host}-{place:08x}")))
 }
 
 /// Deletes the markers of hosts whose directories are gone, such as those of clusters for tests.
 pub fn sweep() {
-    let Ok(directory) = private_directory() else { return };
+    let Ok(directory) = private_directory(&usual_directory()) else { return };
     for link in fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
         let age = || fs::symlink_metadata(&link).ok()?.modified().ok()?.elapsed().ok();
         if link.extension().is_some_and(|it| it == OWNER)
@@ -132,26 +138,38 @@ fn remove(path: &Path) -> io::Result<()> {
 }
 
 /// systemd empties `/dev/shm` of a service's files when it stops, but can keep its own directory.
-fn directory() -> PathBuf {
+fn usual_directory() -> PathBuf {
     let of_service = env::var_os("RUNTIME_DIRECTORY").and_then(|it| env::split_paths(&it).next());
     of_service.unwrap_or_else(|| format!("/dev/shm/amalgam-{}", geteuid()).into())
 }
 
-/// Anybody may have made a directory of that name first, or a link.
-fn private_directory() -> Result<PathBuf> {
-    let directory = directory();
-    let name = directory.display();
-    _ = DirBuilder::new().mode(0o700).create(&directory);
-    let found = fs::symlink_metadata(&directory).with_context(|| format!("cannot make {name}"))?;
-    let is_private =
-        found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0;
-    ensure!(is_private, "others can write to {name}");
-    ensure!(statfs(&directory)?.filesystem_type() == TMPFS_MAGIC, "{name} is not on a tmpfs");
+/// Anybody may have made a directory of the usual name first, or a link. A stand-in then takes its
+/// place, and keeps it until the next reboot.
+fn private_directory(usual: &Path) -> Result<PathBuf> {
+    let is_private = |it: &PathBuf| {
+        fs::symlink_metadata(it)
+            .is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw() && it.mode() & 0o022 == 0)
+    };
+    let make = |it: PathBuf| {
+        _ = DirBuilder::new().mode(0o700).create(&it);
+        Some(it).filter(is_private)
+    };
+    let prefix = usual.with_added_extension(STAND_IN);
+    let is_stand_in =
+        |it: &PathBuf| it.as_os_str().as_bytes().starts_with(prefix.as_os_str().as_bytes());
+    let siblings = fs::read_dir(usual.parent().unwrap_or(usual)).into_iter().flatten().flatten();
+    let stand_in = siblings.map(|it| it.path()).filter(is_stand_in).filter(is_private).min();
+    let directory = (stand_in.or_else(|| make(usual.into())))
+        .or_else(|| make(usual.with_added_extension(format!("{STAND_IN}{}", clock::unique_seed()))))
+        .with_context(|| format!("cannot make {} private", usual.display()))?;
+    let is_in_memory = statfs(&directory)?.filesystem_type() == TMPFS_MAGIC;
+    ensure!(is_in_memory, "{} is not on a tmpfs", directory.display());
     Ok(directory)
 }
 
 fn open(path: &Path, config: &HostConfig) -> Result<File> {
-    private_directory()?;
+    let directory = private_directory(&usual_directory())?;
+    ensure!(path.starts_with(directory), "its directory has changed meanwhile");
     let owner = path.with_extension(OWNER);
     remove(&owner)?;
     symlink(std::path::absolute(&config.path)?, owner)?;
@@ -161,11 +179,24 @@ fn open(path: &Path, config: &HostConfig) -> Result<File> {
     Ok(file)
 }
 
-/// The machine's id, or its name if it has none, and the marker's path, each on a line.
+/// The machine and the marker's usual path, each on a line. A stand-in makes no other machine.
 fn name_of(marker: &Path) -> String {
-    let id = fs::read_to_string("/etc/machine-id").ok().filter(|id| !id.trim().is_empty());
-    let id = id.or_else(|| nix::unistd::gethostname().ok()?.into_string().ok());
-    format!("{}\n{}\n", id.unwrap_or_default().trim(), marker.display())
+    let host_name = nix::unistd::gethostname().unwrap_or_default();
+    let machine = identity(Path::new("/"), &host_name.to_string_lossy());
+    let marker = usual_directory().join(marker.file_name().unwrap_or_default());
+    format!("{machine}\n{}\n", marker.display())
+}
+
+/// A machine's id is part of its image, so its clones and containers may share it. But those have other
+/// names, or other network cards. Only the first card counts, since later ones come and go.
+fn identity(root: &Path, host_name: &str) -> String {
+    let read = |path: PathBuf| fs::read_to_string(path).unwrap_or_default().trim().to_owned();
+    let links = fs::read_dir(root.join("sys/class/net")).into_iter().flatten().flatten();
+    let is_built_in = |link: &PathBuf| read(link.join("addr_assign_type")) == "0";
+    let card = |link: PathBuf| Some((link.join("device").canonicalize().ok()?, link));
+    let first = links.map(|it| it.path()).filter(is_built_in).filter_map(card).min();
+    let address = first.map(|(_, link)| read(link.join("address"))).unwrap_or_default();
+    format!("{} {host_name} {address}", read(root.join("etc/machine-id")))
 }
 
 /// A checksum, and then the message with its length. What a longer one left behind is ignored.
@@ -184,6 +215,43 @@ mod tests {
     use amalgam_wire::replica::Mark;
 
     use super::*;
+
+    #[test]
+    fn whoever_takes_the_directorys_name_first_takes_no_marker_away() {
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let usual = memory.path().join("amalgam-7");
+        symlink(memory.path(), &usual).unwrap();
+        symlink(memory.path(), usual.with_added_extension("stand-in-0")).unwrap();
+        let directory = private_directory(&usual).unwrap();
+        assert!(!directory.is_symlink());
+        fs::remove_file(&usual).unwrap();
+        assert_eq!(private_directory(&usual).unwrap(), directory);
+    }
+
+    #[test]
+    fn a_clone_with_another_name_or_network_card_is_another_machine() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path();
+        let plug = |name: &str, slot: Option<&str>, address: &str| {
+            let link = root.join("sys/class/net").join(name);
+            fs::create_dir_all(&link).unwrap();
+            fs::write(link.join("addr_assign_type"), "0\n").unwrap();
+            fs::write(link.join("address"), address).unwrap();
+            if let Some(slot) = slot {
+                fs::create_dir(root.join(slot)).unwrap();
+                symlink(root.join(slot), link.join("device")).unwrap();
+            }
+        };
+        plug("eth1", Some("slot-3"), "52:54:00:00:00:07");
+        let original = identity(root, "dock");
+        assert_ne!(identity(root, "yard"), original);
+
+        plug("eth0", Some("slot-4"), "52:54:00:00:00:01");
+        plug("bridge", None, "52:54:00:00:00:02");
+        assert_eq!(identity(root, "dock"), original);
+        plug("eth1", None, "52:54:00:00:00:08");
+        assert_ne!(identity(root, "dock"), original);
+    }
 
     #[test]
     fn a_marker_that_is_blank_or_torn_proves_nothing() {

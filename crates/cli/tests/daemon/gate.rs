@@ -128,6 +128,20 @@ fn an_only_log_that_is_behind_its_marker_is_refused_until_the_marker_is_deleted(
     assert_eq!(cluster.balance(0), 0);
 }
 
+/// It would prove a backup from the end of the run before.
+#[test]
+fn a_run_that_cannot_keep_its_marker_leaves_no_earlier_one() {
+    let cluster = Fixture::plain(4);
+    wait_until_caught_up(&cluster);
+    let marker = cluster.marker(0).unwrap();
+    let obstacle = marker.with_extension("owner");
+    fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).unwrap();
+    cluster.during(Fault::Kill, &[0], || ());
+    cluster.deposit(0, &[0]);
+    fs::remove_dir(obstacle).unwrap();
+    assert!(!marker.exists());
+}
+
 /// Each copy is started again for as long as the packaged unit would do that.
 #[test]
 fn of_two_copies_of_a_host_one_stays_down() {
