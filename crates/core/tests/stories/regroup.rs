@@ -470,6 +470,30 @@ fn an_added_host_waits_for_a_late_guardian_which_would_count_as_a_lost_disk() {
     );
 }
 
+/// Open beside one guardian, it would be left with a single copy that counts if that one lost its disk.
+#[test]
+fn no_word_opens_an_added_host_of_three_replicas_before_both_guardians_have_heard_it() {
+    let mut stage = Stage::with(3, |config| config.placement = Placement::ring(3, 3));
+    stage.crash(0);
+    stage.change_map(
+        |sites| sites.push(Site { guardians: vec![0, 1], ..site(3) }),
+        |config, disk| Host::join(config, disk).unwrap(),
+    );
+    stage.pass_ms(2000);
+    stage.vouch();
+    stage.pass_ms(2000);
+    let stall = stage.host(3).replicas().stall(3);
+
+    stage.swap_disk(1, MemoryStorage::new());
+    stage.restart(0);
+    stage.pass_ms(2000);
+    stage.vouch();
+    stage.pass_ms(2000);
+    assert!((0..4).all(|host| stage.host(host).replicas().is_caught_up()));
+    assert!(stage.status(3).open);
+    assert_eq!(stall.unwrap(), "it waits for host 0");
+}
+
 #[test]
 fn an_added_host_does_without_a_dead_guardian_after_the_grace() {
     with_and_without_timeout(

@@ -340,7 +340,9 @@ impl Group {
             (Some(silent), None) => silent,
         };
         let answers = 1 + gate.answers.iter().flatten().count();
-        Some(if answers < self.majority() {
+        let is_word_in_vain = answers < self.majority()
+            || self.founds_alone(gate) && answers <= self.answers_needed();
+        Some(if is_word_in_vain {
             format!("it waits for {why}")
         } else if self.is_replacement && self.node.last().index > 0 {
             format!(
@@ -358,8 +360,14 @@ impl Group {
     }
 
     /// An intact replica need only be part of a majority, which matters with an odd number of seats.
+    /// That is too little for an added host, whose silent guardians will count as lost disks.
     fn others_needed(&self, gate: &Gate) -> usize {
-        if gate.is_intact { self.majority() - 1 } else { self.answers_needed() }
+        let is_one_of_them = gate.is_intact && !self.founds_alone(gate);
+        if is_one_of_them { self.majority() - 1 } else { self.answers_needed() }
+    }
+
+    fn founds_alone(&self, gate: &Gate) -> bool {
+        self.is_founder() && !gate.has_met_founder
     }
 
     /// Passes if it may, and otherwise pulls the best log that it has heard of.
