@@ -5,7 +5,7 @@ use amalgam_wire::{HostId, fleet::Assurance};
 
 use crate::{
     progress::gate_quorum,
-    world::{Machine, World},
+    world::{Machine, Soundness, World},
 };
 
 #[derive(Clone, Copy)]
@@ -35,18 +35,26 @@ impl World {
         members.iter().filter(|it| !it.has_passed).map(|it| it.host).collect()
     }
 
+    /// What a replica says against itself counts only if some fault could have made it true.
     fn member(&self, host: HostId, ward: HostId) -> Member {
         let machine = self.machine_of(host);
         let replicas = machine.daemon.as_ref().map(|it| it.host.replicas());
         let mut reports = replicas.into_iter().flat_map(|it| it.reports());
         let report = reports.find(|it| it.roster.group == ward);
         let standing = report.as_ref().map_or(Standing::Rebuilding, |it| it.standing.clone());
-        let is_lost = standing == Standing::Rebuilding;
-        let has_passed = !is_lost && standing != Standing::AtGate;
+        let has_passed = !matches!(standing, Standing::Rebuilding | Standing::AtGate);
+        // A seat that is new to a host begins like a lost disk, and a new epoch has a gate of its own.
+        let has_first_roster = report.as_ref().is_some_and(|it| it.roster.epoch == 0);
+        let may_be_new =
+            self.mix.weather.changes_fleet && (self.was_added(ward) || !has_first_roster);
+        let may_be_lost = may_be_new || machine.soundness != Soundness::Sound || report.is_none();
+        let is_lost = standing == Standing::Rebuilding && may_be_lost;
         let mut marks = replicas.into_iter().flat_map(|it| it.marker().current);
         // The judge knows which machines have only had their daemons killed, whatever those say.
-        let is_intact = machine.is_unshaken && !is_lost && !self.mix.weather.changes_fleet;
-        let is_outranked = report.as_ref().is_some_and(|it| it.has_rival)
+        let is_intact = machine.is_unshaken && !is_lost && !may_be_new;
+        let may_meet_rival = self.may_meet_rival(host);
+        let is_outranked = may_meet_rival
+            && report.as_ref().is_some_and(|it| it.has_rival)
             && replicas.is_some_and(|it| it.standing() != Standing::Open);
         Member {
             host,
@@ -55,7 +63,8 @@ impl World {
             is_lost,
             is_proven: has_passed || is_intact || marks.any(|it| it.group == ward),
             is_intact,
-            is_replacement: !is_intact && report.is_some_and(|it| it.is_replacement),
+            is_replacement: (may_meet_rival || !machine.has_settled)
+                && report.is_some_and(|it| it.is_replacement),
         }
     }
 
@@ -87,10 +96,13 @@ impl World {
                 && (strangers().count() < 2 || strangers().any(|it| is_near(&it)))
     }
 
-    /// The operator answers the alert of a replica that waits for nobody else.
+    /// The operator answers the alert of a replica that waits for nobody else, unless all could pass.
     pub fn vouch_if_asked(&mut self) {
         let daemons = self.current.iter().filter_map(|&id| self.machines[id].daemon.as_ref());
-        if daemons.into_iter().any(|it| it.host.replicas().awaits_operator()) {
+        let must_wait = |ward| !self.kept_at_gate(ward, &self.members(ward)).is_empty();
+        if daemons.into_iter().any(|it| it.host.replicas().awaits_operator())
+            && (0..self.mix.hosts()).any(must_wait)
+        {
             self.count("sim_words_asked_for", 1);
             self.vouch();
         }

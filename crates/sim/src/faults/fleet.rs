@@ -258,8 +258,12 @@ impl World {
         }
     }
 
+    pub fn was_added(&self, host: HostId) -> bool {
+        self.nemesis.fleet.added.contains(&host)
+    }
+
     pub(super) fn is_founding(&self, host: HostId) -> bool {
-        self.nemesis.fleet.added.contains(&host) && !self.has_opened(host)
+        self.was_added(host) && !self.has_opened(host)
     }
 
     fn has_opened(&self, host: HostId) -> bool {

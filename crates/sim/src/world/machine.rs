@@ -22,6 +22,8 @@ pub struct Machine {
     is_replacement: bool,
     /// Since all its replicas last passed their gates, nothing has befallen it but kills of its daemon.
     pub is_unshaken: bool,
+    /// All its replicas have once been past their gates.
+    pub has_settled: bool,
     /// It has started from a spoilt disk that was not empty, and has not caught up since.
     pub is_restored: bool,
     /// It has once been set back together with its marker.
@@ -92,6 +94,7 @@ impl World {
             marker: None,
             is_replacement: true,
             is_unshaken: false,
+            has_settled: false,
             is_restored: false,
             was_reverted: false,
             map: self.mix.config.placement.clone(),
@@ -227,6 +230,15 @@ impl World {
         }
     }
 
+    /// Whether the host has another past, or another copy, which could send it back to the gate.
+    pub fn may_meet_rival(&self, host: HostId) -> bool {
+        let machine = self.machine_of(host);
+        self.machines.iter().filter(|it| it.host == host).count() > 1
+            || machine.was_reverted
+            || machine.was_set_back
+            || machine.has_forgotten && machine.clock_has_leapt
+    }
+
     /// Notes when a disk has been rebuilt, and when a copy of a host takes over from the others.
     pub(super) fn note_progress(&mut self, id: MachineId) {
         self.note_rebuilt_newcomer(id);
@@ -235,13 +247,12 @@ impl World {
         let (host, run, replicas) = (machine.host, daemon.run, daemon.host.replicas());
         let term = replicas.ledger(host).map_or(0, |ledger| ledger.term());
         let has_opened = term > machine.opened_in && replicas.standing() == Standing::Open;
-        // Only where its host has no other past, which could send it back to the gate.
+        let has_passed = replicas.has_passed_gates();
         let is_unshaken = machine.soundness == Soundness::Sound
-            && !machine.was_set_back
-            && !machine.has_forgotten
-            && (machine.is_unshaken || replicas.has_passed_gates())
-            && self.current[host as usize] == id;
+            && (machine.is_unshaken || has_passed)
+            && !self.may_meet_rival(host);
         self.machines[id].is_unshaken = is_unshaken;
+        self.machines[id].has_settled |= has_passed;
         if self.machines[id].soundness == Soundness::Rebuilding && self.is_up_to_date(id) {
             (self.machines[id].soundness, self.machines[id].is_restored) =
                 (Soundness::Sound, false);
