@@ -7,6 +7,7 @@ If two machines of a group reboot at once while a third is down, as after a site
 when it is back, or with `amalgam fleet vouch --no-disk-was-restored`.
 
 With three replicas, one reboot beside a dead host is enough. A host that is moved to a new machine waits for a dead guardian too, and two lost disks beside a reboot wait for the operator.
+Two reboots, or one beside a dead guardian, also wait while half of the fleet is out of reach, [since the group may have moved on](bug-restored-host-revives-an-ended-epoch.md).
 
 ## The cause
 It is the price of [surviving two old disks](bug-two-old-disks.md). No protocol has both. Take replicas A, B, C and D, and two histories.
@@ -23,3 +24,7 @@ a commit is then on four; that is not done.
 ## Tests
 `a_majority_that_is_back_from_a_power_loss_decides_without_an_operator` is expected to fail. `a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator` and
 `a_power_loss_that_leaves_a_host_down_waits_and_says_so_until_the_operator_vouches` demand the wait, its report and its end.
+
+## An independent check
+By reading, the proof holds for four replicas and for three. The second history needs backups that equal the disks after the power loss, which any pair of snapshots taken together does.
+The operator's word left out disks that lose synced writes, which a power loss makes old although nobody restored them; the help and the runbook now name those.

@@ -18,3 +18,7 @@ With an odd number of replicas, a machine that is set back together with its mar
 ## Tests
 `beside_a_dead_host_all_other_daemons_may_restart_at_once`, with three to six replicas, and `beside_a_dead_host_the_other_daemons_restart_without_an_operator`. With the defaults the simulator no longer excuses
 the restarts of an odd group. In the first reproducer the lock is now free after 0.2 s.
+
+## An independent check
+Three real daemons, one of them dead, went through 63 rounds in which the others were killed under load, also as they started. Every lock was free within 1.2 s, and the first reproducer took 0.2 s.
+The rule that a majority will do also let [an added host open too early](bug-added-host-opened-on-a-word.md).

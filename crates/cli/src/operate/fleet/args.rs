@@ -99,7 +99,7 @@ pub(super) enum Command {
     /// End the waits of replicas that cannot rule out a lost commit. If your word is false, commits may be lost
     #[group(required = true)]
     Vouch {
-        /// No host that runs now was started from a backup or a snapshot, unless it has caught up since
+        /// No host that runs now was started from a backup, a snapshot or a disk that lost synced writes, unless it has caught up since
         #[arg(long)]
         no_disk_was_restored: bool,
         /// Every machine whose host was moved to another is off, and will not run that host again
