@@ -165,6 +165,23 @@ fn a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted() {
     assert!(matches!(took, Ok(None)), "the group has opened without the commit");
 }
 
+#[test]
+fn a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm() {
+    for has_proof in [false, true] {
+        let mut world = open(0, 4);
+        let backups = commit_without_host_3(&mut world);
+        match has_proof {
+            true => _ = world.kill_daemon(world.runs[3]),
+            false => world.kill(world.runs[3]),
+        }
+        world.start(2);
+        world.start(3);
+        (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+        assert_nothing_lost(&mut world);
+        assert_eq!(world.count("majorities_behind") > 0, !has_proof);
+    }
+}
+
 /// Host 0 and host 3 are paused, and a successor of host 0 starts, which cannot reach host 3.
 fn replace_beside_a_silent_host(world: &mut World) -> usize {
     let old = world.runs[0];

@@ -208,7 +208,8 @@ impl Group {
             {
                 tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
             }
-            let knock = Knock { whereabouts: self.whereabouts(turn) };
+            let may_be_old = (!self.is_current).then_some(true);
+            let knock = Knock { whereabouts: self.whereabouts(turn), may_be_old };
             asked.into_iter().for_each(|seat| self.send(seat, knock, turn));
         }
         self.try_gate(turn);
