@@ -165,9 +165,13 @@ async fn nor_does_it_through_a_service_that_has_moved_to_another_host() {
     fleet.stop_service(1).await;
     tamper(&fleet, SWAP).await;
     let successor = amalgam_postgres::serve(fleet.cluster.socket(3), "db", fleet.database(1), obey);
+    let read = async {
+        eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
+        fleet.read(3, 0).await
+    };
     tokio::select! {
         _refused = successor => {}
-        read = fleet.read(3, 0) => assert_eq!(read, 1, "it answered from before the commit"),
+        read = read => assert_eq!(read, 1, "it answered from before the commit"),
     }
 }
 
