@@ -3,7 +3,7 @@
 New. Fixed.
 
 ## How it showed
-By reading. The fourth replica is as a rule far ahead of any backup. The three pulled its log and opened, and nobody learnt that the commits which it had just missed were gone.
+The fourth replica is as a rule far ahead of any backup. The three pulled its log and opened, and nobody learnt that the commits which it had just missed were gone.
 
 ## The cause
 A knock did not say whether its sender had proof, and no replica compared the knocks with what it knew to be committed.
@@ -16,4 +16,4 @@ That only ends the silence. [The loss](bug-three-bad-disks-across-reboots.md) re
 Knocks gained an optional field. Two bad disks beside a laggard that has rebooted raise the alert too, although nothing is lost.
 
 ## Tests
-`a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm`.
+`a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm`. On real processes the fourth now names the three, and a plain power loss raises nothing.

@@ -34,4 +34,4 @@ setting, and the tests run each seed both ways. With the defaults, `DecidedInTim
 
 ## An independent check
 On real processes, with four to eight hosts of which one was dead, 280 rounds under load killed any daemons, also as they started, and in two rounds of three one machine rebooted or lost its log as well. Every lock was free within 1.6 s, and both first reproducers lost nothing.
-The tests that moved under the setting demand what they did before. The simulator's judge took a replica's own word for being lost or a replacement, and now believes that only where a fault could have made it true.
+The tests that moved under the setting demand what they did before; one of them lacked a twin that went as far with the defaults, and now has it. The simulator's judge took a replica's own word for being lost or a replacement, and now believes that only where a fault could have made it true.

@@ -8,7 +8,7 @@ use amalgam_wire::{
 
 use crate::{
     stories::open,
-    world::{World, ms},
+    world::{NO_DISK_WAS_RESTORED, World, ms},
 };
 
 /// For the stories that need the gate's timeout. Their twins with the defaults are in [`crate::waits`].
@@ -258,11 +258,13 @@ fn a_replica_that_was_paused_at_the_gate_has_not_waited_meanwhile() {
 /// No more than two disks are bad at any time, but host 0 meets three on its way through the gate.
 #[test]
 fn an_answer_from_the_gate_is_void_once_another_replica_has_restarted() {
-    [false, true].into_iter().for_each(meet_three_bad_disks);
+    for answer_is_late in [false, true] {
+        meet_three_bad_disks(open_where_no_disk_is_restored(), answer_is_late);
+        meet_three_bad_disks(open(0, 4), answer_is_late);
+    }
 }
 
-fn meet_three_bad_disks(answer_is_late: bool) {
-    let mut world = open_where_no_disk_is_restored();
+fn meet_three_bad_disks(mut world: World, answer_is_late: bool) {
     let backups = commit_without_host_3(&mut world);
     if answer_is_late {
         world.weather.withholds =
@@ -276,6 +278,11 @@ fn meet_three_bad_disks(answer_is_late: bool) {
     world.pause(world.runs[0], ms(3000));
     world.weather.cuts.extend([(0, 1), (1, 0), (2, 0)]);
     world.start(2);
+    if !world.disks_are_never_restored {
+        // Without the timeout, host 1 needs two that are current.
+        world.pass(ms(10));
+        world.assure([2], NO_DISK_WAS_RESTORED);
+    }
     world.pass(ms(2500));
     assert!(world.process(1).replicas.is_caught_up());
 
