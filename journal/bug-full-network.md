@@ -17,7 +17,7 @@ Waiting was dear too: both ends of each waiting call pinged each other every 150
 A rate that only grew was not enough, since the backlog filled the network again within seconds. Nor did the times of pings warn soon enough. Those of the guardians' polls do.
 
 ## What it costs
-After such a jam, owners wait to begin or hear `overload` for about ten seconds, and for longer if the usual load leaves the backlog little room. During a slow start a dead host is noticed up to 0.5 s later, and a sweep begins up to 0.5 s later.
+After such a jam, owners wait to begin or hear `overload` for about ten seconds, and for longer if the usual load leaves the backlog little room. During a slow start a dead host is noticed up to 0.5 s later, and a sweep begins 0.5 s later, or up to 1.5 s while answers are slow.
 A host with long waits on more than eight peers notices the silence of one after up to 2 s, not 1.15, unless younger work needs that peer.
 
 A slow start needs six late peers, so a fleet of six hosts or fewer has none. Under leases there are few polls, so the rate may overshoot. While the network loses packets, round trips are far above those that the promises assume.

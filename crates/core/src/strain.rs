@@ -22,6 +22,8 @@ const LULL_MAX: Duration = Duration::from_secs(1);
 /// While the network is full: the least lull, and the least time that an answer is expected to take.
 const NETWORK_LULL: Duration = Duration::from_millis(500);
 const NETWORK_ANSWER_TIME: Duration = Duration::from_millis(200);
+/// So many hosts can keep each other far behind with their sweeps, or with two transactions each.
+pub(crate) const WIDE_FLEET_HOSTS: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -56,8 +58,13 @@ impl Strain {
     }
 
     /// The same for a network that is full, where asking again would take all the packets that there are.
-    pub fn network_lull(&self) -> Duration {
+    fn network_lull(&self) -> Duration {
         if self.is_network_full { NETWORK_LULL } else { Duration::ZERO }
+    }
+
+    /// The part of the lull that sweeps keep to. It delays cycles, and pays only where sweeps are a burden.
+    pub fn sweep_lull(&self, lull: Duration, hosts: u32) -> Duration {
+        if hosts >= WIDE_FLEET_HOSTS { lull.min(NETWORK_LULL) } else { self.network_lull() }
     }
 
     pub fn answer_time_min(&self) -> Duration {

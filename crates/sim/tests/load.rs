@@ -197,3 +197,42 @@ fn wide(packets_per_second: Option<u32>) -> Conditions {
         drain: Duration::from_secs(10),
     }
 }
+
+/// 96 hosts on slow processors are offered many times what they can commit.
+fn rush() -> (Trace, Conditions) {
+    let trace = Workload { retries: 2, ..Workload::new(96, 2, 1500.0, 1.5, 1) }.trace().collect();
+    let ms = Duration::from_millis;
+    (trace, Conditions { round_trip: ms(90), cpu: ms(2), drain: ms(3000), ..wide(None) })
+}
+
+#[test]
+fn in_a_wide_fleet_that_is_far_behind_few_hosts_sweep() {
+    let (trace, conditions) = rush();
+    let sweeps = play(&trace, conditions, 1).1["sweeps"];
+    assert!(sweeps < 50, "{sweeps} sweeps");
+}
+
+// Known issue: journal/bug-cycles-in-a-rush.md
+#[test]
+#[should_panic(expected = "a cycle stood")]
+fn cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors() {
+    const CLOSED_US: u64 = 1_500_000;
+    let (mut trace, conditions) = rush();
+    let member = |id: u64| {
+        let next = id / 3 * 3 + (id + 1) % 3;
+        let add = |host| format!(r#"{{"op":"add","host":{host},"service":0,"key":"r","delta":1}}"#);
+        let steps = format!(r#"[{},{{"op":"sleep","us":1000000}},{}]"#, add(id), add(next));
+        format!(r#"{{"id":{id},"at_us":0,"from":{id},"timeout_ms":20000,"steps":{steps}}}"#)
+    };
+    let services = r#"[{"name":"stock","state":"recoverable"}]"#;
+    let header = format!(r#"{{"trace":1,"name":"rings","hosts":96,"services":{services}}}"#);
+    let text = (0..30).fold(header, |text, id| text + "\n" + &member(id));
+    trace.transactions.iter_mut().for_each(|it| it.at_us += 500_000);
+    trace.transactions.splice(..0, Trace::read(text.as_bytes()).unwrap().transactions);
+    let (cpu, drain) = (conditions.cpu * 3, Duration::from_secs(3));
+    let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, 1);
+    for ring in stories[..30].chunks(3) {
+        let mut aborts = ring.iter().flat_map(|story| &story.aborts);
+        assert!(aborts.any(|it| it.0 < CLOSED_US + 3_000_000), "a cycle stood: {ring:?}");
+    }
+}

@@ -27,7 +27,9 @@ use self::{
     retries::{PAUSE_MAX, Pause, Retries},
     slow_start::SlowStart,
 };
-use crate::{SessionId, Time, context::Context, replica::Standing, txn::Manager};
+use crate::{
+    SessionId, Time, context::Context, replica::Standing, strain::WIDE_FLEET_HOSTS, txn::Manager,
+};
 
 /// Whoever has been due for this long is backlog.
 const FRESH: Duration = Duration::from_millis(100);
@@ -156,7 +158,8 @@ impl Admission {
             self.slow_start.note_poll(took);
         }
         if self.slow_start.is_due(cx.now) {
-            self.slow_start.tick(cx.now, cx.peers.take_answers(cx.now));
+            let is_wide = cx.config.placement.hosts() >= WIDE_FLEET_HOSTS;
+            self.slow_start.tick(cx.now, cx.peers.take_answers(cx.now), is_wide);
             cx.strain.is_network_full = self.slow_start.is_on();
             if self.slow_start.is_on() {
                 cx.out.count("slow_start_rounds");

@@ -34,6 +34,8 @@ const GROWTH: f64 = 1.25;
 const CAREFUL_GROWTH: f64 = 0.005;
 /// Polls stand in queues if they all take this much longer than usual.
 const QUEUE_TIME: Duration = Duration::from_millis(10);
+/// In a wide fleet this much longer is the sign too, since its hosts can swamp shared processors as well.
+const JAM_TIME: Duration = Duration::from_millis(50);
 /// The usual time grows by this much in a round at most, so a lasting change becomes usual.
 const AGEING: Duration = Duration::from_micros(250);
 /// After so many rounds without the sign the slow start ends, as soon as nobody waits for it.
@@ -117,16 +119,18 @@ impl SlowStart {
     }
 
     /// Ends a round. On an idle host it stands for several.
-    pub fn tick(&mut self, now: Time, answers: Answers) {
+    pub fn tick(&mut self, now: Time, answers: Answers, is_wide: bool) {
         let lasted = now.since(mem::replace(&mut self.round_began, now));
         let rounds = lasted.div_duration_f64(ROUND).min(CALM_ROUNDS.into()) as u32;
         self.commits.tick(lasted);
         self.demand.tick(lasted);
-        let do_polls_queue = self.do_polls_queue();
-        let has_sign = answers.late >= LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
+        let queue_time = self.take_queue_time();
+        let is_jammed = is_wide && queue_time > JAM_TIME;
+        let late_min = LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
+        let has_sign = is_jammed || answers.late >= late_min;
         self.signs = self.signs.checked_shl(rounds).unwrap_or(0) | u8::from(has_sign);
-        if has_sign && self.signs.count_ones() >= SIGNS_MIN && answers.late_peers >= LATE_PEERS_MIN
-        {
+        let is_widespread = is_jammed || answers.late_peers >= LATE_PEERS_MIN;
+        if has_sign && is_widespread && self.signs.count_ones() >= SIGNS_MIN {
             let (rate, old_demand) = (self.commits.rate, self.demand.rate);
             self.ramp.get_or_insert(Ramp { rate, old_demand, ..Ramp::default() });
         }
@@ -136,7 +140,7 @@ impl SlowStart {
         } else {
             ramp.calm_rounds += rounds;
         }
-        if has_sign || do_polls_queue {
+        if has_sign || queue_time > QUEUE_TIME {
             (ramp.rate, ramp.careful_rounds) = (RATE_MIN.max(ramp.rate * CUT), 0);
         } else {
             (0..rounds).for_each(|_| ramp.grow(self.demand.rate));
@@ -146,10 +150,10 @@ impl SlowStart {
         }
     }
 
-    fn do_polls_queue(&mut self) -> bool {
-        let Some(took) = self.poll_time.take() else { return false };
+    fn take_queue_time(&mut self) -> Duration {
+        let Some(took) = self.poll_time.take() else { return Duration::ZERO };
         let usual = self.usual_poll_time.map_or(took, |usual| took.min(usual + AGEING));
-        took > *self.usual_poll_time.insert(usual) + QUEUE_TIME
+        took - *self.usual_poll_time.insert(usual)
     }
 }
 
@@ -184,7 +188,7 @@ mod tests {
                     (answers.late == 0).then(|| slow_start.note_commit());
                 }
             }
-            slow_start.tick(start + ROUND, answers);
+            slow_start.tick(start + ROUND, answers, false);
         }
         begun
     }
@@ -212,10 +216,22 @@ mod tests {
     }
 
     #[test]
+    fn polls_that_keep_standing_in_long_queues_are_the_sign_in_a_wide_fleet() {
+        for (is_wide, poll_ms, is_on) in [(true, 80, true), (true, 30, false), (false, 80, false)] {
+            let mut slow_start = SlowStart::default();
+            for (round, ms) in (1..).zip([1, poll_ms, poll_ms, poll_ms]) {
+                slow_start.note_poll(Duration::from_millis(ms));
+                slow_start.tick(Time(0) + ROUND * round, CALM, is_wide);
+            }
+            assert_eq!(slow_start.is_on(), is_on);
+        }
+    }
+
+    #[test]
     fn it_ends_also_if_there_was_no_demand_before_and_polls_stay_slow() {
         let mut slow_start = SlowStart::default();
         slow_start.note_poll(Duration::from_millis(1));
-        (1..=3).for_each(|round| slow_start.tick(Time(0) + ROUND * round, FULL));
+        (1..=3).for_each(|round| slow_start.tick(Time(0) + ROUND * round, FULL, false));
         assert!(slow_start.is_on());
         for _ in 0..100 {
             slow_start.note_poll(Duration::from_millis(20));

@@ -110,7 +110,12 @@ impl Detector {
         }
     }
 
-    /// While the network is full, sweeps are rarer and repeat less.
+    /// A message has come from this host, or the link to it has broken.
+    pub fn note_link(&mut self, host: HostId, is_linked: bool) {
+        self.post.note_link(host, is_linked);
+    }
+
+    /// While packets or processors are short, sweeps are rarer, repeat less and make no new links.
     pub fn set_lull(&mut self, lull: std::time::Duration) {
         self.post.lull = lull;
     }
@@ -279,6 +284,7 @@ impl Detector {
             }
             Kind::Sighting(it) => searches.handle_sighting(now, topic, (from.host, it), post, out),
             Kind::AskNeighbours(ask) => {
+                sweeps.make_way(now, ask.rank, post);
                 post.send(from, topic, sweeps.neighbours(now, ask, queues, txns));
             }
             Kind::Neighbours(it) => sweeps.handle_neighbours(now, topic, from, it, post),

@@ -24,11 +24,13 @@ const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
 pub(super) struct Post {
     pub budget: Budget,
     pub round_trip: RoundTrip,
-    /// While the network is full, a sweep repeats nothing sooner than this.
+    /// While packets or processors are short, a sweep repeats nothing sooner than this.
     pub lull: Duration,
     host: HostId,
     pub hosts: u32,
     local: VecDeque<Letter>,
+    /// Whether there is a link to each host, as far as this one knows.
+    links: Vec<bool>,
     remote: BTreeMap<HostId, Vec<Letter>>,
     /// For the hosts that have just written.
     echoes: FxHashMap<HostId, u64>,
@@ -36,13 +38,23 @@ pub(super) struct Post {
 
 impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
-        let (local, remote, echoes) = Default::default();
+        let (local, links, remote, echoes) = Default::default();
         let (budget, round_trip) = (Budget::new(), RoundTrip::new());
-        Self { budget, round_trip, lull: Duration::ZERO, host, hosts, local, remote, echoes }
+        Self { budget, round_trip, lull: Duration::ZERO, host, hosts, local, links, remote, echoes }
     }
 
     pub fn host(&self) -> HostId {
         self.host
+    }
+
+    pub fn note_link(&mut self, host: HostId, is_linked: bool) {
+        self.links.resize(self.links.len().max(host as usize + 1), false);
+        self.links[host as usize] = is_linked;
+    }
+
+    /// Whether a letter straight to this host would cost a handshake, at a time when those are too dear.
+    pub fn is_too_dear(&self, host: HostId) -> bool {
+        !self.lull.is_zero() && self.links.get(host as usize) != Some(&true)
     }
 
     pub fn open(&mut self, now: Time, from: HostId, message: DetectorMessage) -> Vec<Letter> {

@@ -120,6 +120,10 @@ impl Sweep {
         self.id
     }
 
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
     pub fn routes(&self) -> &Routes {
         &self.routes
     }
@@ -263,12 +267,16 @@ impl Sweep {
     fn ask(&mut self, now: Time, host: HostId, detours: usize, post: &mut Post) {
         let visit = self.visits.entry(host).or_default();
         (visit.tries, visit.asked_at) = (visit.tries + 1, now);
-        let detours = detours.min(visit.informants.len());
+        let is_too_dear = post.is_too_dear(host);
+        let detours = detours.max(is_too_dear.into()).min(visit.informants.len());
         visit.informants.rotate_right(detours);
         let mut routes = vec![direct(host)];
         for &informant in visit.informants.range(..detours).filter(|&&it| it != post.host()) {
             let ways = for_repeat(post.host(), self.routes.to(informant), direct(host));
             routes.extend(ways.filter(|route| !route.via.is_empty()));
+        }
+        if is_too_dear && routes.len() > 1 {
+            routes.remove(0);
         }
         for route in routes {
             post.send(route, self.id, AskNeighbours { rank: self.rank, tries: visit.tries });

@@ -63,6 +63,17 @@ impl Sweeps {
         }
     }
 
+    /// Another sweep asks. Where answers are slow, all hosts begin one before they are asked for their
+    /// waits, and that keeps the answers slow. So during a lull this host leaves the work to the other.
+    pub fn make_way(&mut self, now: Time, rank: Rank, post: &Post) {
+        if !post.lull.is_zero() && rank.host != post.host() {
+            self.gathering.take_if(|own| rank < own.rank());
+            if self.next.is_some() {
+                self.plan(now + pause(post), post);
+            }
+        }
+    }
+
     pub fn neighbours(
         &mut self,
         now: Time,
@@ -105,7 +116,7 @@ impl Sweeps {
             if self.shown.is_none_or(|(best, _)| best.round <= rank.round) {
                 self.shown = Some((rank, now));
                 if self.next.is_some() {
-                    self.plan(now + PAUSE, post);
+                    self.plan(now + pause(post), post);
                 }
             }
             let active = lasting(now, txns).filter(|&txn| txns.is_active(txn)).filter_map(|txn| {
@@ -198,6 +209,11 @@ impl Sweeps {
             best.round == rank.round && best < rank && now.since(at) < PAUSE + DELAY_MAX
         })
     }
+}
+
+/// During a lull, the sweep that has just asked needs some round trips more.
+fn pause(post: &Post) -> Duration {
+    PAUSE + (4 * post.round_trip.usual()).min(2 * post.lull)
 }
 
 fn lasting(now: Time, txns: &impl Transactions) -> impl Iterator<Item = TxnId> {

@@ -164,7 +164,7 @@ impl Host {
             } = self;
             contention.flush(cx, txns.table(), detector);
             admission.flush(cx);
-            detector.set_lull(cx.strain.network_lull());
+            detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             txns.flush(cx);
             restart.flush(cx);

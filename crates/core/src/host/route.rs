@@ -52,9 +52,11 @@ impl Host {
                 if cx.peers.heard(now, from, &message) {
                     cx.replicas.handle_peer_back(now, from, &mut cx.out);
                 }
+                self.detector.note_link(from, true);
                 self.handle_message(from, message);
             }
             Input::LinkLost(peer) if is_peer(peer) => {
+                self.detector.note_link(peer, false);
                 cx.peers.link_lost(now, peer);
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);

@@ -215,6 +215,18 @@ fn an_owner_that_dies_or_runs_out_of_time_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_request_to_commit_that_is_read_after_the_deadline_is_too_late() {
+    let mut stage = Stage::new(4);
+    let (owner, server) = (stage.owner(0), stage.server(1, "store"));
+    stage.transact(owner, &[server]);
+    let txn = stage.work(owner, &[server], Vote::Recoverable);
+    stage.now = stage.now + std::time::Duration::from_millis(10_200);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Err(Reason::Timeout));
+    assert!(!stage.ended(server));
+}
+
+#[test]
 fn a_server_that_never_votes_is_given_up_within_the_promise() {
     let mut stage = Stage::new(4);
     let (owner, server) = (stage.owner(0), stage.server(1, "s"));

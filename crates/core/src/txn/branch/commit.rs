@@ -60,6 +60,10 @@ impl Branch {
         tag: u64,
     ) {
         self.set_owner(Owner::Waiting { session, tag });
+        // A host that is behind may read this request before its watch has seen the deadline.
+        if self.deadline <= cx.now {
+            return self.fail(cx, shared, Abort::new(Reason::Timeout, "its deadline passed"));
+        }
         // Every host must hear of a chained transaction, whether or not it has voted.
         let hosts = self.ballots.paths_to(|it| it.vote.is_none() || self.chain.next.is_some());
         self.start_round(cx, shared, 1, hosts);
