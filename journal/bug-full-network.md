@@ -24,4 +24,6 @@ A slow start needs six late peers, so a fleet of six hosts or fewer has none. Un
 
 ## Tests
 `a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time`, `dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return` and `a_crowd_of_idle_waits_costs_few_packets`, on `sim-load` with its new `--packets`,
-and those of `slow_start.rs`. The three first reproducers pass on their own network, although polls have doubled what the load needs of it. Whether this is what happened on 100 VMs has not been shown.
+and those of `slow_start.rs`. The three first reproducers recovered with each of two seeds, on their own network, although polls have doubled what the load needs of it.
+One of those six runs still reports two decisions of 5.1 and 5.4 s. They were asked for as the 4 s without a network began, which its judge does not know of, and came within 1.5 s of the network's return.
+A rate that grew a little faster beyond the demand let all three relapse, so the margin is small where the load needs three quarters of the network. Whether this is what happened on 100 VMs has not been shown.

@@ -30,16 +30,20 @@ const BURST: Duration = Duration::from_millis(100);
 /// What the rate is multiplied by in a bad round, and at most in a good one.
 const CUT: f64 = 0.7;
 const GROWTH: f64 = 1.25;
-/// Beyond the demand it grows by this share in a round, times the good rounds that it has had there.
-const CAREFUL_GROWTH: f64 = 0.005;
+/// Beyond this share of the demand it grows only so much, until it has had a long run of good rounds.
+const DEMAND_SHARE: f64 = 1.05;
+const CAREFUL_GROWTH: f64 = 1.015;
+const CAREFUL_ROUNDS: u32 = 40;
 /// Polls stand in queues if they all take this much longer than usual.
 const QUEUE_TIME: Duration = Duration::from_millis(10);
 /// In a wide fleet this much longer is the sign too, since its hosts can swamp shared processors as well.
 const JAM_TIME: Duration = Duration::from_millis(50);
 /// The usual time grows by this much in a round at most, so a lasting change becomes usual.
 const AGEING: Duration = Duration::from_micros(250);
-/// After so many rounds without the sign the slow start ends, as soon as nobody waits for it.
-const CALM_ROUNDS: u32 = 20;
+/// So many rounds after the last sign only long queues count, or mere jitter could prolong it for ever.
+const WARY_ROUNDS: u32 = 120;
+/// The slow start ends after so many good rounds in which nobody has had to wait.
+const EASY_ROUNDS: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct SlowStart {
@@ -63,10 +67,10 @@ struct Ramp {
     began_at: Time,
     /// Owners that wait ask for less, so the demand before the trouble counts too.
     old_demand: f64,
+    /// Since the last sign, since the last cut, and since that or the last time that somebody had to wait.
     calm_rounds: u32,
-    careful_rounds: u32,
-    /// Somebody has had to wait in this round.
-    has_held: bool,
+    good_rounds: u32,
+    easy_rounds: u32,
 }
 
 /// Events a second, over about so many rounds.
@@ -92,7 +96,9 @@ impl SlowStart {
     pub fn lets_in(&mut self, now: Time) -> bool {
         let Some(ramp) = &mut self.ramp else { return true };
         let is_due = now.since(ramp.began_at).as_secs_f64() * ramp.rate >= 1.0;
-        ramp.has_held |= !is_due;
+        if !is_due {
+            ramp.easy_rounds = 0;
+        }
         is_due
     }
 
@@ -121,7 +127,7 @@ impl SlowStart {
     /// Ends a round. On an idle host it stands for several.
     pub fn tick(&mut self, now: Time, answers: Answers, is_wide: bool) {
         let lasted = now.since(mem::replace(&mut self.round_began, now));
-        let rounds = lasted.div_duration_f64(ROUND).min(CALM_ROUNDS.into()) as u32;
+        let rounds = lasted.div_duration_f64(ROUND).min(EASY_ROUNDS.into()) as u32;
         self.commits.tick(lasted);
         self.demand.tick(lasted);
         let queue_time = self.take_queue_time();
@@ -140,12 +146,14 @@ impl SlowStart {
         } else {
             ramp.calm_rounds += rounds;
         }
-        if has_sign || queue_time > QUEUE_TIME {
-            (ramp.rate, ramp.careful_rounds) = (RATE_MIN.max(ramp.rate * CUT), 0);
+        let queue_time_max = if ramp.calm_rounds < WARY_ROUNDS { QUEUE_TIME } else { JAM_TIME };
+        if has_sign || queue_time > queue_time_max {
+            ramp.rate = RATE_MIN.max(ramp.rate * CUT);
+            (ramp.good_rounds, ramp.easy_rounds) = (0, 0);
         } else {
             (0..rounds).for_each(|_| ramp.grow(self.demand.rate));
         }
-        if !mem::take(&mut ramp.has_held) && ramp.calm_rounds >= CALM_ROUNDS {
+        if ramp.easy_rounds >= EASY_ROUNDS {
             self.ramp = None;
         }
     }
@@ -161,10 +169,11 @@ impl Ramp {
     fn grow(&mut self, demand: f64) {
         let demand = demand.max(self.old_demand);
         // The share of the demand lets a busy host come back as soon as a quiet one.
-        let quick = (self.rate * GROWTH + demand / 32.0).min(demand * GROWTH);
-        self.careful_rounds += u32::from(quick < self.rate * GROWTH);
-        let careful = GROWTH.min(1.0 + CAREFUL_GROWTH * f64::from(self.careful_rounds));
+        let quick = (self.rate * GROWTH + demand / 32.0).min(demand * DEMAND_SHARE);
+        let careful = if self.good_rounds < CAREFUL_ROUNDS { CAREFUL_GROWTH } else { GROWTH };
         self.rate = quick.max(self.rate * careful);
+        self.good_rounds += 1;
+        self.easy_rounds += 1;
     }
 }
 
@@ -212,6 +221,7 @@ mod tests {
         assert!(begun(&mut slow_start, 4, CALM) < 10);
         begun(&mut slow_start, 8, CALM);
         assert_eq!(begun(&mut slow_start, 12, CALM), 300);
+        begun(&mut slow_start, 8, CALM);
         assert!(!slow_start.is_on());
     }
 
@@ -233,7 +243,7 @@ mod tests {
         slow_start.note_poll(Duration::from_millis(1));
         (1..=3).for_each(|round| slow_start.tick(Time(0) + ROUND * round, FULL, false));
         assert!(slow_start.is_on());
-        for _ in 0..100 {
+        for _ in 0..140 {
             slow_start.note_poll(Duration::from_millis(20));
             begun(&mut slow_start, 1, CALM);
         }
