@@ -25,3 +25,6 @@ of 1 s raised the p99 of bystanders from 38 ms to about 1 s. With no fault, with
 
 Six stories demanded that a blocker yield, or told when it may not. In their place `a_blocker_is_never_aborted_for_waiting_at_a_lock`, `not_even_a_blocker_gives_up_on_a_short_stall` and
 `a_holder_that_has_lost_its_host_lets_go_and_the_blocker_behind_it_stays` demand that it never does, and that the locks are freed all the same.
+
+## An independent check
+In memory, 600 random rings with nested calls all ended as `deadlock` within 3 s, with up to every link cut that their calls had not used. No ring of the first reproducer ended as `conflict`, but some ended as `failure`, [for another cause](bug-one-late-packet-broke-a-link.md). By reading, the daemon gives `conflict` only for a server's claim of a deadlock that it could not know.

@@ -25,3 +25,6 @@ runs have no leases, and there no clock excuses a stale reply. The planted bug i
 
 The stories about leases, `nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still` and the count of a force's packets run unchanged under the setting. Two
 stories of restarts kept host 4's log from its guardians by losing all that its replica sent. They now let its polls through, so that it can still serve.
+
+## An independent check
+Both tests fail without the fix, and the first reproducer passes. By reading, nested calls and redeemed tokens are held as other calls are, and the only stale answer of an old copy to `outcome` is `undecided`, which any host may give.

@@ -15,3 +15,6 @@ A server can still end each invented wait as it denies it, as an honest one woul
 
 ## Tests
 `a_wait_is_taken_only_from_a_server_that_its_transaction_has_called` and `a_server_that_denies_its_own_reports_keeps_no_cycle_of_its_callers_standing`. The three first reproducers pass.
+
+## An independent check
+The first reproducers pass, and the test of denials fails without that rule. Two variations still kept a cycle standing: [a wait that outlasts its server's part](bug-waits-outlast-a-servers-part.md), now fixed, and the liar that is open. The test that replaced the wait for a refutation asks for more than the old one did.

@@ -16,3 +16,6 @@ voucher before it shows that, and gets the objection instead.
 
 ## Tests
 `a_reader_is_shown_no_mix_after_a_prepared_server_quit`, which is the story that first showed the bug.
+
+## An independent check
+Its test fails without the fix. By reading, a prepared server that dies instead of quitting needs no new era: it stays closed until the outcome, unless its locks are logged.

@@ -16,3 +16,6 @@ Two small notices a second for each server whose waits last. A cycle through a s
 
 ## Tests
 `paused_servers_keep_no_cycle_of_other_servers_standing`, with six of them, and `a_server_that_has_missed_checks_is_heard_again_once_it_answers_one`. In the first reproducer the cycle now ends as a deadlock after 0.6 s.
+
+## An independent check
+The first reproducer passes. The fix let [slow servers be hidden in turn](bug-slow-servers-hidden-in-turn.md), and missed [a paused server with no room for a check](bug-paused-server-without-room.md). Both are fixed.

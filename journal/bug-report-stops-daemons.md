@@ -20,3 +20,6 @@ A server that reports a pool as one queue has room for fewer waits than before, 
 ## Tests
 `a_pool_counts_its_holders_once_for_each_wait`, `waits_cost_no_more_in_one_transaction_than_in_many`, `a_knot_that_is_made_to_be_hard_gets_only_its_share` and the fuzzer `waits::reports`. The colliding numbers have no test.
 All five first reproducers pass, but they send as a mere client, whose reports are now ignored. The tests send as a server that has been called.
+
+## An independent check
+The five reproducers pass, and the test of pools fails without the new charge. By reading, the fuzzers' allowances count allocations only, so they would miss a loop that only looks.

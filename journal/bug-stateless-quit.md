@@ -15,3 +15,6 @@ in the daemon, and so holds for both SDKs. After its reply a stateless server ha
 
 ## Tests
 `the_quit_of_a_stateless_server_aborts`, beside `the_quit_of_a_server_that_keeps_state_aborts`. It is the story that first showed the bug.
+
+## An independent check
+Its test fails without the fix. By reading, a stateless server that dies during a call aborts it too.

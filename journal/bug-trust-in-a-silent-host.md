@@ -16,3 +16,6 @@ One ping in 10 s for each idle birth host, until the trust lapses.
 
 ## Tests
 `a_birth_host_that_fell_silent_while_nobody_needed_it_keeps_no_store_closed`.
+
+## An independent check
+Its test fails without the ping, and the first reproducer passes.

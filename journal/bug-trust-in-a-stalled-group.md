@@ -14,3 +14,6 @@ in the two seconds or so before that still waits, since the redo may then be now
 
 ## Tests
 `a_birth_host_that_runs_on_with_a_decision_and_no_majority_keeps_no_store_closed`, which is the story that first showed it.
+
+## An independent check
+Its test fails without the fix. By reading, this withdrawal takes the same path as the others, which logs the standing votes first.

@@ -16,3 +16,6 @@ A branch that makes calls takes about a kilobyte more. The time on the common pa
 
 ## Tests
 `calls_cost_no_more_in_one_transaction_than_in_many`. In the first reproducer all 42,000 calls now commit, and the bystander is not held up.
+
+## An independent check
+The first reproducer passes. By reading, every change to the calls keeps their index in step.

@@ -16,3 +16,6 @@ A cycle through a later wait of such a transaction is found by a sweep, some ten
 
 ## Tests
 `a_quick_search_is_shown_only_a_few_waits_of_a_wide_transaction`.
+
+## An independent check
+Its test fails without the two limits.

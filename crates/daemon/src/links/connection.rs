@@ -96,11 +96,17 @@ impl Connection {
         matches!(self.stage, Stage::Linked(_) | Stage::Operator)
     }
 
-    /// Whether TCP has had to send something again, and still has no acknowledgement. The kernel of
-    /// a peer that is merely slow or paused acknowledges at once.
+    /// Whether TCP has had to send something again twice, which takes 600 ms at least. The kernel of a peer
+    /// that is merely slow or paused acknowledges at once. One retransmission follows from a packet that
+    /// is 200 ms late, and to give the link up for that would abort its calls long before their patience ends.
     pub fn is_stuck(&self) -> bool {
+        self.retransmissions() > 1
+    }
+
+    /// How often TCP has sent again what still has no acknowledgement.
+    pub fn retransmissions(&self) -> u8 {
         let info = getsockopt(&self.stream.socket, kernel::TcpInfo);
-        info.is_ok_and(|[_state, _congestion, retransmits]| retransmits > 0)
+        info.map_or(0, |[_state, _congestion, retransmits]| retransmits)
     }
 
     /// Has the next acknowledgement wait for an answer to ride on. A failure costs only a packet.

@@ -187,6 +187,23 @@ fn a_stuck_link_that_recovers_first_loses_nothing() {
 }
 
 #[test]
+fn one_late_packet_does_not_have_a_link_overtaken() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
+    ends[0].say(1, 1);
+    run_until(&mut ends, |ends| ends[1].heard.len() == 1);
+    only_connection(&ends[1]).stream.socket.set_min_ttl_v4(255).unwrap();
+    ends[0].say(1, 2);
+    run_until(&mut ends, |ends| only_connection(&ends[0]).retransmissions() > 0);
+    ends[0].turn.now = ends[0].turn.now + INSPECTION_PAUSE;
+    ends[0].say(1, 3);
+    ends[0].take_turn();
+    // This thread may have had no core until the second retransmission.
+    let is_later = ends[0].links.connections.values().any(|it| it.retransmissions() > 1);
+    assert!(ends[0].links.opened == 1 || is_later, "a second connection was dialled");
+}
+
+#[test]
 fn what_was_queued_for_a_failed_dial_is_never_sent_and_the_next_dial_waits() {
     let directory = tempfile::tempdir().unwrap();
     let configs = cluster(directory.path(), 2);
