@@ -3,7 +3,7 @@
 H9. Open.
 
 ## How it showed
-If well over 64,000 waits on several hosts are all in one knot, some of its cycles are broken only after more than 3 s. On hosts that are short of processor time, that happens with fewer.
+If 64,000 waits or more on several hosts are all in one knot, some of its cycles may be broken only after more than 3 s. On hosts that are short of processor time, that happens with fewer.
 
 ## The cause
 Choosing victims takes [more than linear time](bug-large-knots.md). Each host bounds its own waits, and no host knows how many the others have until a sweep has gathered them.
