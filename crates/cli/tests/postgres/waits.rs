@@ -432,3 +432,17 @@ async fn a_cycle_through_the_backend_of_an_aborted_transaction_is_no_deadlock() 
     signal("-CONT", &pid);
     assert_eq!(ended.unwrap_err().reason(), Some(Reason::Conflict));
 }
+
+// Known issue: journal/bug-postgres-sharer-behind-a-scan.md
+#[tokio::test]
+#[should_panic(expected = "behind a scan: Some(Timeout)")]
+async fn a_cycle_through_a_rows_sharer_is_broken_while_its_writer_waits_for_the_table() {
+    let fleet = Fleet::start(4).await;
+    let (bystander, sharer) = (fleet.begin().await, fleet.begin().await);
+    sql(&bystander, 1, "SELECT sum(n) FROM cells").await.unwrap();
+    sql(&sharer, 1, &get(0)).await.unwrap();
+    let writer = fleet.begin_briefly().await;
+    tea(&writer).await.unwrap();
+    let row = async { sql(&writer, 1, &bump(0)).await.map(drop) };
+    assert_broken("behind a scan", first_abort(tea(&sharer), row).await);
+}
