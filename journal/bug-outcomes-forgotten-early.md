@@ -10,7 +10,7 @@ failed in the same way, after a machine whose clock had stood still was replaced
 A milestone's age was this run's clock less that of the run which wrote it. The simulator's judge excused any run in which a clock had been set.
 
 ## The fix
-Each milestone records the running time that its host has added up, and a host that opens goes on from the last. Only that ages a milestone. The judge now
+Each milestone records the running time that its host has added up, and the next run goes on from the last. Only that ages a milestone. The judge now
 excuses nothing but a clock that jumps while a daemon of the birth group runs, which the real daemon's clock cannot do.
 
 ## What it costs
@@ -20,3 +20,6 @@ no longer counts, so outcomes may be kept for longer, at a bit each.
 ## Tests
 `a_clock_that_is_put_right_does_not_cut_the_retention_short`, and `a_host_that_restarts_more_often_than_the_retention_still_forgets` for the other side.
 The seed is among those that once failed, though other changes have altered its course.
+
+The first fix went back to the last logged running time whenever the host opened, also after it had only been deposed. Milestones that were still on their way then made the next run jump ahead. Seeds 5003017,
+6021898 and 7203816 failed so; the first was traced. Running time now never goes back within a run, and `a_host_that_was_deposed_does_not_cut_the_retention_short` fails without that.

@@ -7,7 +7,7 @@
 //! id.
 //!
 //! The clocks of two runs cannot be compared, so a milestone's age is measured in *running time*: each
-//! milestone says how much had been added up, and a host that opens goes on from the last. Time that no
+//! milestone says how much had been added up, and the next run goes on from the last. Time that no
 //! milestone has recorded is lost, which only puts the forgetting off.
 //!
 //! The executor of a removed host asks the same about all of that host's ids, its *estate*, and then
@@ -40,7 +40,7 @@ const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Forgetter {
     milestone_at: Option<Time>,
-    /// When the host last opened, and the running time that its log had added up by then.
+    /// When this run first opened, and the running time that its log had added up by then.
     opened_at: Time,
     earlier_running: Duration,
     /// By estate, and under none for this host's own ids.
@@ -75,8 +75,11 @@ impl Canvass {
 impl Forgetter {
     /// Keeps to the rhythm of the last run, so that frequent restarts do not put it off for ever.
     pub fn schedule(&mut self, cx: &Context) {
+        if self.milestone_at.is_some() {
+            return;
+        }
         let last = milestones(cx).last().map_or(cx.now, |last| Time(last.at_us).min(cx.now));
-        self.milestone_at.get_or_insert(last + cx.config.outcome_retention / MILESTONES);
+        self.milestone_at = Some(last + cx.config.outcome_retention / MILESTONES);
         self.opened_at = cx.now;
         self.earlier_running = milestones(cx).iter().map(running_at).max().unwrap_or_default();
     }

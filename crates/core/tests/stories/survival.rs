@@ -421,3 +421,26 @@ fn a_host_that_restarts_more_often_than_the_retention_still_forgets() {
     }
     assert_eq!(stage.outcome(2, txn), Outcome::Forgotten);
 }
+
+/// The milestones that host 0 writes while it is cut off reach its ledger only after it has opened again.
+#[test]
+fn a_host_that_was_deposed_does_not_cut_the_retention_short() {
+    let mut stage = Stage::with(4, |config| config.outcome_retention = Duration::from_secs(8));
+    let (owner, store) = (stage.owner(0), stage.server(1, "store"));
+    stage.transact(owner, &[store]);
+    let unfinished = stage.begin(owner);
+    stage.pass_ms(1500);
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    let asker = stage.owner(2);
+    stage.ask(asker, amalgam_wire::local::AskOutcome { tag: 1, txn: unfinished });
+    stage.pass_ms(6000);
+    stage.heal();
+    stage.pass_ms(500);
+    assert_eq!(stage.counter(0, "depositions"), 1);
+
+    let txn = stage.transact(owner, &[store]);
+    stage.pass_ms(1200);
+    stage.restart(0);
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(2, txn), Outcome::Committed, "it is under 7 s old");
+}
