@@ -1,5 +1,178 @@
 # Bugs, and what found them
 
+Each bug that was found at `7223469` or since has a file of its own. Independent reviews found those with an id: L for lost data, S for security, G for the gate, W for a wrong answer and H
+for a hang. The rest came to light while those were fixed and the fixes attacked. Those that are open are also [known issues](../README.md#known-issues).
+
+| id | what was wrong | |
+| --- | --- | --- |
+| L1 | [Stored values that looked like frame headers made sound logs count as damaged](bug-forged-headers.md) | fixed |
+| L2 | [The last resort chose a replica that was still fetching, and erased the complete ones](bug-last-resort-chose-an-incomplete-replica.md) | fixed |
+| L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](bug-foreign-changes.md) | fixed |
+| L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
+| L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
+| L5 | [Damage to the newest frames of three disks at once stalls their groups](bug-rot-after-the-last-save.md) | **open** |
+| L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |
+| L6 | [A lost last page took many commits with it in silence, even after a clean stop](bug-lost-last-page.md) | fixed |
+| L6 | [A replica that was left out, or overruled, destroyed its copy without a word](bug-void-replicas-were-destroyed.md) | fixed |
+| L7 | [The Rust store committed and showed a write that it had never logged](bug-store-write-after-reply.md) | fixed |
+| L8 | [A Python server lost the write of a late call in a transaction that committed](bug-python-voided-vote.md) | fixed |
+| L9 | [After a failover to a synchronous standby, the janitor rolled back an acknowledged commit](bug-postgres-failover-loses-a-commit.md) | fixed |
+| L10 | [`SET LOCAL ROLE` left a commit half applied, and the service dead for good](bug-postgres-local-role.md) | fixed |
+| L11 | [`fleet replace` said that a host with data had never run, and its removal was not refused](bug-never-run-was-false.md) | fixed |
+| L12 | [With one replica, removing or losing a birth host closed other hosts' stores for ever](bug-one-replica-removal.md) | fixed |
+| L13 | [A removed host's commits stayed prepared in PostgreSQL, and its successor read past them](bug-postgres-removed-host.md) | fixed |
+| L14 | [PostgreSQL came back on an old disk, and its service answered from before a commit](bug-postgres-old-disk.md) | fixed |
+| L15 | [`amalgam-install-host` moved the log of a daemon that was running](bug-install-under-a-running-daemon.md) | fixed |
+| L16 | [In the freight example, uploading "manifest 2" replaced the file "manifest"](bug-example-name-with-space.md) | fixed |
+| S1 | [One handshake by a stranger stopped a daemon for nine seconds](bug-strangers-chain.md) | fixed |
+| S2 | [One report of waits could stall its daemon, or kill those of other hosts](bug-report-stops-daemons.md) | fixed |
+| S3 | [Any local user could freeze the daemon by passing it a socket](bug-passed-descriptor.md) | fixed |
+| S4 | [A removed host's key erased logs, by way of a host that had been down](bug-removed-key-at-a-start.md) | fixed |
+| S4 | [A host that was cut off during a removal, and ran on, still believed the removed key](bug-removed-key-behind-a-cut.md) | fixed |
+| S4 | [The keys of several removed hosts of one group can still deceive a host that has missed all their removals](bug-several-removed-keys.md) | **open** |
+| S5 | [A server that lies about its own callers can keep their cycle at other servers standing](bug-a-called-server-can-shield-a-cycle.md) | **open** |
+| S5 | [A client could abort others' transactions, or keep their cycles standing, with invented waits](bug-invented-waits.md) | fixed |
+| S6 | [A local user who could write the map's files could become the cluster's authority](bug-map-open-to-others.md) | fixed |
+| S7 | [Any user of a database could keep its service from starting, with one `PREPARE`](bug-postgres-strangers-entry.md) | fixed |
+| S8 | [One user could fill a host with checkpoints, despite `user.transactions`](bug-checkpoints-fill-host.md) | fixed |
+| S8 | [A request took 700 MiB to decode before anybody had judged it](bug-frames-decoded-first.md) | fixed |
+| S8 | [A connection with one unread byte could keep 8 MB of the daemon's memory](bug-idle-buffers.md) | fixed |
+| S8 | [A service could pass `log_mib` by moving its tail past an open transaction's records](bug-records-behind-the-tail.md) | fixed |
+| G1 | [Two old disks beside a silent replica lost a confirmed commit](bug-two-old-disks.md) | fixed |
+| G2 | [One restored host revived an epoch that had ended, and then overwrote the true replicas](bug-restored-host-revives-an-ended-epoch.md) | fixed |
+| G3 | [A machine that is set back with its memory forgets what it had promised without logging it](bug-set-back-forgets-what-was-not-logged.md) | **open** |
+| G3 | [A machine that was set back to a snapshot with its memory lost commits for good](bug-set-back-machine-overwrites-commits.md) | fixed |
+| G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](bug-old-copy-beside-a-bad-disk.md) | fixed |
+| G4 | [`fleet replace` succeeded while a member that could go on with the old machine lacked its decree](bug-replace-beside-a-member-that-is-away.md) | fixed |
+| G5 | [Three bad disks of four, two of them restored across a reboot, lose a commit unnoticed](bug-three-bad-disks-across-reboots.md) | **open** |
+| G5 | [With an old disk and two empty ones, a group opened without a word and showed a mix](bug-three-bad-disks.md) | fixed |
+| G6 | [A replaced host whose clock had stood still answered from before an acknowledged commit](bug-frozen-clock.md) | fixed |
+| G7 | [Under the packaged unit, two copies of a host pushed each other out for ever](bug-two-copies-take-turns.md) | fixed |
+| G8 | [With three replicas, a dead host and a restarted daemon left a majority that decided nothing](bug-three-replicas-stall.md) | fixed |
+| W1 | [A gRPC reply that was lost after its head aborted nothing, so a retry paid twice](bug-grpc-reply-lost-after-head.md) | fixed |
+| W2 | [Half a call committed after a refused `ROLLBACK`](bug-postgres-ignored-rollback.md) | fixed |
+| W2 | [SQL that ran after the response committed in part](bug-postgres-sql-after-the-response.md) | fixed |
+| W2 | [Half a call committed when its handler rejected after a nested write](bug-rejection-after-nested-write.md) | fixed |
+| W3 | [Through PostgreSQL a reader was shown a mix, and committed](bug-postgres-reads-show-a-mix.md) | fixed |
+| W4 | [A deferred constraint missed an acknowledged commit](bug-postgres-deferred-constraint-is-stale.md) | fixed |
+| W4 | [With two services on one database, reads were stale and cycles were not seen](bug-postgres-second-service.md) | fixed |
+| W5 | [A cycle through a deferred constraint ended as a conflict](bug-cycle-through-a-deferred-constraint.md) | fixed |
+| W5 | [With default settings, one real cycle in twenty ended as `conflict`](bug-cycles-ended-as-conflict.md) | fixed |
+| W6 | [A request for a lock outlived its call, and a transaction that waited for nobody was aborted as a deadlock](bug-wait-outlives-call.md) | fixed |
+| W7 | [A statement began after its abort, and made a false victim](bug-postgres-statement-after-its-abort.md) | fixed |
+| W8 | [A dropped statement aborted nothing](bug-postgres-dropped-statement.md) | fixed |
+| W9 | [A stateless server's `Quit` was ignored, and the transaction committed](bug-stateless-quit.md) | fixed |
+| W10 | [An owner was shown a mix after a server that had offered its vote lost a lock and quit](bug-mix-after-quit.md) | fixed |
+| W11 | [A write to a foreign table stayed after an abort](bug-postgres-foreign-table.md) | fixed |
+| W11 | [A Python request ran on after its abort, and left a trace](bug-python-steps-after-end.md) | fixed |
+| W12 | [A cached success was passed on as the handler's, and the stale read committed](bug-cached-response.md) | fixed |
+| W13 | [`fleet show` said "All is well" beside a hung disk or a cut, and `status` called stalled groups sound](bug-all-is-well-beside-a-hung-disk.md) | fixed |
+| W13 | [`amalgam log verify` said that no record was missing when most were](bug-verify-misses-gaps.md) | fixed |
+| W14 | [Outcomes were forgotten early when a host came back with another clock](bug-outcomes-forgotten-early.md) | fixed |
+| W15 | [A good token got 403 when its server was at a limit](bug-good-token-forbidden.md) | fixed |
+| W15 | [A full queue at `Sql::lock` could end as a veto](bug-postgres-full-queue-is-a-veto.md) | fixed |
+| W15 | [PostgreSQL's idle timeout was reported as a failure](bug-postgres-idle-timeout.md) | fixed |
+| W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](bug-postgres-new-column.md) | fixed |
+| W15 | [A Python gateway that passed on the headers of a response aborted every time](bug-python-gateway-receipt.md) | fixed |
+| W16 | [A handler can see a mix, in a transaction that is bound to abort](bug-handler-sees-a-mix.md) | **open** |
+| W16 | [A veto can rest on a mix](bug-veto-rests-on-a-mix.md) | **open** |
+| H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
+| H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
+| H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
+| H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
+| H3 | [A disk that filled once stayed full for ever, although most of it was garbage](bug-full-for-ever.md) | fixed |
+| H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](bug-starved-pings.md) | fixed |
+| H5 | [A store that reached `log_mib` could never start again](bug-store-at-log-limit.md) | fixed |
+| H6 | [A token that was refused at a limit hung its handler, or the commit, for ever](bug-refused-token-hangs.md) | fixed |
+| H7 | [A paused server kept a cycle standing in which it had no part](bug-paused-bystander.md) | fixed |
+| H8 | [One call that waited for many keys stopped a Rust store for minutes](bug-store-many-waits.md) | fixed |
+| H8 | [One transaction with very many calls stopped its callee's daemon](bug-wide-calls.md) | fixed |
+| H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](bug-wide-waits.md) | fixed |
+| H9 | [Nothing keeps a knot from growing until its cycles outlast 3 s](bug-knots-have-no-limit.md) | **open** |
+| H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](bug-large-knots.md) | fixed |
+| H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
+| H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
+| H10 | [A cycle through a row's second sharer was not seen](bug-postgres-second-sharer.md) | fixed |
+| H10 | [A cycle through a row's sharer is not seen while its writer still waits for the table](bug-postgres-sharer-behind-a-scan.md) | **open** |
+| H10 | [A cycle through a row's second sharer is not seen if no key names the row](bug-postgres-sharer-without-a-key.md) | **open** |
+| H11 | [After a cut from its database, an aborted transaction kept its rows](bug-postgres-cut-keeps-rows.md) | fixed |
+| H12 | [A bulk transfer on a slow link made cycles late](bug-letters-behind-bulk.md) | fixed |
+| H13 | [A long log used up the open files](bug-open-files.md) | fixed |
+| H13 | [A sector that could not be read kept its host down for good](bug-unreadable-sector.md) | fixed |
+| H14 | [`fleet reopen` kept deposing a group whose missing host had returned](bug-reopen-deposed-a-sound-group.md) | fixed |
+| H15 | [Removing the dead host that a group waited for was refused, because the group waited](bug-documented-cure-was-refused.md) | fixed |
+| H15 | [Commands that were interrupted left wrong advice, or could not be run again](bug-interrupted-commands.md) | fixed |
+| H15 | [A move that could not end was never given up](bug-moves-that-cannot-end.md) | fixed |
+| H15 | [Removing a host that had never started blocked every later rolling restart](bug-never-started-host-left-a-group.md) | fixed |
+| H16 | [Whoever took a transaction over was turned away from a convoy](bug-handed-over-turned-away.md) | fixed |
+| H16 | [An owner with no tries to spare is turned away from a busy lock after one short stall](bug-last-tries-turned-away.md) | **open** |
+| H16 | [Old retries starved at a key that was merely busy](bug-starved-retries.md) | fixed |
+| H17 | [After a fork, the death of a Python owner or server went unnoticed](bug-python-fork.md) | fixed |
+| H18 | [A large transaction could never commit in the Python store](bug-python-large-transaction.md) | fixed |
+| H19 | [A restart waited for a birth host that had fallen silent minutes before](bug-trust-in-a-silent-host.md) | fixed |
+| H19 | [A restart waited for a birth host that ran on without a majority](bug-trust-in-a-stalled-group.md) | fixed |
+| H20 | [`transact` returned before its abort was sent](bug-abort-not-sent.md) | fixed |
+| H20 | [The guide's `Meter` could not start again after a crash](bug-empty-record-at-restart.md) | fixed |
+| H20 | [One panic in a Rust handler ended its whole server](bug-handler-panic.md) | fixed |
+| H20 | [A wake-up of the Rust SDK's connection could be lost](bug-lost-wake-up.md) | fixed |
+| H20 | [The adapter panicked if its login role had a default role](bug-postgres-default-role.md) | fixed |
+| H20 | [A retired name could never be used again for PostgreSQL](bug-postgres-retired-name.md) | fixed |
+| H20 | [Python's `Join` shut its door for good if the old process kept the name for two seconds](bug-python-door-gives-up.md) | fixed |
+| H20 | [A Python `Host` that nobody held kept its connection for ever](bug-python-host-leaks-connection.md) | fixed |
+| H20 | [A task that waited for a lock of the Rust store was never woken when its transaction aborted](bug-store-task-never-woken.md) | fixed |
+| H20 | [The unit stopped restarting a daemon that had failed for five seconds](bug-unit-gives-up.md) | fixed |
+| H21 | [A host that lacks over 8 MiB of changes to the map can never be told them](bug-decrees-outgrow-a-frame.md) | **open** |
+| H21 | [A log that is mostly garbage is read whole before its host votes](bug-overgrown-log-delays-a-vote.md) | **open** |
+| H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
+| H21 | [A ward that is lost just as it replaces a dead guardian leaves its transactions undecided](bug-unannounced-handover.md) | **open** |
+|  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
+|  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
+|  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
+|  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](bug-checkpoint-waits-for-a-late-writer.md) | fixed |
+|  | [The cleaner reused damaged segments whose records no replica had](bug-cleaner-erased-unmended-damage.md) | fixed |
+|  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](bug-clone-with-the-same-machine-id.md) | fixed |
+|  | [A whole machine that is cloned or set back can lose a commit beside another bad disk](bug-cloned-machine-beside-a-bad-disk.md) | **open** |
+|  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
+|  | [A crash loop on a full disk can use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | **open** |
+|  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
+|  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
+|  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
+|  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
+|  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
+|  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
+|  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
+|  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](bug-marker-directory-taken.md) | fixed |
+|  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
+|  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
+|  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
+|  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
+|  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
+|  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
+|  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
+|  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
+|  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
+|  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
+|  | [A removed host's commit is forgotten while it is still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | **open** |
+|  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |
+|  | [The adapter used a table of commits that a stranger had made](bug-postgres-strangers-table.md) | fixed |
+|  | [A service that is new to a database cannot tell that it is on an old disk](bug-postgres-successor-on-an-old-disk.md) | **open** |
+|  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
+|  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
+|  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
+|  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
+|  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
+|  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
+|  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |
+|  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
+|  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
+|  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
+|  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
+|  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
+|  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
+|  | [Three disks were restored across reboots, and the fourth replica saw it and said nothing](bug-three-old-disks-in-silence.md) | fixed |
+|  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
+
+## Earlier bugs
 | what was wrong | what found it | the fix |
 | --- | --- | --- |
 | `amalgam down` could return while the process that owned the cluster was still ending | the test of `up` and `down`, on a busy machine | its lock is released only by its exit |
@@ -125,37 +298,10 @@
 | A young term with many gaps was still saved at two bytes for each commit. Four ledgers took 11,395 bytes beside 3,663 of records, and a tiny disk did not shrink | the simulator, seed 140963457, then `a_young_term_with_many_gaps_…` | a plain bitmap where that takes half or less. The log's format and the peers' protocol are now version 4; older logs are still read |
 | Beside a cut link, a cycle through a nested call ended as `conflict`, against promise 3. The root took that callee for its own, and so tried no detour | the audit's `cut_links_make_no_cycle_yield`, then `so_does_one_whose_nested_call_…` | [only a failed detour counts](audit-runs.md#a-cycle-that-ends-as-a-conflict) |
 
-## Open
-**1,000 hosts at 60,000 a second collapse within a second,** and their links time out. It happened in both runs on 100 VMs. The latest change against storms has not been tried there ([storms.md](storms.md#dials)).
-Nor has it with **20,000 waits at 400 hosts**, which jammed twice.
-
-**400 hosts are slow for 20 s after a cold start at full load,** with a p99 of up to 18 s. The cause is not shown ([the benchmarks](../docs/benchmarks.md#100-vms-400-hosts-60000-a-second)).
-
-**In a storm on 100 VMs, two decisions took 5.1 and 5.2 s** (promise 2), on a machine that the others had swamped. That was `d517053`. The two runs since
-[the storm was mended](storms.md#that-was-not-enough) had no late decision in 20 million, but they do not show that it cannot recur.
-
-**No million seeds in a row have been clean on the latest code.** Two of the million from 140000000 failed at `994a6be`, and both are mended. The 100,000 from 160000000 pass at `ba13508`.
-
-**Cycles among owners that can yield are broken at a p99 of about 0.4 s,** and the aim is 0.25 ([storms.md](storms.md#on-100-vms-with-all-of-it)).
-
-**In `one_client_floods` a blocker has once taken a busy host for silent,** with cores to spare ([audit-runs.md](audit-runs.md#the-whole-runs)).
-
-**A rush's backlog gets only what fresh work leaves, and not by age,** so at a key that stays busy it can wait for tens of seconds ([blockers.md](blockers.md#does-a-retry-starve)).
-
-**The audit's `gridlocks` has had a cycle of over 3 s** on a machine with more work than cores ([audit-runs.md](audit-runs.md#a-late-cycle-on-a-busy-machine)).
-
-**The audit's `one_client_floods` and `birth_hosts_lost` still fail on a machine with two or three times more work than cores.** A flooded host whose single turns take over 120 ms can be deposed, and
-forty hosts shed honest work, so that a probe may wait over 5 s to begin ([audit-runs.md](audit-runs.md#three-loose-ends)).
-
-**Two copies of a host that are both restarted take turns for ever.** No answer is wrong, and `fleet replace` prevents it ([the fault model](../docs/fault-model.md#what-costs-time-or-work-but-no-answer)).
-A copy that stayed down after "replaced" would end it, but then a dead copy's knock could keep a healthy host down.
-
-**A sweep's time grows with the waits that it gathers,** so promise 3 has a limit of some hundreds of thousands of them ([sweeps.md](sweeps.md#what-is-left)).
-
-**The audit's `healthy_contention` can still end in `overload`** on a machine that loses much of its CPU ([blockers.md](blockers.md#what-is-left)).
-
-**Two of the audit's goals are missed,** though no promise. The callers of a silent host hear after 1.1 s, not within one. And when a birth host and a participant are lost
-together, those who need that participant commit after 1 to 1.5 s, not within half a second, most of it in a retry's pause ([audit-runs.md](audit-runs.md#three-loose-ends)).
+## Seen before `7223469`, and not measured again
+- On 100 VMs, 1,000 hosts at 60,000 a second collapsed, 400 hosts jammed beside 20,000 waits and were slow after a cold start, and two decisions took 5.1 and 5.2 s ([storms.md](storms.md)).
+  [A full network](bug-full-network.md) is the likely cause.
+- The audit's `gridlocks`, `one_client_floods`, `birth_hosts_lost` and `healthy_contention` failed on machines with more work than cores ([audit-runs.md](audit-runs.md#three-loose-ends)).
 
 ## Told elsewhere
 Bugs that were found while a part was being built are with that part.

@@ -1,7 +1,7 @@
 # Proving that a voter is not an old copy
 
 > Two questions, with two answers. A *vote* was proved by witnesses, and is now covered by [the fence](coordinator-log.md); neither depends on a clock. A *call* is served under a lease, which was
-> added later and is in [the second half](#its-answers-before-any-vote).
+> added later and is in [the second half](#its-answers-before-any-vote). Since then [the lease has become a setting that is off](bug-frozen-clock.md).
 
 ## The problem
 A machine is cut off or frozen, is replaced, and wakes up. Its read locks and volatile state mean nothing any more, yet a
