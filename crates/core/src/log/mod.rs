@@ -329,6 +329,11 @@ impl SharedLog {
             && self.segments.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
     }
 
+    /// How large the log could become on this disk, as far as it has heard.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.segments.room_after(Position { segment: self.marks.floor, offset: 0 })
+    }
+
     /// For how long frames have waited to become durable, and none has.
     pub fn stall(&self, now: Time) -> Duration {
         self.waits_since.map_or(Duration::ZERO, |since| now.since(since))

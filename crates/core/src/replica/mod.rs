@@ -200,6 +200,14 @@ impl Replicas {
         self.shared.disk.log.is_short_of_space()
     }
 
+    /// How many more bytes of records the disk could hold, once its garbage is won back.
+    pub fn room_for_records(&self) -> u64 {
+        let disk = &self.shared.disk;
+        let records: u64 = self.groups.iter().map(|group| group.store.index.live_bytes()).sum();
+        let overhead = cleaner::WORKING_SEGMENTS * disk.limits.frame_bytes as u64;
+        disk.log.capacity_bytes().saturating_sub(records + overhead)
+    }
+
     /// The disk hangs or is full, and has taken all the entries that it can.
     pub fn is_blocked(&self, now: Time) -> bool {
         self.shared.disk.is_blocked(now)

@@ -32,6 +32,8 @@ struct Cursor {
     next: Lsn,
     bytes: u64,
     kept_bytes: u64,
+    /// The part of those that was the last checkpoint itself, as far as this run can tell.
+    checkpoint_bytes: u64,
     /// Twice what it last said was live, since a crash may cut one checkpoint short, and all redo since.
     reserve_bytes: u64,
     /// The one that it has been asked for.
@@ -147,8 +149,9 @@ impl Streams {
         session: SessionId,
         Write { lsn, txn, mut data }: Write,
     ) -> Result<(), Violation> {
-        let quota = self.quota;
+        let limit = self.quota;
         let cursor = self.cursor(session)?;
+        let quota = cursor.share_of_disk(cx).filter(|it| it.0 < limit.0).unwrap_or(limit);
         if lsn != cursor.next {
             return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
         }
@@ -182,8 +185,9 @@ impl Streams {
             record.void = is_refused || !txns.note_record(cx, server, txn, &record);
             if is_refused {
                 let (name, host) = (&cursor.server, cx.config.host);
-                let detail =
-                    format!("{name:?} on host {host} has no room in the log (limits.log_mib)");
+                let why =
+                    if quota.0 < limit.0 { "its disk is too small" } else { "limits.log_mib" };
+                let detail = format!("{name:?} on host {host} has no room in the log ({why})");
                 let abort = Abort::new(Reason::Overload, detail);
                 txns.refuse_record(cx, server, txn, abort.clone());
                 // The tail cannot pass an undecided record, whose owner may idle for an hour.
@@ -255,6 +259,8 @@ impl Streams {
         let kept_bytes = in_ledger(cursor.tail.max(lsn)) + on_their_way;
         cursor.tail = cursor.tail.max(lsn);
         (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
+        cursor.checkpoint_bytes =
+            cursor.checkpoint.as_ref().map_or(kept_bytes, |it| it.written_bytes.min(kept_bytes));
         (cursor.checkpoint, cursor.outgrown_bytes) = (None, 0);
         let (server, lsn) = (cursor.server.clone(), cursor.tail);
         self.outgrown.remove(&server);
@@ -338,6 +344,7 @@ impl Cursor {
             next,
             bytes,
             kept_bytes,
+            checkpoint_bytes: kept_bytes,
             reserve_bytes: u64::MAX,
             checkpoint: None,
             outgrown_bytes,
@@ -349,6 +356,17 @@ impl Cursor {
     fn used_bytes(&self) -> u64 {
         let records = self.next.saturating_sub(self.tail);
         self.bytes.saturating_add(records.saturating_mul(RECORD_OVERHEAD_BYTES))
+    }
+
+    /// A full disk takes no tail either, so redo must leave room there for the next checkpoint too. None
+    /// if that fits in the log's reserve, or if the last was so large that no redo would be let in.
+    fn share_of_disk(&self, cx: &Context) -> Option<Quota> {
+        if self.bytes < u64::from(cx.config.segment_bytes) {
+            return None;
+        }
+        let on_disk = stream(cx, &self.server)?.bytes;
+        let quota = Quota(on_disk.saturating_add(cx.replicas.room_for_records()));
+        (self.checkpoint_bytes < quota.0 / 16 * 7).then_some(quota)
     }
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.

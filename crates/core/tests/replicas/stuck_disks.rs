@@ -132,3 +132,10 @@ fn a_ledger_of_several_segments_does_not_keep_a_disk_full() {
 fn any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve() {
     assert_outlives_full_disks(20, 20, 0);
 }
+
+// Known issue: journal/bug-no-room-for-a-checkpoint.md
+#[test]
+#[should_panic(expected = "stays full")]
+fn a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody() {
+    assert_outlives_full_disks(14, 0, 0);
+}

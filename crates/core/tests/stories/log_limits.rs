@@ -43,3 +43,35 @@ fn a_small_writer_that_follows_the_refused_ones_cannot_hold_the_checkpoint_back(
     }
     assert_eq!(owners.map(|owner| stage.returned(owner)), [Err(Reason::Overload); 4]);
 }
+
+/// Its limit is far away, but redo would fill the disks, and they would then take no checkpoint.
+#[test]
+fn redo_leaves_room_on_a_small_disk_for_the_next_checkpoint() {
+    let mut stage = Stage::new(4);
+    for host in 0..4 {
+        let mut small = stage.backup(host);
+        small.set_capacity(Some(20 * (64 << 10)));
+        stage.swap_disk(host, small);
+        stage.pass_ms(3000);
+    }
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    let write = |stage: &mut Stage, lsns: std::ops::Range<u64>, txn| {
+        for lsn in lsns {
+            stage.ask(server, local::Write { lsn, txn, data: vec![0; 8000].into() });
+            stage.pass_ms(10);
+        }
+    };
+    write(&mut stage, 0..32, None);
+    stage.ask(server, local::MoveTail { lsn: 0 });
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    write(&mut stage, 32..160, Some(txn));
+
+    write(&mut stage, 160..192, None);
+    stage.ask(server, local::MoveTail { lsn: 160 });
+    stage.ask(server, local::Force { tag: 0 });
+    stage.pass_ms(3000);
+    let mut notices = std::iter::from_fn(|| stage.next(server));
+    assert!(notices.any(|it| matches!(it, local::Notice::Forced(_))), "the disks stay full");
+}
