@@ -9,10 +9,11 @@ With no fault, over round trips with a median of 2 ms and a p99 of 80, one to th
 A link counted as stuck from TCP's first retransmission, after 200 ms. A second connection then overtook it, which loses the link at both ends.
 
 ## The fix
-A link is stuck from the second retransmission, after 600 ms. Until then TCP's own next try comes within the patience, and loses nothing.
+A link is stuck from the third retransmission, after 1.4 s, by when its peer counts as down anyway at the default patience. With the second, rings still failed 0.7 s after they had closed.
 
 ## What it costs
-After a cut of 0.2 to 0.6 s, a link may be silent for up to 0.4 s longer (reasoned). A packet that is over 600 ms late can still break it.
+After a cut of 0.2 to 1.4 s, a link may be silent for up to 0.8 s longer (reasoned). So after one of over 0.6 s its peer may count as down.
 
 ## Tests
-`one_late_packet_does_not_have_a_link_overtaken`. The rings all ended as `deadlock` in three runs, each beside one without the fix, of which two had failures.
+`one_late_packet_does_not_have_a_link_overtaken` and `a_link_is_not_bypassed_for_a_packet_that_is_under_a_second_late`. With the second retransmission as the rule, three runs were clean, and in three others one or two rings failed.
+With the third, one or two still failed in each of three runs, mostly 0.9 to 1.1 s after they had closed. That network holds one packet in 40,000 for over a second, which fits the rule that such a peer is down, but those packets were not traced.

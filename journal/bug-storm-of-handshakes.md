@@ -20,4 +20,4 @@ On a host of such a fleet that is far behind, a sweep may begin up to 1.5 s late
 
 ## Tests
 `while_handshakes_are_slow_few_begin_and_none_is_thrown_away`, `in_a_wide_fleet_that_is_far_behind_few_hosts_sweep` and `polls_that_keep_standing_in_long_queues_are_the_sign_in_a_wide_fleet`.
-In one run of each first reproducer, with a test build, the dials ended in second 27, and the slowest decision took 3.5 s. The second still fails, since [three cycles were late](bug-cycles-in-a-rush.md).
+In one run of each first reproducer, with a test build, the dials ended in second 12, and the slowest decision took 3.5 s. The second still fails, since [three cycles were late](bug-cycles-in-a-rush.md).

@@ -96,11 +96,11 @@ impl Connection {
         matches!(self.stage, Stage::Linked(_) | Stage::Operator)
     }
 
-    /// Whether TCP has had to send something again twice, which takes 600 ms at least. The kernel of a peer
-    /// that is merely slow or paused acknowledges at once. One retransmission follows from a packet that
-    /// is 200 ms late, and to give the link up for that would abort its calls long before their patience ends.
+    /// Whether TCP has had to send something again three times, and still has no acknowledgement. That
+    /// takes over a second, so a packet that is merely late costs no link. The kernel of a peer that is
+    /// slow or paused acknowledges at once.
     pub fn is_stuck(&self) -> bool {
-        self.retransmissions() > 1
+        self.retransmissions() > 2
     }
 
     /// How often TCP has sent again what still has no acknowledgement.

@@ -176,6 +176,15 @@ fn a_stuck_link_gives_way_to_a_connection_that_gets_through() {
 }
 
 #[test]
+fn a_link_is_not_bypassed_for_a_packet_that_is_under_a_second_late() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
+    let began = Instant::now();
+    stick(&mut ends, 0, 1);
+    assert!(began.elapsed() > Duration::from_secs(1));
+}
+
+#[test]
 fn a_stuck_link_that_recovers_first_loses_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let mut ends: Vec<End> = cluster(directory.path(), 2).iter().map(End::start).collect();
