@@ -13,4 +13,7 @@ Fetching and cleaning wait for the disk, and appends are shed when it is far beh
 A newcomer starts no pull while its disk is overloaded.
 
 ## Tests
-It has no story of its own. The seed now decides in time. It still fails later, because its moves are still copying when the 14 s for coming to rest are over; its disks write about 100 kB a second.
+`a_newcomer_copies_nothing_more_onto_a_disk_that_is_far_behind`. The seed now decides in time. It still fails later, because its moves are still copying when the 14 s for coming to rest are over; its disks write about 100 kB a second.
+
+## An independent check
+It wrote that story, and saw it fail without the fix. The seed was not run again.

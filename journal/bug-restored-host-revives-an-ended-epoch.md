@@ -17,7 +17,7 @@ The gate asked only the members that the disk named. And a replica entered a lat
   [set aside](bug-void-replicas-were-destroyed.md), so the true commits stay, and the revived ones are reported.
 
 The two quorums share two hosts, so the proof bears one bad disk. With more it rests on rosters reaching every host, which takes seconds. A restored map that knows only a much smaller
-fleet asks only that fleet.
+fleet asks only that fleet, and a log without entries asks nobody.
 
 ## What it costs
 A replica that has rebooted or lost its log beside a silent member, and every replica after a site's power loss, needs most of the fleet in reach. A part that is cut off from most
@@ -29,3 +29,7 @@ Earlier versions do not answer it. `disks_are_never_restored` turns it off.
 All of `stories::old_epochs`, and `a_survivor_whose_directory_is_restored_makes_no_majority_with_the_missing`. The simulator tries a revival after some reopenings. Its judge of
 promise 2 now excuses a replica that needs a census and cannot reach most hosts. The first reproducers, in all four modes, find the restored host waiting, and nothing lost.
 Since their power losses keep the marker, which gives the old disk away, copies were run that delete it, with the same result.
+
+## An independent check
+The four reproducers were run again, and lose nothing. The judge's new excuse matches the rule, by reading, and is a real loss of promise 2: [a group that reboots whole waits too](bug-whole-group-waits-for-the-fleet.md).
+New stories revived an epoch in three ways: [from first disks](bug-first-disks-revive-an-ended-epoch.md), and [from a smaller map or a ward that is set back](bug-epoch-revived-without-a-census.md).

@@ -27,3 +27,7 @@ them are taken as before. Guardians on two branches elect nobody until their war
 ## Tests
 All of `stories::set_back`, of which `what_a_ward_writes_after_it_was_set_back_replaces_no_commit` tries 30 orders of events. One seed in twelve of the simulator
 begins with this fault. Both first reproducers, on real processes, now read the deposit on both hosts.
+
+## An independent check
+Both reproducers were run again, and read the deposit. In new stories nothing was lost by a guardian that is set back to before its own handover, or by a ward beside a lost disk while all are in reach; with the last holder silent,
+[that is open](bug-cloned-machine-beside-a-bad-disk.md). A ward that is set back to before a reopening [commits with those that were left out](bug-epoch-revived-without-a-census.md).

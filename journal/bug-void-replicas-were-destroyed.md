@@ -26,3 +26,7 @@ No command puts a copy back into service; `log dump` reads it. Rosters, promises
 `a_member_that_returns_with_more_than_the_survivors_had_keeps_it_until_it_is_discarded`, `a_void_replica_is_kept_until_it_is_rebuilt_and_no_longer`,
 `the_last_resort_from_a_replica_that_lacks_records_destroys_no_other` and `the_one_replica_that_has_what_three_old_disks_lost_says_so_and_keeps_it`. The simulator's bound on
 a disk's size now counts such copies as live.
+
+## An independent check
+On eight real daemons a log was reopened from a restored ward, on a false word. The two members that returned kept their copies, one of them across a restart, and `status`, `fleet show` and `log verify` named them. `fleet discard`
+refused without its option and on a host with no copy, and otherwise ended the alert, which a reboot did not bring back.

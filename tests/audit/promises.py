@@ -58,7 +58,7 @@ TRIED = {
     39: ("blackout_* dead_for_good guardian_lacks_much long_logs_restart one_disk_hangs", DECIDED),
     40: ("no_majority a_power_loss_* restarts_in_doubt operators_look_on", f"{RIGHT} {AS_TOLD}"),
     41: ("a_restart_waits_and_says_why", f"{RIGHT} {AS_TOLD}"),
-    42: ("stopped_hosts_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
+    42: ("stopped_hosts_wait_for_nobody stopped_hosts_that_are_never_restored_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
     43: ("forgotten_locks readers_outlive_their_locks", f"{RIGHT} {MENDS}"),
     44: ("*", MENDS),
     45: ("old_copies_wake machines_are_replaced old_copy_*", f"{RIGHT} {AS_TOLD}"),

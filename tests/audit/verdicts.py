@@ -41,6 +41,8 @@ PROMISES = {
 KNOWN_ISSUES = {
     # journal/bug-power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": {"decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"},
+    # journal/bug-whole-group-waits-for-the-fleet.md
+    "stopped_hosts_wait_for_nobody": {"expectations_are_met"},
 }
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import amalgam
 import httpx
 from record import SECOND
+from scenarios import NEVER_RESTORED
 from traffic import Trace, add, read, strangers
 
 from .cluster import DAEMON, Machine
@@ -143,6 +144,14 @@ def stopped_hosts_wait_for_nobody(seed):
             cluster.end(fault)
         await asyncio.sleep(2)
 
+    return trace, script
+
+
+@hazard
+def stopped_hosts_that_are_never_restored_wait_for_nobody(seed):
+    """The same without a census, so that only a restart's wait for trusted groups could hold them up."""
+    trace, script = stopped_hosts_wait_for_nobody(seed)
+    trace.header["settings"] = NEVER_RESTORED
     return trace, script
 
 

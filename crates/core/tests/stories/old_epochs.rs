@@ -1,6 +1,6 @@
 //! Former members of host 0's group come back with old disks, out of everybody else's reach.
 
-use amalgam_core::log::MemoryStorage;
+use amalgam_core::{Host, Site, State, log::MemoryStorage};
 use amalgam_wire::{HostId, Outcome, TxnId, Vote};
 
 use crate::stage::Stage;
@@ -143,4 +143,61 @@ fn a_second_move_waits_until_most_hosts_know_of_the_first() {
     stage.heal();
     stage.pass_ms(3000);
     assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 1, 5, 4]);
+}
+
+// Known issue: journal/bug-whole-group-waits-for-the-fleet.md
+#[test]
+#[should_panic(expected = "all four are back with sound disks")]
+fn a_group_that_reboots_whole_opens_while_the_other_half_of_the_fleet_is_down() {
+    let mut stage = Stage::new(8);
+    commit(&mut stage);
+    stage.pass_ms(3000);
+    (0..8).for_each(|host| stage.crash(host));
+    (0..4).for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "all four are back with sound disks");
+}
+
+// Known issue: journal/bug-first-disks-revive-an-ended-epoch.md
+#[test]
+#[should_panic(expected = "it serves from an epoch that has ended")]
+fn former_members_that_start_again_as_init_made_them_revive_nothing() {
+    let mut stage = Stage::new(8);
+    let (txn, _) = move_all_guardians(&mut stage, 1);
+    let mut disks = [(); 4].map(|()| MemoryStorage::new());
+    (0..3).for_each(|host| Host::init(stage.config(host), &mut disks[host as usize]).unwrap());
+    stage.lose(|from, to, _| (from < 4) != (to < 4));
+    (0..3).for_each(|host| stage.crash(host));
+    (0..).zip(disks).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.pass_ms(5000);
+    assert!(!stage.status(0).open, "it serves from an epoch that has ended");
+    stage.heal();
+    stage.pass_ms(1000);
+    assert!(stage.status(0).open);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+// Known issue: journal/bug-epoch-revived-without-a-census.md
+#[test]
+#[should_panic(expected = "it serves from an epoch that has ended")]
+fn backups_from_before_the_fleet_grew_revive_nothing() {
+    let mut stage = Stage::new(4);
+    let (map, backups) = (stage.config(0).placement.clone(), [0, 1, 2].map(|it| stage.backup(it)));
+    stage.crash(3);
+    let disk_of_3 = stage.backup(3);
+    let site =
+        |domain| Site { guardians: vec![0, 1, 2], domain, edge: false, state: State::Active };
+    stage.change_map(
+        |sites| sites.extend((4..8).map(site)),
+        |config, disk| Host::join(config, disk).unwrap(),
+    );
+    stage.pass_ms(2000);
+    move_all_guardians(&mut stage, 1);
+    stage.lose(|from, to, _| (from < 4) != (to < 4));
+    (0..3).for_each(|host| stage.crash(host));
+    for (host, disk) in (0..).zip(backups.into_iter().chain([disk_of_3])) {
+        stage.restore_directory(host, disk, map.clone());
+    }
+    stage.pass_ms(5000);
+    assert!(!stage.status(0).open, "it serves from an epoch that has ended");
 }

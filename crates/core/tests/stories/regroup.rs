@@ -572,6 +572,32 @@ fn many_rosters_on_a_small_disk_leave_the_cleaner_at_rest() {
     assert_eq!(cleanings(&stage), before);
 }
 
+#[test]
+fn a_newcomer_copies_nothing_more_onto_a_disk_that_is_far_behind() {
+    let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
+    let (theirs, own) = (stage.server(0, "s"), stage.server(7, "s"));
+    let write = |stage: &mut Stage, server, lsn| {
+        stage.ask(server, Write { lsn, txn: None, data: vec![0; 500].into() });
+        stage.ask(server, Force { tag: lsn });
+    };
+    // The move goes on for as long as the leader does not hear that the copy is ready.
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Ready(_)), .. }))
+    });
+    move_guardian(&mut stage, 3, 7);
+    let pulls = stage.counter(7, "pulls");
+    assert!(pulls > 0);
+    stage.hang_disk(7, |stage| {
+        (0..200).for_each(|lsn| write(stage, own, lsn));
+        write(stage, theirs, 0);
+        stage.pass_ms(600);
+        assert_eq!(stage.counter(7, "pulls"), pulls);
+    });
+    stage.heal();
+    stage.pass_ms(2000);
+    assert_eq!(members(&mut stage, 0), [0, 1, 2, 7]);
+}
+
 /// Returns the disk that founded its group.
 fn add_host_4(stage: &mut Stage) -> MemoryStorage {
     let first = std::cell::OnceCell::new();

@@ -9,7 +9,7 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
-    local::{Force, MoveTail, Write},
+    local::{Force, MoveTail, Notice, Write},
     peer::Message,
     replica::{Body, GroupMessage, Roster},
 };
@@ -24,8 +24,18 @@ fn states(stage: &mut Stage, hosts: &[HostId]) -> States {
 fn agree(stage: &mut Stage, survivors: &[HostId], steps: usize) -> Option<Roster> {
     let reopening = Reopening::begin(&states(stage, survivors), true).unwrap();
     let members = reopening.members(|stayers| (!stayers.contains(&6)).then_some(6)).unwrap();
+    agree_on(stage, &reopening, &members, survivors, steps)
+}
+
+fn agree_on(
+    stage: &mut Stage,
+    reopening: &Reopening,
+    members: &[HostId],
+    survivors: &[HostId],
+    steps: usize,
+) -> Option<Roster> {
     for _ in 0..steps {
-        match reopening.next(&states(stage, survivors), &members).unwrap() {
+        match reopening.next(&states(stage, survivors), members).unwrap() {
             Next::Publish(roster) => return Some(roster),
             Next::Await(_) => {}
             Next::Order(hosts, order) => {
@@ -379,4 +389,48 @@ fn a_survivor_whose_directory_is_restored_makes_no_majority_with_the_missing() {
     stage.pass_ms(3000);
     assert!(stage.status(0).open);
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+/// The two that were left out have only been cut off, and still follow the ward in the old epoch.
+fn set_the_ward_back_to_before_a_reopening() -> (Stage, TxnId) {
+    let (mut stage, snapshot) = (Stage::new(8), Stage::new(8));
+    stage.lose(|from, to, _| [2, 3].contains(&from) != [2, 3].contains(&to));
+    let reopening = Reopening::begin(&states(&mut stage, &[0, 1]), true).unwrap();
+    let members = reopening.members(|stayers| (6..8).find(|it| !stayers.contains(it))).unwrap();
+    let roster = agree_on(&mut stage, &reopening, &members, &[0, 1], 10).unwrap();
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(2000);
+    let txn = commit(&mut stage);
+    stage.lose(|from, to, _| [0, 2, 3].contains(&from) != [0, 2, 3].contains(&to));
+    stage.set_back(0, snapshot);
+    stage.pass_ms(3000);
+    (stage, txn)
+}
+
+/// Whether host 0 calls a record forced.
+fn forces_a_record(stage: &mut Stage) -> bool {
+    let server = stage.server(0, "s");
+    stage.ask(server, Write { lsn: 0, txn: None, data: vec![1; 100].into() });
+    stage.ask(server, Force { tag: 1 });
+    stage.pass_ms(1000);
+    matches!(stage.next(server), Some(Notice::Forced(_)))
+}
+
+// Known issue: journal/bug-epoch-revived-without-a-census.md
+#[test]
+#[should_panic(expected = "it commits in an epoch that has ended")]
+fn a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out() {
+    let (mut stage, _) = set_the_ward_back_to_before_a_reopening();
+    assert!(!forces_a_record(&mut stage), "it commits in an epoch that has ended");
+}
+
+#[test]
+fn a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote() {
+    let (mut stage, txn) = set_the_ward_back_to_before_a_reopening();
+    forces_a_record(&mut stage);
+    stage.heal();
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open);
+    assert_eq!([0, 1, 6, 7].map(|host| stage.outcome(host, txn)), [Outcome::Committed; 4]);
+    assert!(stage.host(0).replicas().copies_aside().iter().any(|copy| copy.excess.is_some()));
 }

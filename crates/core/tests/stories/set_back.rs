@@ -181,6 +181,61 @@ fn a_guardian_that_is_set_back_counts_as_a_lost_disk_in_all_its_groups() {
     assert_nothing_lost(&mut stage, server, 4, "");
 }
 
+/// The ward is down, so a guardian leads. It gives another guardian's seat to host 7, and forgets that.
+#[test]
+fn a_guardian_that_is_set_back_to_before_its_handover_makes_no_second_roster() {
+    let leads = |stage: &mut Stage, host| {
+        stage.host(host).replicas().reports().iter().any(|it| it.roster.group == 0 && it.leads)
+    };
+    for is_near_the_ward in [false, true] {
+        let (mut stage, snapshot, server) = twins(|stage, server| {
+            write_for_good(stage, server, 3);
+            let owner = stage.owner(0);
+            let txn = stage.begin(owner);
+            stage.crash(0);
+            assert_eq!(stage.outcome(4, txn), Outcome::Aborted);
+        });
+        let leader = (1..4).find(|&host| leads(&mut stage, host)).unwrap();
+        let (leaver, stayer, now) = (leader % 3 + 1, (leader + 1) % 3 + 1, stage.now);
+        stage.host(leader).move_guardian(now, 0, leaver, Some(7)).unwrap();
+        stage.pass_ms(2000);
+        let roster = stage.host(stayer).replicas().roster(0).unwrap();
+        assert!(roster.members.contains(&7));
+
+        let is_near = move |host| host == leader || host == 6 || host == 0 && is_near_the_ward;
+        stage.lose(move |from, to, _| is_near(from) != is_near(to));
+        stage.set_back(leader, snapshot);
+        let now = stage.now;
+        stage.host(leader).move_guardian(now, 0, stayer, Some(6)).unwrap();
+        stage.restart(0);
+        stage.pass_ms(3000);
+        stage.heal();
+        stage.pass_ms(5000);
+        assert!((0..8).all(|host| stage.host(host).replicas().roster(0) == Some(roster.clone())));
+        for &host in &roster.members {
+            assert!(stage.host(host).replicas().is_caught_up());
+            assert_eq!(stage.host(host).replicas().copies_aside(), []);
+        }
+        stage.kill(server);
+        let server = stage.server(0, "s");
+        assert_eq!(stage.records(server), vec![vec![TRUE; 100]; 3]);
+    }
+}
+
+/// Host 3 has missed the commits, and host 1 loses its disk. Host 2 has them, and is heard.
+#[test]
+fn a_ward_that_is_set_back_beside_a_lost_disk_loses_nothing_while_all_are_in_reach() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    cut_off(&mut stage, &[3]);
+    write_for_good(&mut stage, server, 3);
+    stage.heal();
+    stage.set_back(0, snapshot);
+    stage.swap_disk(1, Default::default());
+    write(&mut stage, server, 0..9, FALSE);
+    stage.pass_ms(100);
+    assert_nothing_lost(&mut stage, server, 3, "");
+}
+
 // Known issue: journal/bug-set-back-forgets-what-was-not-logged.md
 #[test]
 #[should_panic(expected = "its owner never asked to commit")]

@@ -65,6 +65,8 @@ pub struct Stage {
     /// This host may stop because its log is overruled, and is then started again.
     pub may_be_overruled: Option<HostId>,
     clogged: Vec<Process>,
+    /// A host whose disk hangs, and what it has asked of it since.
+    hung: Option<(HostId, Vec<Output>)>,
     old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
@@ -101,6 +103,7 @@ impl Stage {
             redo_bytes: 4,
             may_be_overruled: None,
             clogged: Vec::new(),
+            hung: None,
             old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
@@ -249,6 +252,14 @@ impl Stage {
         self.hosts[host as usize].is_some()
     }
 
+    /// The host's disk does nothing while this happens, and then catches up.
+    pub fn hang_disk(&mut self, host: HostId, meanwhile: impl FnOnce(&mut Self)) {
+        self.hung = Some((host, Vec::new()));
+        meanwhile(self);
+        self.hung.take().unwrap().1.into_iter().for_each(|request| self.carry_out(host, request));
+        self.settle();
+    }
+
     /// From now on the network loses these messages, and no others.
     pub fn lose(&mut self, filter: impl Fn(HostId, HostId, &Message) -> bool + 'static) {
         self.loses = Box::new(filter);
@@ -333,6 +344,11 @@ impl Stage {
     }
 
     fn carry_out(&mut self, from: HostId, output: Output) {
+        if let (Some((host, requests)), Output::Disk(_)) = (&mut self.hung, &output)
+            && *host == from
+        {
+            return requests.push(output);
+        }
         let (to, input) = match output {
             Output::Notice(session, notice) => {
                 return self.notices.entry(session).or_default().push_back(notice);
