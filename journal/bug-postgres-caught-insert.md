@@ -16,3 +16,6 @@ In a database with such a function, an insert that is not plain locks its table,
 
 ## Tests
 `a_row_that_a_function_finds_by_failing_to_insert_it_is_locked`.
+
+## An independent check
+By reading only, also for a caught error of an `UPDATE` or of a foreign key, which count as scans anyway. Nothing was found.

@@ -18,3 +18,6 @@ One that shows only at the vote what it reads may often meet a `conflict` in a b
 
 ## Tests
 `a_deferred_trigger_is_shown_no_mix`. `an_abort_that_overtakes_prepare_leaves_nothing` is unchanged, and showed that the trial needs its limit.
+
+## An independent check
+By reading only: the trial, its undoing and the count of votes showed no way to a mix. A trial that runs out of its second locks nothing, which leaves the check at the vote.

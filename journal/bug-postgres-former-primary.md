@@ -16,3 +16,6 @@ If one address leads to two primaries in turn, each change aborts what is runnin
 
 ## Tests
 `a_former_primary_that_lives_on_gives_no_old_answer`.
+
+## An independent check
+Two variations with real servers still gave an old answer, and are now fixed: [the former primary is reached again](bug-postgres-former-primary-reached-again.md), and [the failover overtakes a vote](bug-postgres-vote-overtaken-by-a-failover.md).

@@ -17,3 +17,6 @@ One more round trip at such a reader's vote. If a function has that word, also t
 
 ## Tests
 `a_notification_is_vetoed_wherever_it_hides`.
+
+## An independent check
+By reading only, also for a crash or a sweep of the janitor between the reader's `PREPARE` and its end. Nothing was found.

@@ -16,3 +16,6 @@ A statement that alters a table and scans it runs twice, unless `LOCK` comes fir
 
 ## Tests
 `a_function_that_copies_a_table_and_then_empties_it_loses_no_commit`.
+
+## An independent check
+The same function with `DROP TABLE` in place of `TRUNCATE` [still lost the row](bug-postgres-read-before-drop.md), which is now fixed.

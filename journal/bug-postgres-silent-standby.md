@@ -13,3 +13,6 @@ The adapter turns warnings on for its `PREPARE`.
 
 ## Tests
 `nor_is_it_if_warnings_are_turned_off`, which shares its steps with `a_vote_that_no_standby_has_is_not_cast`.
+
+## An independent check
+By reading only, also for a `COMMIT PREPARED` whose warning is turned off: the log keeps that commit until a later vote has reached the standby. Nothing was found.

@@ -13,3 +13,6 @@ A later commit stands for an earlier one even if a stranger has prepared under i
 
 ## Tests
 `a_stranger_who_prepares_under_the_name_of_an_old_commit_stops_nothing`.
+
+## An independent check
+By reading only, for the names of the last commit and of earlier ones. Nothing was found.

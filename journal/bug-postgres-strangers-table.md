@@ -16,3 +16,6 @@ A successor with an unrelated login role must be given the table.
 
 ## Tests
 `a_table_of_commits_that_a_stranger_has_made_is_refused`.
+
+## An independent check
+By reading only, also for a view of that name, and for a table that is made between the look and the `CREATE`. Nothing was found.

@@ -16,3 +16,6 @@ In such a database every read locks its table.
 
 ## Tests
 `a_read_behind_an_operator_a_cast_or_a_domain_is_locked`.
+
+## An independent check
+By reading only: nothing was found. A function that reads although it is declared immutable is still believed.

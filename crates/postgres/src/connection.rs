@@ -105,16 +105,34 @@ pub struct Address {
     pub latest_server: LatestServer,
 }
 
-/// When the server was started that the latest connection led to. That tells a promoted standby from
-/// its former primary, whose connections may still work.
-pub type LatestServer = Arc<Mutex<Option<SystemTime>>>;
+/// The server that the latest connection led to.
+pub type LatestServer = Arc<Mutex<Tenure>>;
+
+/// A time during which all new connections lead to one server.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Tenure {
+    /// When that server was started. This tells a promoted standby from its former primary, whose
+    /// connections may still work.
+    started: Option<SystemTime>,
+    /// A server that is reached again may lack what was committed meanwhile, so that is a new tenure.
+    number: u64,
+}
+
+impl Tenure {
+    fn note(&mut self, started: SystemTime) -> Self {
+        if self.started != Some(started) {
+            *self = Self { started: Some(started), number: self.number + 1 };
+        }
+        *self
+    }
+}
 
 /// Closes when it is dropped.
 pub struct Connection {
     pub client: Client,
     pub backend: Backend,
     pub origin: String,
-    server: SystemTime,
+    tenure: Tenure,
     latest_server: LatestServer,
     statements: Mutex<HashMap<String, Statement>>,
     /// The role that a handler's statements have at first, if that is not the login role.
@@ -176,14 +194,14 @@ impl Address {
         rivals::claim(&client, &self.identity, self.application.as_deref()).await?;
         let (role, isolation) = (defaults.get("role"), defaults.get("isolation"));
         let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
-        let (server, latest_server) = (row.get("server"), self.latest_server.clone());
-        *lock(&latest_server) = Some(server);
+        let latest_server = self.latest_server.clone();
+        let tenure = lock(&latest_server).note(row.get("server"));
         let statements = Mutex::default();
         Ok(Connection {
             client,
             backend,
             origin,
-            server,
+            tenure,
             latest_server,
             statements,
             role,
@@ -197,7 +215,7 @@ impl Address {
 impl Connection {
     /// Fails if commits may have been made at another server since this connection was checked.
     pub fn check_server(&self) -> Result<(), Trouble> {
-        match *lock(&self.latest_server) == Some(self.server) {
+        match *lock(&self.latest_server) == self.tenure {
             true => Ok(()),
             false => Err(Trouble::Away("another server has taken its place")),
         }

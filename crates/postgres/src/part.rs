@@ -223,6 +223,8 @@ impl Part {
         self.attempt(adapter, connection.script(&prepare)).await?;
         adapter.promises.make(&gid, self.txn.id(), may_change_catalog);
         lock(&self.state).is_prepared = true;
+        // A connection to another server that was checked before this promise knows nothing of it.
+        connection.check_server().map_err(|trouble| self.fail(adapter.place.explain(&trouble)))?;
         Ok(Vote::Recoverable)
     }
 

@@ -13,7 +13,8 @@ use crate::{
     control::Control,
 };
 
-/// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own.
+/// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own. What the
+/// transaction has dropped shows only by its lock, and has no name.
 const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
@@ -24,7 +25,10 @@ const LOOK: &str = "
                    SELECT sum(pg_stat_get_xact_numscans(indexrelid))
                    FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans,
                pg_stat_get_xact_tuples_inserted(oid) AS inserts
-        FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't')
+        FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
+        UNION ALL SELECT relation, false, ARRAY[mode], 0, 0 FROM held
+        WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
+          AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
     SELECT ids, current_setting('transaction_isolation') AS isolation, t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
@@ -36,7 +40,8 @@ const CATCHES: &str = r"
        AND (lanname <> 'plpgsql' OR prosrc ~* '\mexception\M.*(\mothers|\msqlstate|_violation)\M')
     LIMIT 1";
 const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
-                    WHERE oid = coalesce(pg_partition_root($1::oid), $1::oid)";
+                    WHERE oid = coalesce(pg_partition_root($1::oid), $1::oid)
+                      AND relkind IN ('r', 'p') AND relpersistence <> 't'";
 
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
@@ -51,7 +56,8 @@ pub struct Scans {
 
 #[derive(Default)]
 struct Table {
-    name: String,
+    /// Nothing if it has been dropped.
+    name: Option<String>,
     is_foreign: bool,
     modes: Vec<String>,
     scans: i64,
@@ -74,14 +80,15 @@ impl Scans {
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
         let tables = rows.iter().filter_map(|row| {
+            let id = row.get::<_, Option<_>>("oid")?;
             let table = Table {
-                name: row.get::<_, Option<_>>("name")?,
+                name: row.get("name"),
                 is_foreign: row.get("is_foreign"),
                 modes: row.get("modes"),
                 scans: row.get("scans"),
                 inserts: row.get("inserts"),
             };
-            Some((row.get("oid"), table))
+            Some((id, table))
         });
         let has_written_in_savepoint = rows.iter().any(|row| row.get::<_, i64>("ids") > 1);
         Ok(Self { tables: tables.collect(), has_written_in_savepoint })
@@ -102,7 +109,7 @@ impl Scans {
             if table.is_foreign && !table.modes.is_empty() {
                 let why = format!(
                     "{} is a foreign table, so it can be read only by Sql::unlocked, and not written",
-                    table.name
+                    table.name.as_deref().unwrap_or("it")
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
@@ -111,19 +118,21 @@ impl Scans {
             }
             let is_new = |mode| table.has(mode) && !before.has(mode);
             let has_inserted = table.inserts != before.inserts;
-            let was_read = table.scans != before.scans
+            // The counts of a dropped table's indexes cannot be found, so it passes for read.
+            let was_read = table.name.is_none()
+                || table.scans != before.scans
                 || is_new("AccessShareLock")
                 || is_new("RowShareLock")
                 || has_inserted && (is_block || !connection.query(CATCHES, &[]).await?.is_empty());
             if !was_read {
                 continue;
             }
-            // The statement has made, altered or emptied it, but perhaps only after it read. Another
-            // session sees the name that it has once the statement is undone, and none if it is new.
+            // The statement has made, altered, emptied or dropped it, but perhaps only after it read.
+            // Another session sees the name that it has once that is undone, and none if it is new.
             let is_altered = table.has("AccessExclusiveLock");
             let name = match is_altered {
                 true => outside.query(NAME, &[id]).await?.first().map(|row| row.get(0)),
-                false => Some(table.name.clone()),
+                false => table.name.clone(),
             };
             if let Some(name) = name {
                 *unlocked.entry(name).or_default() |=

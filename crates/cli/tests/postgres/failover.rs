@@ -3,14 +3,14 @@
 use std::{process::Command, time::Duration};
 
 use amalgam::{
-    Bytes, Caller, Reason, Result, Style, TxnId, Vote,
+    Bytes, Caller, Error, Reason, Result, Style, TxnId, Vote,
     server::{self, Log, Server, Start},
 };
 use amalgam_lab::{
     faults::Fault,
     postgres::{Instances, Setup},
 };
-use amalgam_postgres::Database;
+use amalgam_postgres::{Database, tokio_postgres::Client};
 use tokio::time::{sleep, timeout};
 
 use crate::fleet::{BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql};
@@ -95,6 +95,79 @@ async fn a_former_primary_that_lives_on_gives_no_old_answer() {
     for reader in &readers {
         assert_eq!(sql(reader, 3, &get(0)).await.unwrap(), "1");
     }
+}
+
+/// Serves a primary on host 3, and returns it, its standby, and the path of the primary's socket. New
+/// connections go to the standby only if nothing is at that path.
+async fn serve_a_pair(fleet: &Fleet) -> (Instances, [Client; 2], String) {
+    let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
+    let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
+    let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
+    let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database.unwrap(), obey));
+    eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
+    let table = "CREATE TABLE cells (id int PRIMARY KEY, n int); INSERT INTO cells VALUES (0, 0)";
+    primary.batch_execute(table).await.unwrap();
+    eventually(async || standby.batch_execute("TABLE cells").await.is_ok()).await;
+    (pair, [primary, standby], format!("{sockets}/.s.PGSQL.1"))
+}
+
+/// While connections lead to two servers, a read may be turned down.
+#[track_caller]
+fn assert_is_not_old(read: Result<String>, commits: u8) {
+    let is_right = read.as_ref().map_or_else(Error::is_transient, |it| *it == commits.to_string());
+    assert!(is_right, "{read:?} after {commits} commits");
+}
+
+/// An old connection comes back to the pool late, when the janitor's new one has led to its server again.
+#[tokio::test]
+async fn nor_does_one_that_new_connections_reach_again() {
+    let fleet = Fleet::with_settings(2, Default::default()).await;
+    let (_pair, [primary, standby], socket) = serve_a_pair(&fleet).await;
+    let straggler = fleet.begin().await;
+    let pid = sql(&straggler, 3, "SELECT pg_backend_pid()::text").await.unwrap();
+    standby.batch_execute("SELECT pg_promote()").await.unwrap();
+    std::fs::rename(&socket, format!("{socket}.away")).unwrap();
+    signal("-STOP", &pid);
+    let write = |txn| async move { sql(&txn, 3, &bump(0)).await };
+    fleet.hosts[0].transact(write).await.unwrap();
+
+    let now: String = primary.query_one("SELECT now()::text", &[]).await.unwrap().get(0);
+    std::fs::rename(format!("{socket}.away"), &socket).unwrap();
+    let ours = "FROM pg_stat_activity WHERE application_name LIKE 'amalgam:%'";
+    let has = async |which: &str| {
+        !primary.query(&format!("SELECT {ours} AND {which}"), &[]).await.unwrap().is_empty()
+    };
+    eventually(async || {
+        standby.batch_execute(&format!("SELECT pg_terminate_backend(pid) {ours}")).await.unwrap();
+        has(&format!("backend_start > '{now}'")).await
+    })
+    .await;
+    signal("-CONT", &pid);
+    eventually(async || !has(&format!("pid = {pid} AND state <> 'idle'")).await).await;
+    for _ in 0..3 {
+        assert_is_not_old(sql(&*fleet.begin().await, 3, &get(0)).await, 1);
+    }
+}
+
+/// The promoted standby is found to lack nothing while a vote is on its way at the former primary.
+#[tokio::test]
+async fn a_vote_that_a_failover_overtakes_is_not_cast() {
+    let fleet = Fleet::with_settings(2, Default::default()).await;
+    let (_pair, [primary, standby], socket) = serve_a_pair(&fleet).await;
+    let (writer, reader) = (fleet.begin().await, fleet.begin().await);
+    sql(&writer, 3, &bump(0)).await.unwrap();
+    standby.batch_execute("SELECT pg_promote()").await.unwrap();
+    primary.batch_execute("BEGIN; LOCK amalgam_commits IN SHARE MODE").await.unwrap();
+    let commit = tokio::spawn(writer.commit());
+    let waits = "SELECT FROM pg_locks WHERE NOT granted";
+    let blocked = async || !primary.query(waits, &[]).await.unwrap().is_empty();
+    eventually(async || commit.is_finished() || blocked().await).await;
+    std::fs::remove_file(socket).unwrap();
+    _ = sql(&reader, 3, "SELECT 1").await;
+    primary.batch_execute("COMMIT").await.unwrap();
+    let commits = u8::from(commit.await.unwrap().is_ok());
+    assert_is_not_old(sql(&reader, 3, &get(0)).await, commits);
 }
 
 /// Runs a shell command on the first bank's data, which is in `$0`, while its server is down.

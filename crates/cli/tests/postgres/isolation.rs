@@ -152,6 +152,27 @@ async fn a_function_that_copies_a_table_and_then_empties_it_loses_no_commit() {
     closer.commit().await.unwrap();
 }
 
+/// By the end of the statement, the catalog no longer shows the table that it has read.
+#[tokio::test]
+async fn nor_does_one_that_copies_a_table_and_then_drops_it() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE inbox (id serial PRIMARY KEY, note text);
+                  CREATE TABLE archive (LIKE inbox); CREATE VIEW latest AS TABLE inbox";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (writer, closer) = (fleet.begin().await, fleet.begin().await);
+    sql(&writer, 1, "INSERT INTO inbox VALUES (0, 'tea')").await.unwrap();
+    let write = async {
+        fleet.wait_until_blocked(1, 1).await;
+        writer.commit().await.unwrap();
+    };
+    let close = "DO 'BEGIN INSERT INTO archive TABLE inbox; DROP TABLE inbox CASCADE; END'";
+    tokio::join!(sql(&closer, 1, close), write).0.unwrap();
+    let scratch = "DO 'BEGIN CREATE TABLE scratch AS TABLE archive; DROP TABLE scratch; END'";
+    sql(&closer, 1, scratch).await.unwrap();
+    assert_eq!(sql(&closer, 1, "SELECT note FROM archive").await.unwrap(), "tea");
+    closer.commit().await.unwrap();
+}
+
 #[tokio::test]
 async fn a_statement_with_a_key_leaves_the_other_rows_free() {
     let fleet = Fleet::start(2).await;
