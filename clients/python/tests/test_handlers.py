@@ -1,6 +1,8 @@
 """What is left of a handler or a voter that has returned, rejected or been stopped."""
 
 import asyncio
+import threading
+import time
 
 import pytest
 from cluster import Cluster
@@ -141,6 +143,44 @@ async def test_the_tasks_of_a_handler_take_no_step_after_its_end(cluster: Cluste
                 await tx.call(1, "tally", "count")
         await asyncio.to_thread(cluster.await_idle)
         await asyncio.sleep(0.1)
+        assert tally.total == 0
+
+
+class Slowcoach(Tally):
+    """Finishes what it has begun, in a thread, even if it is cancelled."""
+
+    def __init__(self) -> None:
+        self.has_counted, self.has_ended = threading.Event(), threading.Event()
+
+    async def handle(self, call: Call, request: bytes) -> str:
+        def count() -> None:
+            time.sleep(1)
+            self.total, self.added = self.total + 1, self.added + 1
+            self.has_counted.set()
+
+        try:
+            await asyncio.Future()
+        finally:
+            await asyncio.to_thread(count)
+        return ""
+
+    def end(self, txn: TxnId, committed: bool) -> None:
+        super().end(txn, committed)
+        self.has_ended.set()
+
+
+@pytest.mark.anyio
+async def test_nor_does_a_handler_that_is_slow_to_stop(cluster: Cluster) -> None:
+    tally = Slowcoach()
+    async with (
+        serving(cluster, 1, "tally", Style.STANDARD, tally),
+        AsyncHost(cluster.socket(0), timeout=1) as host,
+    ):
+        with pytest.raises(amalgam.Timeout):
+            async with host.transaction() as tx:
+                await tx.call(1, "tally", "count")
+        for event in (tally.has_counted, tally.has_ended):
+            assert await asyncio.to_thread(event.wait, 30)
         assert tally.total == 0
 
 

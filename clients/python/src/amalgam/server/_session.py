@@ -29,7 +29,8 @@ Work = Callable[[Call], Awaitable[bytes | str]]
 
 _logger = logging.getLogger("amalgam")
 
-#: How long the end of a transaction waits for a handler that does not heed its cancellation.
+#: How long the end of a transaction waits for a handler that does not heed its cancellation,
+#: if that can do no harm any more.
 _UNWINDING_S = 0.5
 
 
@@ -128,9 +129,13 @@ class Session:
     async def _end_after(self, stopped: list[asyncio.Future[Any]], txn: TxnId) -> None:
         """A cancellation takes some turns to reach a handler's own tasks, which go on meanwhile.
 
-        So the locks stay, and the server undoes nothing, until the handlers have unwound.
+        So the locks stay, and the server undoes nothing, until the handlers have unwound. Only a
+        store can keep a handler from its state, and so need not wait for one that does not stop.
         """
-        await asyncio.wait(stopped, timeout=_UNWINDING_S)
+        _, running = await asyncio.wait(stopped, timeout=_UNWINDING_S)
+        if running and not self._sees_changes:
+            _logger.warning("%s has aborted, and keeps its locks until its handlers stop", txn)
+            await asyncio.wait(running)
         self._end(txn, False)
 
     def _stop_calls(self, txn: TxnId) -> list[asyncio.Future[Any]]:
