@@ -305,3 +305,24 @@ fn a_host_is_rebuilt_after_most_of_the_first_hosts_were_removed() {
     cluster.heal(cluster.apply(Fault::Wipe, &[3]).unwrap()).unwrap();
     assert_eq!(cluster.balance(3), 1);
 }
+
+/// Hosts 3 to 6 are most of the fleet that they know of, though they guard nobody.
+#[test]
+fn a_removal_minds_the_majority_of_a_fleet_that_has_grown_since() {
+    let cluster = with_replicas(3, 3, None);
+    let directory = cluster.directory();
+    let add_edge = || fleet(directory, &format!("add {} --edge", free_address()));
+    add_edge();
+    let _leaving = start(directory, 3);
+    (4..7).for_each(|_| _ = add_edge());
+    let _later = [(); 2].map(|()| start(directory, add(directory)));
+    let remove = ["fleet", "remove", "3", "--yes", "--dir", ".", "--timeout", "1"];
+    eventually(|| {
+        let (succeeded, said) = amalgam(directory, &remove);
+        assert!(!succeeded, "{said}");
+        anyhow::ensure!(said.contains("hosts 4, 5, 6 have not heard that"), "{said}");
+        Ok(())
+    });
+    let _awake = start(directory, 4);
+    fleet(directory, "remove 3 --yes");
+}

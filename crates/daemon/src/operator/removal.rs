@@ -165,7 +165,7 @@ impl Fleet {
         let believers = BTreeSet::from_iter(silent.iter().copied().chain([host]));
         let map = self.cluster.placement();
         let mut firsts = (0..map.hosts()).map(|ward| [&[ward], map.guardians(ward)].concat());
-        let is_majority = 2 * believers.len() > self.cluster.present().count() + 1
+        let is_majority = self.were_ever_most_hosts(&believers, host)
             || firsts.any(|first| self.were_ever_majority(&believers, &first));
         (!silent.is_empty() && is_majority).then(|| {
             format!(
@@ -173,6 +173,15 @@ impl Fleet {
                  key; bring them back, or remove those that are gone for good",
                 list(&silent)
             )
+        })
+    }
+
+    /// Whether these hosts are a majority by any map that has the removed one, however few were added to it.
+    fn were_ever_most_hosts(&self, hosts: &BTreeSet<HostId>, removed: HostId) -> bool {
+        let sizes = removed + 1..=self.cluster.hosts.len() as HostId;
+        sizes.filter(|&size| !self.cluster.is_founder(size)).any(|size| {
+            let others = self.cluster.present().filter(|&it| it < size && it != removed);
+            2 * hosts.range(..size).count() > others.count() + 1
         })
     }
 

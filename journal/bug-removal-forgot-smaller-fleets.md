@@ -1,0 +1,19 @@
+# `fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet
+
+New. Fixed.
+
+## How it showed
+Three of seven hosts were down, two more were added, and one of the seven was removed. The command succeeded. By the map that the three remembered, they and the removed key were [a majority of the fleet](bug-deaf-with-old-rosters.md),
+so they could have believed it. None of the four guarded anybody, so they were no majority of a group.
+
+## The cause
+The command counted the fleet only as it was now.
+
+## The fix
+It counts the fleet at every size that it has had since the removed host was in it.
+
+## What it costs
+In that case `remove` does its work and then fails, until some of those hosts are back or are removed too.
+
+## Tests
+`a_removal_minds_the_majority_of_a_fleet_that_has_grown_since`. It shows the command's answer, and forges no message.
