@@ -382,3 +382,29 @@ async fn a_deferred_trigger_is_shown_no_mix() {
         assert_eq!(fleet.peek(1, "SELECT n::text FROM saw").await, ["0"]);
     }
 }
+
+/// The reader is before the writer at the second bank, so its row cannot take a place that the writer frees.
+// Known issue: journal/bug-postgres-deferred-constraint-sees-a-mix.md
+#[tokio::test]
+#[should_panic(expected = "it has committed both before and after the writer")]
+async fn nor_is_a_deferred_constraint() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE seats (id int PRIMARY KEY, seat int UNIQUE INITIALLY DEFERRED);
+                  INSERT INTO seats VALUES (0, 7)";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+    assert_eq!(sql(&reader, 2, &get(0)).await.unwrap(), "0");
+    sql(&writer, 1, "DELETE FROM seats WHERE id = 0").await.unwrap();
+    let write = async {
+        // Until the reader has let go there, a wait for it would close a cycle.
+        fleet.bypass(2).await.batch_execute("SELECT FROM cells FOR UPDATE").await.unwrap();
+        sql(&writer, 2, &bump(0)).await?;
+        writer.commit().await
+    };
+    let take_seat = async {
+        sql(&reader, 1, "INSERT INTO seats VALUES (1, 7)").await?;
+        reader.commit().await
+    };
+    let (wrote, took) = tokio::join!(write, take_seat);
+    assert!(wrote.is_err() || took.is_err(), "it has committed both before and after the writer");
+}
