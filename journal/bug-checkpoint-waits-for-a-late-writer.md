@@ -17,3 +17,6 @@ At the limit, small transactions may be aborted as overload more than once befor
 
 ## Tests
 `a_small_writer_that_follows_the_refused_ones_cannot_hold_the_checkpoint_back`.
+
+## An independent check
+By reading, every record that a checkpoint can wait for re-arms the abort, and none is aborted once a chunk is written. Its test passed again.

@@ -13,3 +13,6 @@ A majority of the hosts that are in its map now does as well. The host also asks
 
 ## Tests
 `a_host_is_rebuilt_after_most_of_the_first_hosts_were_removed`. The order of asking has no test of its own.
+
+## An independent check
+Its test passed again. Another showed that `remove` did not cover the new majority [in a fleet that had grown](bug-removal-forgot-smaller-fleets.md), which is fixed.

@@ -16,3 +16,6 @@ One more turn, without a system call, after each turn in which a wait begins.
 
 ## Tests
 `a_wake_up_during_a_turn_brings_another`.
+
+## An independent check
+By reading, the flag is cleared as a turn begins, and is looked at under the same lock as the waker is stored, so no wake-up falls between the two.

@@ -13,3 +13,6 @@ After it has asked every member twice in vain, a replica turns to the next serve
 
 ## Tests
 `a_gap_that_nobody_can_fill_keeps_no_other_servers_records_from_being_fetched`. The spares of later servers have no test.
+
+## An independent check
+By reading, turning keeps each server's gaps together and in order, and late records cannot fill the wrong gap. A test found an older fault beside it: [an empty answer was counted for whichever gap was first](bug-empty-answer-about-another-gap.md).

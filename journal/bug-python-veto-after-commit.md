@@ -13,3 +13,6 @@ It is judged as the token returns, before either wakes. In Rust the commit can s
 
 ## Tests
 `test_a_commit_that_waits_for_a_request_heeds_its_veto`.
+
+## An independent check
+By reading, the judgement is registered before any waiter's callback, so it precedes a commit or a reply, also in the blocking form and after a cancellation. Its test passed again.

@@ -16,3 +16,6 @@ In a fleet whose groups have changed more than once, `remove` does its work and 
 
 ## Tests
 `nor_while_a_majority_of_an_earlier_roster_has_not`.
+
+## An independent check
+Its test passed again, and reading found no earlier roster that it misses. It did miss [earlier sizes of the fleet](bug-removal-forgot-smaller-fleets.md), as a test showed.

@@ -14,3 +14,6 @@ The caller dooms its transaction in that case, as it does for [a body that is lo
 
 ## Tests
 `a_request_that_is_given_up_just_after_its_response_came_aborts`, in Rust and in Python.
+
+## An independent check
+By reading, a request that is dropped at any point after its token was redeemed now either recalls it without a receipt or dooms its transaction, in both SDKs. The Python test passed again.

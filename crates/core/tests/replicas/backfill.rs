@@ -147,3 +147,47 @@ fn a_record_that_was_never_committed_is_no_spare_for_the_one_that_took_its_name(
     assert!(world.count("fetches_in_vain") > 0);
     assert!(world.process(3).replicas.state(0).unwrap().lacks_records);
 }
+
+/// A tail closes the gap that host 1 has asked about. Host 2 lacks those records, but has the next.
+#[test]
+fn an_empty_answer_about_one_gap_is_no_reason_to_fill_another_from_spares() {
+    let force_busy = |world: &mut World, count| {
+        world.turn(world.runs[0], |process, truth| {
+            (0..count).for_each(|_| process.ward.write(&mut process.replicas, truth, 0, 200));
+        });
+        world.force(0);
+    };
+    let mut world = open(0, 4);
+    world.cut_off(3);
+    world.outrun_laggards();
+    world.force(10);
+    world.weather.cuts.clear();
+    world.kill(world.runs[1]);
+    force_busy(&mut world, 3);
+    world.outrun_laggards();
+    world.weather.withholds = Some(|from, _, body| from == 1 && matches!(body, Body::Fetch(_)));
+    world.start(1);
+    world.pass(ms(1000));
+
+    world.weather.withholds = Some(|from, to, body| match body {
+        Body::Fetch(_) => (from, to) == (1, 2),
+        Body::Fetched(fetched) => to == 1 && !fetched.records.is_empty(),
+        _ => false,
+    });
+    let has_asked = |world: &World| {
+        world.withheld.last().is_some_and(|it| matches!(it.body, Some(Body::Fetch(_))))
+    };
+    world.withheld.clear();
+    world.pass_until(ms(10_000), has_asked).unwrap();
+    let question = world.withheld.pop().unwrap();
+    force_busy(&mut world, 20);
+    (0..5).for_each(|_| _ = world.force(0));
+    world.pass(ms(20));
+    world.inject(1, 2, question);
+    world.pass(ms(20));
+    assert_eq!(world.count("spares_taken"), 0);
+
+    world.weather.withholds = None;
+    world.pass(ms(5000));
+    assert!(!world.process(1).replicas.state(0).unwrap().lacks_records);
+}

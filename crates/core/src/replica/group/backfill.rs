@@ -15,7 +15,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use amalgam_wire::replica::{CaughtUp, Fetch, Fetched};
+use amalgam_wire::{
+    Lsn,
+    replica::{CaughtUp, Fetch, Fetched},
+};
 use rand::Rng;
 
 use super::{Group, backoff};
@@ -28,7 +31,9 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Backfill {
-    /// It grows by one whenever it turns to another server, since an empty answer names none.
+    /// The record with which the first gap began when it last looked.
+    wanted: Option<(String, Lsn)>,
+    /// It grows by one whenever it turns to another record, since an empty answer names none.
     id: u64,
     turns: u64,
     /// How many failures it had at the last of those turns.
@@ -45,7 +50,13 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    fn note_turn(&mut self) {
+    /// A tail or a later ledger may change the first gap too. What was said of one is not true of the next.
+    fn follow_first_gap(&mut self, store: &Store) {
+        let wanted = store.first_gap().map(|(server, lsns)| (server.clone(), lsns.start));
+        if self.wanted == wanted {
+            return;
+        }
+        self.wanted = wanted;
         (self.id, self.turns) = (self.id.wrapping_add(1), self.turns + 1);
         self.turned_after = self.failures;
         self.lacking.clear();
@@ -66,6 +77,7 @@ impl Group {
     pub(super) fn start_backfill(&mut self, holder: Seat, turn: &mut Turn) {
         if self.store.lacks_records() {
             let backfill = self.backfill.get_or_insert_with(|| Backfill {
+                wanted: None,
                 id: turn.rng.random(),
                 turns: 0,
                 turned_after: 0,
@@ -88,6 +100,7 @@ impl Group {
         // The log's reserve is for winning space back, and the host has work of its own to do.
         let gives_way = self.is_apprentice() && turn.disk.log.is_short_of_space();
         let Some(backfill) = &mut self.backfill else { return };
+        backfill.follow_first_gap(&self.store);
         if gives_way {
             (backfill.holder, backfill.is_waiting) = (None, false);
         }
@@ -112,12 +125,12 @@ impl Group {
             // The ward has moved a tail since, and had every record when it did.
             self.store.write_off_holes();
         }
+        backfill.follow_first_gap(&self.store);
         if fetched.id != backfill.id {
             let server = fetched.records.first().map(|data| data.server.as_str());
             if server.is_none() || !self.store.turn_to_gaps(server) {
                 return;
             }
-            backfill.note_turn();
         }
         let count = fetched.records.len() as u64;
         if self.store.fill_first_gap(turn.now, fetched.records, turn.disk) {
@@ -143,13 +156,10 @@ impl Group {
     /// also give up those of other servers, which somebody still has.
     fn pass_over_server(&mut self) {
         let tries = 2 * self.others().count() as u32;
-        let is_due = |it: &&mut Backfill| it.failures.saturating_sub(it.turned_after) >= tries;
+        let is_due = |it: &Backfill| it.failures.saturating_sub(it.turned_after) >= tries;
         // A leader would take an apprentice's changing questions for progress.
-        if !self.is_apprentice()
-            && let Some(backfill) = self.backfill.as_mut().filter(is_due)
-            && self.store.turn_to_gaps(None)
-        {
-            backfill.note_turn();
+        if !self.is_apprentice() && self.backfill.as_ref().is_some_and(is_due) {
+            self.store.turn_to_gaps(None);
         }
     }
 
