@@ -142,7 +142,7 @@ class Player:
             attempt["decided_us"] = self.now()
 
     async def resolve(self, attempt):
-        if answer := await self.ask(attempt, 30 * SECOND):
+        if answer := await self.ask(attempt, 90 * SECOND):
             attempt.update(resolved=answer, resolved_us=self.now())
 
     async def quiet(self):
