@@ -16,3 +16,6 @@ With three replicas an added host waits for both guardians, as it did before the
 
 ## Tests
 `no_word_opens_an_added_host_of_three_replicas_before_both_guardians_have_heard_it`. The seed passes.
+
+## An independent check
+The test fails without the fix. By reading, the rule changes nothing for an even number of replicas, nor for a new cluster whose founders have met.

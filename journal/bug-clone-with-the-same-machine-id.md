@@ -16,3 +16,6 @@ The first reboot after a machine was renamed, or its first card changed, is a re
 
 ## Tests
 `a_clone_with_another_name_or_network_card_is_another_machine`, with a made-up `/sys`; no real card was changed. On real processes, in namespaces with two names, the successor now waits for guardian 3.
+
+## An independent check
+On real processes beside a dead guardian, a renamed machine whose daemon only restarted opened, and did so again after a reboot. One that was renamed and had lost its marker waited for the guardian, and said why. No network card was changed.

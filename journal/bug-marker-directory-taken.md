@@ -14,3 +14,6 @@ If the name is taken, the daemon makes a directory with a random name beside it,
 
 ## Tests
 `whoever_takes_the_directorys_name_first_takes_no_marker_away` and `a_run_that_cannot_keep_its_marker_leaves_no_earlier_one`.
+
+## An independent check
+Four real daemons started at once with the name taken by a link, and shared one stand-in. After the link had gone, three of them restarted beside a dead host and opened. The deletion of a marker that cannot be kept was checked only by reading.

@@ -23,3 +23,6 @@ The seed is among those that once failed, though other changes have altered its 
 
 The first fix went back to the last logged running time whenever the host opened, also after it had only been deposed. Milestones that were still on their way then made the next run jump ahead. Seeds 5003017,
 6021898 and 7203816 failed so; the first was traced. Running time now never goes back within a run, and `a_host_that_was_deposed_does_not_cut_the_retention_short` fails without that.
+
+## An independent check
+Forty random stories of 14 rounds mixed restarts, cuts with takeovers, and restarts with the clock an hour ahead, and no outcome was forgotten early. With only the first fix they fail, as does the test of the deposed host.

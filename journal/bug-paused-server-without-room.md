@@ -13,3 +13,6 @@ The empty `Check` is owed whether or not there was room for it. The answer to an
 
 ## Tests
 `a_paused_server_with_no_room_for_a_check_keeps_no_cycle_of_other_servers_standing`.
+
+## An independent check
+The test fails without the fix. In memory, a server that had no room for 4 s was heard again once it had some, and its own cycle was broken within 3 s.

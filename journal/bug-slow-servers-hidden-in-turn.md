@@ -16,3 +16,6 @@ A server that was slow and is then paused is shown for up to 1.5 s, and may dela
 
 ## Tests
 `slow_servers_are_not_hidden_in_turn_while_their_cycle_stands`, and `a_slow_server_that_is_then_paused_keeps_no_cycle_of_other_servers_standing` for the other side.
+
+## An independent check
+The first test fails with this fix and that for late answers both undone. Forty more rings with answers after 0.3 to 0.78 s were all broken within 3 s.

@@ -17,3 +17,6 @@ Knocks gained an optional field. Two bad disks beside a laggard that has reboote
 
 ## Tests
 `a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm`. On real processes the fourth now names the three, and a plain power loss raises nothing.
+
+## An independent check
+The test fails if knocks are ignored. `disks_that_are_replaced_in_turn_raise_no_alarm_and_nor_does_a_power_loss` was added for the other side, and passes. By reading, disks that are replaced in turn in an idle group can raise a false alert if their news of having caught up is lost.

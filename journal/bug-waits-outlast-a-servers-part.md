@@ -16,3 +16,6 @@ One more look at each wait for each sweep, which was not measured.
 
 ## Tests
 `a_wait_that_outlasts_its_servers_part_keeps_no_cycle_standing`.
+
+## An independent check
+The test fails without the fix. By reading, only waits that a confirmation would refuse are dropped.

@@ -182,6 +182,25 @@ fn a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm() {
     }
 }
 
+#[test]
+fn disks_that_are_replaced_in_turn_raise_no_alarm_and_nor_does_a_power_loss() {
+    for (seed, replicas) in (0..5).flat_map(|seed| [(seed, 3), (seed, 4)]) {
+        let mut world = open(seed, replicas);
+        world.force(100);
+        for host in 1..replicas {
+            world.kill(world.runs[host as usize]);
+            world.start_from(host, MemoryStorage::new());
+            world.pass(ms(2000));
+        }
+        world.start_force(5);
+        world.pass(ms(seed));
+        world.black_out(1);
+        world.start(1);
+        world.reopen().unwrap();
+        assert_eq!(world.count("majorities_behind"), 0);
+    }
+}
+
 /// Host 0 and host 3 are paused, and a successor of host 0 starts, which cannot reach host 3.
 fn replace_beside_a_silent_host(world: &mut World) -> usize {
     let old = world.runs[0];
@@ -242,6 +261,35 @@ fn a_host_that_a_dead_copy_has_stopped_waits_for_its_dead_guardian_or_the_operat
     assert!(world.reopen().unwrap() < ms(100));
     assert_eq!(world.process(0).replicas.own_ledger().outcome(txn), Outcome::Committed);
     world.force(5);
+}
+
+/// Host 0 is paused while a copy of it knocks once and dies. Says whether it then stops for good.
+fn stays_down_after_a_dead_copy(is_taken_over: bool) -> bool {
+    let mut world = open(0, 4);
+    let txn = world.start_force(5);
+    world.cut_off(0);
+    let ward = world.runs[0];
+    world.pause(ward, ms(6000));
+    world.haunt(0, 1);
+    if is_taken_over {
+        world.resolve(&[1, 2, 3], txn);
+    }
+    world.weather.cuts.clear();
+    world.doomed = Some(ward);
+    world.pass(ms(10_000));
+    world.superseded.contains(&ward)
+}
+
+#[test]
+fn a_dead_copy_leaves_no_host_down_for_good() {
+    assert!(!stays_down_after_a_dead_copy(false));
+}
+
+// Known issue: journal/bug-dead-copy-and-a-takeover.md
+#[test]
+#[should_panic(expected = "the only copy has stopped for good")]
+fn a_dead_copy_and_a_takeover_leave_no_host_down_for_good() {
+    assert!(!stays_down_after_a_dead_copy(true), "the only copy has stopped for good");
 }
 
 /// The old copy finds its majority, and is paused. Its successor cannot open without hearing of the bid.

@@ -96,6 +96,8 @@ pub struct World {
     pub withheld: Vec<GroupMessage>,
     /// The story expects this run to stop as replaced, although no other copy of its host runs.
     pub doomed: Option<Run>,
+    /// The runs that have stopped for good, so that no supervisor would start another.
+    pub superseded: BTreeSet<Run>,
     last_run: Run,
     queue: BTreeMap<(Time, u64), (Run, Input)>,
     queued: u64,
@@ -133,6 +135,7 @@ impl World {
             messages_sent: 0,
             withheld: Vec::new(),
             doomed: None,
+            superseded: BTreeSet::new(),
             last_run: 0,
             queue: BTreeMap::new(),
             queued: 0,
@@ -257,6 +260,9 @@ impl World {
                     let copies = self.processes.values().filter(|process| process.host == host);
                     let is_replaced = copies.count() > 1 || self.runs[host as usize] != run;
                     assert!(is_replaced || self.doomed == Some(run), "not replaced");
+                    if self.processes[&run].replicas.is_superseded() {
+                        self.superseded.insert(run);
+                    }
                     self.kill(run);
                 }
                 Output::Stop(Fatal::Damaged(_)) if self.has_flipped_bits => {

@@ -286,7 +286,7 @@ fn assert_slow_rings_are_broken(lags_ms: &[u64], within_ms: u64) {
             }
         }
     }
-    assert_eq!(late, []);
+    assert_eq!(late, [], "these rings have stood for too long");
 }
 
 #[test]
@@ -299,6 +299,13 @@ fn a_cycle_is_broken_although_its_servers_answer_after_the_last_repeat() {
     assert_slow_rings_are_broken(&[800], 3000);
     // The first answer only shows how slow a server is, so two must be waited for.
     assert_slow_rings_are_broken(&[1200], 5000);
+}
+
+// Known issue: journal/bug-slow-servers-delay-their-cycle.md
+#[test]
+#[should_panic(expected = "these rings have stood for too long")]
+fn a_cycle_is_broken_in_time_although_its_servers_take_over_a_second_to_answer() {
+    assert_slow_rings_are_broken(&[1400], 3000);
 }
 
 /// The servers answer from before they heard of the abort.
