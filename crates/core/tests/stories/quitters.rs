@@ -2,7 +2,8 @@
 
 use amalgam_wire::{
     Abort, Answer, Outcome, Reason, Style, Vote,
-    local::{Notice, Quit},
+    local::{Issue, Notice, Quit, Recall, Redeem},
+    peer::Message,
 };
 
 use crate::stage::{Stage, hears};
@@ -80,4 +81,31 @@ fn a_reader_is_shown_no_mix_after_a_plain_server_quit() {
 #[test]
 fn a_reader_is_shown_no_mix_after_a_prepared_server_quit() {
     a_reader_is_shown_no_mix("store");
+}
+
+/// The server quits while its host holds a request back, which is then turned away. That response travels
+/// apart from the hosts' messages, and comes before the news of the quit.
+// Known issue: journal/bug-refusal-overtakes-its-reason.md
+#[test]
+#[should_panic(expected = "it is told of Err(Failure)")]
+fn a_request_that_is_turned_away_after_a_quit_is_no_failure() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(4, "desk"));
+    let txn = stage.work(owner, &[server], Vote::Recoverable);
+    let secret = bytes::Bytes::from_static(&[7; 16]);
+    stage
+        .ask(owner, Issue { tag: 70, returned_tag: 71, txn, secret: secret.clone(), within: None });
+    let token = hears!(stage, owner, Issued).token;
+
+    stage.lose(|from, _, message| from == 4 && !matches!(message, Message::Redeem(_)));
+    stage.ask(server, Redeem { tag: 72, token });
+    stage.ask(server, Quit { txn, abort: Abort::new(Reason::Overload, "it is busy") });
+    stage.lose(|_, _, message| matches!(message, Message::Objection(_) | Message::Return(_)));
+    stage.pass_ms(200);
+    let mut told = std::iter::from_fn(|| stage.next(server));
+    assert!(told.any(|notice| matches!(notice, Notice::Finished(_))));
+    stage.ask(owner, Recall { txn, secret, has_receipt: false });
+    stage.deliver_lost();
+    let returned = stage.returned(owner);
+    assert!(returned == Err(Reason::Overload), "it is told of {returned:?}");
 }
