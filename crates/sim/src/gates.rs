@@ -63,7 +63,8 @@ impl World {
             is_lost,
             is_proven: has_passed || is_intact || marks.any(|it| it.group == ward),
             is_intact,
-            is_replacement: (may_meet_rival || !machine.has_settled)
+            is_replacement: !is_intact
+                && (may_meet_rival || !machine.has_settled)
                 && report.is_some_and(|it| it.is_replacement),
         }
     }

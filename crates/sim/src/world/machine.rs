@@ -248,9 +248,12 @@ impl World {
         let term = replicas.ledger(host).map_or(0, |ledger| ledger.term());
         let has_opened = term > machine.opened_in && replicas.standing() == Standing::Open;
         let has_passed = replicas.has_passed_gates();
+        // Earlier copies of its host are no excuse for the last, unless the fleet changes too.
+        let is_last_copy = self.current[host as usize] == id
+            && !(machine.was_set_back || machine.has_forgotten || self.mix.weather.changes_fleet);
         let is_unshaken = machine.soundness == Soundness::Sound
             && (machine.is_unshaken || has_passed)
-            && !self.may_meet_rival(host);
+            && (is_last_copy || !self.may_meet_rival(host));
         self.machines[id].is_unshaken = is_unshaken;
         self.machines[id].has_settled |= has_passed;
         if self.machines[id].soundness == Soundness::Rebuilding && self.is_up_to_date(id) {
