@@ -13,3 +13,6 @@ A replica notes in its promises the place of the latest entry that it has given 
 
 ## Tests
 `an_entry_that_was_given_up_does_not_stand_in_for_its_rotten_replacement`.
+
+## An independent check
+By reading only: entries that were written again, and starts before the promises were saved. No flaw was found, but a log of format 4 does not say what was given up before the upgrade.

@@ -14,3 +14,6 @@ A copy notes where it was set aside, and the readback acts on that if the frame 
 
 ## Tests
 `a_copy_keeps_its_records_although_the_frame_that_set_it_aside_has_rotted`, `a_hole_before_a_change_of_members_costs_only_the_records_in_it` and `a_void_replicas_records_do_not_fill_the_holes_of_its_successor`.
+
+## An independent check
+By reading only: copies that share a name or a group, a copy that was dropped, and a frame below the floor. No flaw was found.

@@ -4,7 +4,7 @@ H3. Open.
 
 ## How it showed
 If a server's data takes more than about two fifths of what its disk has room for, its next checkpoint may not fit. The host then refuses all work, as do its guardians if their disks are as small, until the disks are made larger. Nothing is lost.
-Several large servers that checkpoint at once can do the same.
+Several large servers that checkpoint at once can do the same. So can a smaller one after a restart, if it does not say how much is live.
 
 ## The cause
 The old records are live until the new checkpoint is complete, and a log takes its records in order. A host knows only its own disk, and reckons for one server at a time.

@@ -17,3 +17,6 @@ On a disk of less than about four times a server's data there are more checkpoin
 
 ## Tests
 `redo_leaves_room_on_a_small_disk_for_the_next_checkpoint`. The audit's `the_log_fills_its_disks` showed it.
+
+## An independent check
+A restart of the server [switched the rule off](bug-restart-forgot-the-checkpoints-size.md), which is fixed. By reading, it refuses nothing on a disk with room for four times the records, except just after others have freed that room: the free space is heard only when a label is written.

@@ -14,3 +14,6 @@ A start asks for the free space, and writes again only what a crash has left out
 
 ## Tests
 `a_restart_on_a_full_disk_leaves_the_cleaner_its_reserve` and `a_ledger_of_several_segments_does_not_keep_a_disk_full`. [A crash loop](bug-crash-loop-on-a-full-disk.md) can still use the reserve up.
+
+## An independent check
+By reading only: with a crash at any frame of a save, a start still writes again all that the cleaner would otherwise release.

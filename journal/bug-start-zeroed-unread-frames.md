@@ -13,3 +13,6 @@ It writes back the bytes that it has replayed. In the segment before those, it l
 
 ## Tests
 `a_read_that_fails_for_a_moment_during_a_start_destroys_nothing`.
+
+## An independent check
+A page that stayed unreadable through a start from the last save [was still overwritten](bug-start-zeroed-a-page-before-the-save.md), which is fixed.

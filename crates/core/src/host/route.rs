@@ -111,7 +111,7 @@ impl Host {
             Request::Begin(begin) => admission.handle_begin(cx, session, begin),
             Request::Reply(ref reply) => {
                 if let Some(bytes) = reply.live_bytes {
-                    streams.note_live_bytes(session, bytes);
+                    streams.note_live_bytes(cx, session, bytes);
                 }
                 if reply.has_waited()
                     && let Some((txn, ..)) = txns.outstanding(reply.call)

@@ -132,7 +132,7 @@ pub fn recover(
         survey.identity = Identity::new(config, end.segment + 1);
     }
     survey.marks.durable = end;
-    let kept = survey.settle(storage, end, buffer)?;
+    let kept = survey.settle(storage, end, buffer, lost_pages)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         storage.remove(file)?;
     }
@@ -309,12 +309,14 @@ impl Survey {
     /// Makes the log durable as it was found, and returns its files, spares included. Whatever was
     /// under way is written again, because after a failed fsync the page cache shows bytes that no
     /// later fsync would save. `last` is the last segment as it was replayed: a second read might fail
-    /// for once, and zeros would then replace frames that are intact.
+    /// for once, and zeros would then replace frames that are intact. For the same reason the pages
+    /// before `end` that could not be read stay as they are.
     fn settle(
         &self,
         storage: &mut impl Storage,
         end: Position,
         mut last: Vec<u8>,
+        mut lost_pages: Vec<u32>,
     ) -> Result<VecDeque<u64>, Fatal> {
         // A backlog that the crash took may have left many more spares, and no chore removes those.
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
@@ -323,25 +325,38 @@ impl Survey {
         if end == self.identity.start_of(end.segment) && end.segment > self.marks.floor {
             let (file, mut buffer) = (self.file(end.segment - 1)?, Vec::new());
             let lost_pages = self.read(storage, end.segment - 1, &mut buffer)?;
-            let mut from = 0;
-            for until in lost_pages.into_iter().chain([self.segment_bytes]) {
-                if from < until {
-                    let bytes = &buffer[from as usize..until as usize];
-                    write_durably(storage, file, from, bytes)?;
-                }
-                from = until + PAGE_BYTES;
-            }
+            write_around(storage, file, &buffer, &lost_pages)?;
         }
         // Zeros replace the torn tail, whose pieces might otherwise line up with future frames.
         last[end.offset as usize..].fill(0);
-        write_durably(storage, self.file(end.segment)?, 0, &last)?;
-        for &(segment, file) in kept.iter().filter(|(segment, _)| *segment >= end.segment) {
+        lost_pages.retain(|&page| page < end.offset);
+        write_around(storage, self.file(end.segment)?, &last, &lost_pages)?;
+        // To write a part of a page, the kernel would have to read the rest.
+        let first = end.segment + u64::from(lost_pages.contains(&0));
+        for &(segment, file) in kept.iter().filter(|(segment, _)| *segment >= first) {
             let Self { identity, segment_bytes, marks, .. } = *self;
             let label = Label { identity, segment, segment_bytes, marks };
             write_durably(storage, file, 0, &label.encode())?;
         }
         Ok(kept.into_iter().map(|(_, file)| file).collect())
     }
+}
+
+/// Writes a whole segment durably, but for the pages at these offsets.
+fn write_around(
+    storage: &mut impl Storage,
+    file: u64,
+    bytes: &[u8],
+    pages: &[u32],
+) -> Result<(), Fatal> {
+    let mut from = 0;
+    for until in pages.iter().map(|&page| page as usize).chain([bytes.len()]) {
+        if from < until {
+            write_durably(storage, file, from as u32, &bytes[from..until])?;
+        }
+        from = until + PAGE_BYTES as usize;
+    }
+    Ok(())
 }
 
 /// Replaces whatever the disk holds with a log of these frames.

@@ -32,7 +32,8 @@ struct Cursor {
     next: Lsn,
     bytes: u64,
     kept_bytes: u64,
-    /// The part of those that was the last checkpoint itself, as far as this run can tell.
+    /// The part of those that was the last checkpoint itself, as far as this run can tell, or what the server
+    /// has said since was live, if that is less.
     checkpoint_bytes: u64,
     /// Twice what it last said was live, since a crash may cut one checkpoint short, and all redo since.
     reserve_bytes: u64,
@@ -94,8 +95,14 @@ impl Streams {
         self.cursors.get(&session).map_or(0, Cursor::used_bytes)
     }
 
-    pub fn note_live_bytes(&mut self, session: SessionId, bytes: u64) {
-        self.cursors.entry(session).and_modify(|it| it.reserve_bytes = bytes.saturating_mul(2));
+    pub fn note_live_bytes(&mut self, cx: &Context, session: SessionId, bytes: u64) {
+        if let Some(cursor) = self.cursors.get_mut(&session) {
+            cursor.reserve_bytes = bytes.saturating_mul(2);
+            // That may bring on a checkpoint, which would only stall the host unless it fits.
+            if bytes < cursor.checkpoint_bytes && bytes <= cx.replicas.room_for_records() {
+                cursor.checkpoint_bytes = bytes;
+            }
+        }
     }
 
     pub fn set_quota(&mut self, bytes: u64) {

@@ -209,3 +209,55 @@ fn a_hole_in_the_oldest_segment_does_not_keep_a_disk_full() {
         assert_eq!(replicas.ledger(0), world.process(0).replicas.ledger(0));
     }
 }
+
+/// Host 3 comes back to a ward that has written all of its data anew. Its disk has room for one version.
+fn assert_catches_up_on_a_small_disk(rotten: Option<Lsn>, restarts: bool) {
+    let mut world = after_power_loss(200, 3000);
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 3000);
+    world.kill(world.runs[3]);
+    for lsn in 200..400 {
+        let data = value(lsn).into();
+        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+    }
+    world.force_record(Tail { server: "archive".into(), lsn: 200, kept_bytes: 0 });
+    let disk = world.shelf.get_mut(&3).unwrap();
+    for (file, offset) in rotten.map_or(Vec::new(), |lsn| places(disk, lsn)) {
+        FLIP(disk, file, offset);
+    }
+    disk.set_capacity(Some(disk.used_bytes() + 6 * u64::from(SEGMENT_BYTES)));
+    if restarts {
+        // It takes the new ledger, and stops before any record has come or its log is read back.
+        world.fetch_delay = ms(3_600_000);
+        world.start(3);
+        let has_ledger =
+            |it: &World| it.process(3).replicas.ledger(0) == it.process(0).replicas.ledger(0);
+        world.pass_until(ms(5000), has_ledger).unwrap();
+        world.pass(ms(5));
+        world.kill_daemon(world.runs[3]).unwrap();
+        world.fetch_delay = ms(0);
+    }
+    world.start(3);
+    world.pass(ms(10_000));
+    let replicas = &world.process(3).replicas;
+    assert!(replicas.is_caught_up() && !replicas.is_short_of_space(), "its disk stays full");
+    assert_eq!(replicas.ledger(0), world.process(0).replicas.ledger(0));
+}
+
+#[test]
+fn a_guardian_wins_back_old_records_while_it_fetches_the_new_ones() {
+    assert_catches_up_on_a_small_disk(None, false);
+    assert_catches_up_on_a_small_disk(None, true);
+}
+
+#[test]
+fn a_hole_among_records_that_were_dropped_does_not_keep_a_guardian_from_catching_up() {
+    assert_catches_up_on_a_small_disk(Some(1), false);
+}
+
+// Known issue: journal/bug-fetch-past-a-hole-fills-the-disk.md
+#[test]
+#[should_panic(expected = "its disk stays full")]
+fn nor_does_such_a_hole_if_the_guardian_restarts_on_the_way() {
+    assert_catches_up_on_a_small_disk(Some(1), true);
+}

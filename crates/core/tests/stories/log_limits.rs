@@ -1,8 +1,8 @@
 //! A server whose redo meets its share of the log.
 
-use amalgam_wire::{Reason, TxnId, Vote, local};
+use amalgam_wire::{Answer, Reason, TxnId, Vote, local};
 
-use crate::stage::{Stage, hears};
+use crate::stage::{Process, Stage, hears};
 
 const LIMIT_BYTES: u64 = 64 << 10;
 
@@ -44,9 +44,7 @@ fn a_small_writer_that_follows_the_refused_ones_cannot_hold_the_checkpoint_back(
     assert_eq!(owners.map(|owner| stage.returned(owner)), [Err(Reason::Overload); 4]);
 }
 
-/// Its limit is far away, but redo would fill the disks, and they would then take no checkpoint.
-#[test]
-fn redo_leaves_room_on_a_small_disk_for_the_next_checkpoint() {
+fn on_small_disks() -> Stage {
     let mut stage = Stage::new(4);
     for host in 0..4 {
         let mut small = stage.backup(host);
@@ -54,24 +52,57 @@ fn redo_leaves_room_on_a_small_disk_for_the_next_checkpoint() {
         stage.swap_disk(host, small);
         stage.pass_ms(3000);
     }
-    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
-    let write = |stage: &mut Stage, lsns: std::ops::Range<u64>, txn| {
-        for lsn in lsns {
-            stage.ask(server, local::Write { lsn, txn, data: vec![0; 8000].into() });
-            stage.pass_ms(10);
-        }
-    };
-    write(&mut stage, 0..32, None);
-    stage.ask(server, local::MoveTail { lsn: 0 });
-    while stage.next(server).is_some() {}
-    let txn = stage.begin(owner);
-    stage.send_call(owner, None, txn, server);
-    write(&mut stage, 32..160, Some(txn));
+    stage
+}
 
-    write(&mut stage, 160..192, None);
+fn write(stage: &mut Stage, server: Process, lsns: std::ops::Range<u64>, txn: Option<TxnId>) {
+    for lsn in lsns {
+        stage.ask(server, local::Write { lsn, txn, data: vec![0; 8000].into() });
+        stage.pass_ms(10);
+    }
+}
+
+fn assert_checkpoint_fits(stage: &mut Stage, server: Process) {
+    write(stage, server, 160..192, None);
     stage.ask(server, local::MoveTail { lsn: 160 });
     stage.ask(server, local::Force { tag: 0 });
     stage.pass_ms(3000);
     let mut notices = std::iter::from_fn(|| stage.next(server));
     assert!(notices.any(|it| matches!(it, local::Notice::Forced(_))), "the disks stay full");
+}
+
+/// Its limit is far away, but redo would fill the disks, and they would then take no checkpoint.
+#[test]
+fn redo_leaves_room_on_a_small_disk_for_the_next_checkpoint() {
+    let mut stage = on_small_disks();
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..32, None);
+    stage.ask(server, local::MoveTail { lsn: 0 });
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    write(&mut stage, server, 32..160, Some(txn));
+    assert_checkpoint_fits(&mut stage, server);
+}
+
+/// What it kept at its last checkpoint was nearly half redo, and its next run cannot tell from that alone.
+#[test]
+fn redo_leaves_that_room_after_a_restart_too() {
+    let mut stage = on_small_disks();
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..58, None);
+    stage.ask(server, local::MoveTail { lsn: 0 });
+    stage.ask(server, local::Force { tag: 0 });
+    stage.pass_ms(100);
+    stage.kill(server);
+    let server = stage.server(0, "s");
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    let call = hears!(stage, server, Invoke).call;
+    let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(256_000));
+    stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.send_call(owner, None, txn, server);
+    write(&mut stage, server, 58..160, Some(txn));
+    assert_checkpoint_fits(&mut stage, server);
 }

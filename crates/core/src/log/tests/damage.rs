@@ -97,16 +97,15 @@ fn an_unreadable_page_is_damage_only_if_it_may_have_held_a_frame() {
     }
 }
 
-/// A disk that cannot read a file for a moment: that many reads succeed, and the next two fail.
-struct Flaky(MemoryStorage, i32);
+/// A disk whose bytes are intact, but which fails the reads that this picks by their file and range.
+struct Flaky<F>(MemoryStorage, F);
 
-impl Storage for Flaky {
+impl<F: FnMut(u64, std::ops::Range<u64>) -> bool> Storage for Flaky<F> {
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
-        self.1 -= 1;
-        match self.1 {
-            -2..0 => Err(std::io::ErrorKind::InvalidData.into()),
-            _ => self.0.read(file, offset, buffer),
+        if self.1(file, offset..offset + buffer.len() as u64) {
+            return Err(std::io::ErrorKind::InvalidData.into());
         }
+        self.0.read(file, offset, buffer)
     }
 
     fn list(&mut self) -> std::io::Result<Vec<(u64, u64)>> {
@@ -140,11 +139,39 @@ fn a_read_that_fails_for_a_moment_during_a_start_destroys_nothing() {
     upgraded.settle();
     for rig in [three_segments(), upgraded] {
         for reads in 0..20 {
-            let mut disk = Flaky(rig.disk.clone(), reads);
+            // So many reads succeed, and the next two fail.
+            let mut left = reads;
+            let mut disk = Flaky(rig.disk.clone(), |_, _| {
+                left -= 1;
+                (-2..0).contains(&left)
+            });
             SharedLog::recover(&config(), &mut disk, Start::Floor, |_, _| {}).unwrap();
             let (_, condition, frames) = recover(&mut disk.0).unwrap();
             assert!(condition == Condition::Sound && frames == rig.appended, "after {reads} reads");
         }
+    }
+}
+
+#[test]
+fn a_start_from_the_last_save_leaves_alone_the_pages_that_it_cannot_read() {
+    let config = Config { segment_bytes: 8 * PAGE_BYTES, ..config() };
+    let mut rig = Rig::with(0, config.clone());
+    rig.force(3 * PAGE_BYTES as usize);
+    let save = rig.log.begin_save();
+    rig.append(10);
+    rig.log.end_save(save);
+    while !rig.log.hurry_to_rest() {
+        rig.settle();
+    }
+    for page in 0..3 {
+        let bad = u64::from(page * PAGE_BYTES);
+        let is_bad = |file, range: std::ops::Range<u64>| file == 1 && range.contains(&bad);
+        let mut disk = Flaky(rig.disk.clone(), is_bad);
+        let (_, condition) =
+            SharedLog::recover(&config, &mut disk, Start::LastSave, |_, _| {}).unwrap();
+        assert_eq!(condition, Condition::Sound);
+        let (_, condition, frames) = recover(&mut disk.0).unwrap();
+        assert!(condition == Condition::Sound && frames == rig.appended, "page {page} is gone");
     }
 }
 

@@ -60,6 +60,8 @@ pub struct Store {
     awaits_index: bool,
     /// The readback has met damage, which may be what its gaps come from.
     has_holes: bool,
+    /// Where each server's records ended when this run started. No hole has taken a later one.
+    ends_at_start: BTreeMap<String, Lsn>,
     /// The newest frame that a promise may rest on.
     pub written: Option<Location>,
     unapplied: VecDeque<(Entry, Location)>,
@@ -188,7 +190,10 @@ impl Store {
 
     /// Whether the damaged parts of this disk may hold records that it still lacks.
     pub fn has_holes(&self) -> bool {
-        self.awaits_index || self.has_holes && self.lacks_records()
+        let was_here = |(server, lsns): &(String, Range<Lsn>)| {
+            self.ends_at_start.get(server).is_some_and(|&end| lsns.start < end)
+        };
+        self.awaits_index || self.has_holes && self.gaps.iter().any(was_here)
     }
 
     /// Another disk is known to have had them all.

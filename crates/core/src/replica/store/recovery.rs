@@ -410,6 +410,8 @@ impl Replay {
     fn finish(self, disk: &mut Disk) -> Result<Store, Fatal> {
         let mut store = self.store;
         store.group_at_start = store.group;
+        let streams = store.ledger.streams().iter();
+        store.ends_at_start = streams.map(|(server, it)| (server.clone(), it.next)).collect();
         store.gaps = Gaps::between(&store.index, &store.ledger);
         store.drop_needless_spares();
         store.awaits_index = disk.log.is_reading_back();
