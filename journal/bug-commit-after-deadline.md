@@ -13,3 +13,6 @@ Only the watch looked at the deadline, and a host that had stalled read the requ
 
 ## Tests
 `a_request_to_commit_that_is_read_after_the_deadline_is_too_late`.
+
+## An independent check
+By reading only: the deadline is looked at before any round begins, and the owner hears `timeout`.

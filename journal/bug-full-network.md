@@ -20,10 +20,15 @@ A rate that only grew was not enough, since the backlog filled the network again
 After such a jam, owners wait to begin or hear `overload` for about ten seconds, and for longer if the usual load leaves the backlog little room. During a slow start a dead host is noticed up to 0.5 s later, and a sweep begins 0.5 s later, or up to 1.5 s while answers are slow.
 A host with long waits on more than eight peers notices the silence of one after up to 2 s, not 1.15, unless younger work needs that peer.
 
-A slow start needs six late peers, so a fleet of six hosts or fewer has none. Under leases there are few polls, so the rate may overshoot. While the network loses packets, round trips are far above those that the promises assume.
+A slow start needs six late peers, so a fleet of six hosts or fewer has none, and [still collapses](bug-small-fleet-on-a-full-network.md). Under leases there are few polls, so the rate may overshoot. While the network loses packets, round trips are far above those that the promises assume.
 
 ## Tests
 `a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time`, `dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return` and `a_crowd_of_idle_waits_costs_few_packets`, on `sim-load` with its new `--packets`,
 and those of `slow_start.rs`. The three first reproducers recovered with each of two seeds, on their own network, although polls have doubled what the load needs of it.
-One of those six runs still reports two decisions of 5.1 and 5.4 s. They were asked for as the 4 s without a network began, which its judge does not know of, and came within 1.5 s of the network's return.
+One of those six runs, the outage with seed 1, still exits with 1, for two decisions of 5.1 and 5.4 s. They were asked for as the 4 s without a network began, which its judge does not know of, and came within 1.5 s of the network's return.
 A rate that grew a little faster beyond the demand let all three relapse, so the margin is small where the load needs three quarters of the network. Whether this is what happened on 100 VMs has not been shown.
+
+## An independent check
+In `sim-load`, fleets of 7 to 48 hosts recovered from a cut on a narrow network, also under leases and beside four dead hosts, with every decision in time; [those of four and six did not](bug-small-fleet-on-a-full-network.md).
+In a story with long waits on twelve peers, a partition ended the waits at both ends within 2 s at each of eight moments, which leaves promise 3 a second.
+The two late decisions, as they are described above, do not break promise 2, which counts from the majority's return; that run was not repeated, and its judge was not changed.

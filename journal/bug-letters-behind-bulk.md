@@ -14,3 +14,6 @@ and letters keep their order, on which a sweep relies. The victim's abort must f
 
 ## Tests
 `a_detectors_letter_passes_a_bulk_transfer` and `a_flood_of_letters_goes_first_and_in_order_but_leaves_room_for_pings`. The first reproducer now sees the cycle broken in 0.39 s.
+
+## An independent check
+By reading only: letters keep their order among themselves, and neither queue can stay shut once receipts arrive.

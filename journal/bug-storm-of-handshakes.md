@@ -16,8 +16,12 @@ dialled all the others for it, and repeated each question by four detours: 280,0
 - With 64 hosts or more, polls that keep taking 50 ms longer than usual begin a [slow start](bug-full-network.md).
 
 ## What it costs
-On a host of such a fleet that is far behind, a sweep may begin up to 1.5 s later. Where the round trip itself grows by 50 ms or more, that host begins very little until the longer time has become usual, which it does by 1 ms a second.
+On a host of such a fleet that is far behind, a sweep may begin up to 1.5 s later. Where the round trip itself grows by 50 ms or more, that host begins very little until the longer time has become usual, [after 15 s](bug-slow-start-after-a-longer-round-trip.md).
 
 ## Tests
 `while_handshakes_are_slow_few_begin_and_none_is_thrown_away`, `in_a_wide_fleet_that_is_far_behind_few_hosts_sweep` and `polls_that_keep_standing_in_long_queues_are_the_sign_in_a_wide_fleet`.
 In one run of each first reproducer, with a test build, the dials ended in second 12, and the slowest decision took 3.5 s. The second still fails, since [three cycles were late](bug-cycles-in-a-rush.md).
+
+## An independent check
+In memory, 64 hosts began no slow start over round trips with a p99 of 80 ms, or with slow disks. A round trip that grew for good [held a host down](bug-slow-start-after-a-longer-round-trip.md), and the lull [can make a cycle beside cut links late](bug-cycles-beside-cuts-in-a-lull.md).
+The dials were checked only by reading, and no real fleet was run.

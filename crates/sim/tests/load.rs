@@ -164,6 +164,20 @@ fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_t
     }
 }
 
+/// The usual load takes under half of this network.
+// Known issue: journal/bug-small-fleet-on-a-full-network.md
+#[test]
+#[should_panic(expected = "it stays down")]
+fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
+    let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
+    let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, 1) };
+    let (stories, _) = play(&workload.trace().collect(), wide(Some(7000)), 1);
+    let is_late_commit =
+        |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
+    let commits = stories.iter().filter(is_late_commit).count();
+    assert!(commits >= 540, "it stays down, with {commits} commits in the last 6 s");
+}
+
 #[test]
 fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
     for fault in ["power_loss@1s+6s:0-9", "pause@1s+3s:0-9", "cut@1s+6s:0-11"] {

@@ -40,6 +40,8 @@ const QUEUE_TIME: Duration = Duration::from_millis(10);
 const JAM_TIME: Duration = Duration::from_millis(50);
 /// The usual time grows by this much in a round at most, so a lasting change becomes usual.
 const AGEING: Duration = Duration::from_micros(250);
+/// Queues that have lasted this long, however little began, are the round trip itself.
+const USUAL_AFTER: Duration = Duration::from_secs(15);
 /// So many rounds after the last sign only long queues count, or mere jitter could prolong it for ever.
 const WARY_ROUNDS: u32 = 120;
 /// The slow start ends after so many good rounds in which nobody has had to wait.
@@ -58,6 +60,8 @@ pub(super) struct SlowStart {
     /// The quickest of this round.
     poll_time: Option<Duration>,
     usual_poll_time: Option<Duration>,
+    /// Since then every poll that was timed has stood in a queue.
+    queued_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -130,7 +134,7 @@ impl SlowStart {
         let rounds = lasted.div_duration_f64(ROUND).min(EASY_ROUNDS.into()) as u32;
         self.commits.tick(lasted);
         self.demand.tick(lasted);
-        let queue_time = self.take_queue_time();
+        let queue_time = self.take_queue_time(now);
         let is_jammed = is_wide && queue_time > JAM_TIME;
         let late_min = LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
         let has_sign = is_jammed || answers.late >= late_min;
@@ -158,9 +162,14 @@ impl SlowStart {
         }
     }
 
-    fn take_queue_time(&mut self) -> Duration {
+    fn take_queue_time(&mut self, now: Time) -> Duration {
         let Some(took) = self.poll_time.take() else { return Duration::ZERO };
-        let usual = self.usual_poll_time.map_or(took, |usual| took.min(usual + AGEING));
+        let mut usual = self.usual_poll_time.map_or(took, |usual| took.min(usual + AGEING));
+        if !self.is_on() || took - usual <= QUEUE_TIME {
+            self.queued_since = None;
+        } else if now.since(*self.queued_since.get_or_insert(now)) >= USUAL_AFTER {
+            (usual, self.queued_since) = (took, None);
+        }
         took - *self.usual_poll_time.insert(usual)
     }
 }

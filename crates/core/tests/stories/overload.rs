@@ -1,6 +1,10 @@
 //! Who may begin on host 0, and when: the limit, its queue, and the pauses of retries.
 
-use std::{cell::Cell, collections::HashMap, rc::Rc};
+use std::{
+    cell::Cell,
+    collections::{HashMap, VecDeque},
+    rc::Rc,
+};
 
 use amalgam_core::Input;
 use amalgam_wire::{
@@ -387,4 +391,77 @@ fn hosts_that_are_far_behind_still_get_over_a_lost_birth_host_in_five_seconds() 
         stage.crawl_ms(5000, 200);
         assert!(stage.ended(voter) && !stage.ended(waiting));
     }
+}
+
+/// In order of arrival, the last of the crowd would begin after 1.5 s.
+// Known issue: journal/bug-old-waiters-begin-last.md
+#[test]
+#[should_panic(expected = "still wait after 5 s")]
+fn newcomers_keep_nobody_from_beginning_for_five_seconds() {
+    let mut stage = Stage::with(4, |config| config.transactions_max = 1);
+    let (owner, newcomer) = (stage.owner(0), stage.owner(0));
+    let mut running = (newcomer, stage.begin(newcomer));
+    let begin = |tag| Begin { tag, timeout_ms: 60_000, age: None, can_yield: None };
+    let mut waiting = 150;
+    (0..waiting).for_each(|tag| stage.ask(owner, begin(tag)));
+    stage.pass_ms(200);
+    for tag in 0..500 {
+        stage.ask(newcomer, begin(tag));
+        stage.ask(running.0, Cancel { txn: running.1 });
+        running = match stage.next(owner) {
+            Some(Notice::Begun(begun)) => {
+                waiting -= 1;
+                (owner, begun.txn)
+            }
+            _ => (newcomer, hears!(stage, newcomer, Begun).txn),
+        };
+        stage.pass_ms(10);
+    }
+    assert!(waiting == 0, "{waiting} still wait after 5 s");
+}
+
+/// For so long, each message to or from host 0 takes `one_way_ms`, and a transaction that reads is due
+/// every 50 ms. Returns how many commit.
+fn commits_over(stage: &mut Stage, [owner, server]: [Process; 2], ms: u64, one_way_ms: u64) -> u64 {
+    let (mut commits, mut under_way, mut called) = (0, VecDeque::new(), VecDeque::new());
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    for tag in 0..ms / 5 {
+        if tag % 10 == 0 {
+            stage.ask(owner, Begin { tag, timeout_ms: 2000, age: None, can_yield: None });
+        }
+        under_way.push_back(std::mem::take(&mut stage.lost));
+        stage.pass_ms(5);
+        while under_way.len() as u64 >= one_way_ms / 5 || tag + 1 == ms / 5 {
+            let Some(messages) = under_way.pop_front() else { break };
+            messages
+                .into_iter()
+                .for_each(|(from, to, it)| stage.input(to, Input::Message(from, it)));
+        }
+        while let Some(notice) = stage.next(server) {
+            if let Notice::Invoke(it) = notice {
+                stage.offer(server, it.txn, Vote::ReadOnly);
+                stage.reply(server, it.call);
+                called.push_back(it.txn);
+            }
+        }
+        while let Some(notice) = stage.next(owner) {
+            match notice {
+                Notice::Begun(it) => stage.send_call(owner, None, it.txn, server),
+                Notice::Returned(_) => stage.commit(owner, called.pop_front().unwrap()),
+                Notice::Finished(it) => commits += u64::from(it.abort.is_none()),
+                _ => {}
+            }
+        }
+    }
+    commits
+}
+
+#[test]
+fn a_wide_fleet_gets_used_to_a_round_trip_that_has_grown_for_good() {
+    let mut stage = Stage::new(64);
+    let pair = [stage.owner(0), stage.server(0, "s")];
+    assert_eq!(commits_over(&mut stage, pair, 2000, 5), 40);
+    commits_over(&mut stage, pair, 25_000, 50);
+    let commits = commits_over(&mut stage, pair, 5000, 50);
+    assert!(commits >= 95, "{commits} of 100 commit");
 }

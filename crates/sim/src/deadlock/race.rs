@@ -50,15 +50,21 @@ impl Races {
 
 /// Runs one cluster. With `forged`, the network answers yes to every question of a confirmation.
 pub fn race(seed: u64, forged: bool) -> Races {
-    run(seed, forged, false)
+    run(seed, forged, false, None)
 }
 
 /// Runs the same cluster with no links but those that calls use, so that letters take detours.
 pub fn race_beside_cuts(seed: u64) -> Races {
-    run(seed, false, true)
+    run(seed, false, true, None)
 }
 
-fn run(seed: u64, forged: bool, cut: bool) -> Races {
+/// The same during a slow start, when sweeps are rarer and repeat less.
+#[cfg(test)]
+pub(super) fn race_beside_cuts_in_a_lull(seed: u64) -> Races {
+    run(seed, false, true, Some(Duration::from_millis(500)))
+}
+
+fn run(seed: u64, forged: bool, cut: bool, lull: Option<Duration>) -> Races {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut one_of = |choices: &[u64]| *choices.choose(&mut random).unwrap_or(&1);
     let weather = Weather {
@@ -69,6 +75,7 @@ fn run(seed: u64, forged: bool, cut: bool) -> Races {
         skew: Duration::from_secs([0, 1, 3600][seed as usize % 3]),
         cut,
         forged,
+        lull,
         ..Weather::calm(0)
     };
     let (hosts, keys) = (one_of(&[1, 2, 3, 5, 8]), one_of(&[16, 32, 64]));

@@ -46,6 +46,8 @@ pub(super) struct Weather {
     pub slow: (Range<HostId>, Duration),
     /// Turns every refusal in a confirmation into a yes, to show that the judge notices.
     pub forged: bool,
+    /// All hosts keep to this lull, and none knows that a link is cut.
+    pub lull: Option<Duration>,
 }
 
 impl Weather {
@@ -63,6 +65,7 @@ impl Weather {
             cut_link: None,
             slow: (0..0, Duration::ZERO),
             forged: false,
+            lull: None,
         }
     }
 }
@@ -258,6 +261,10 @@ impl World {
         let host = &mut self.hosts[id as usize];
         let started = Instant::now();
         input(host, clock);
+        if let Some(lull) = self.weather.lull {
+            host.detector.set_lull(lull);
+            (0..self.placement.hosts()).for_each(|peer| host.detector.note_link(peer, true));
+        }
         host.detector.flush(clock, &host.branches, &mut host.out);
         let took = started.elapsed();
         host.busy += took;
