@@ -158,9 +158,7 @@ fn a_group_that_reboots_whole_opens_while_the_other_half_of_the_fleet_is_down() 
     assert!(stage.status(0).open, "all four are back with sound disks");
 }
 
-// Known issue: journal/bug-first-disks-revive-an-ended-epoch.md
 #[test]
-#[should_panic(expected = "it serves from an epoch that has ended")]
 fn former_members_that_start_again_as_init_made_them_revive_nothing() {
     let mut stage = Stage::new(8);
     let (txn, _) = move_all_guardians(&mut stage, 1);
