@@ -78,9 +78,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W16 | [A veto can rest on a mix](bug-veto-rests-on-a-mix.md) | **open** |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
+| H1 | [A fleet of six hosts or fewer whose network was full stays down under its usual load](bug-small-fleet-on-a-full-network.md) | **open** |
 | H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
 | H3 | [A disk that filled once stayed full for ever, although most of it was garbage](bug-full-for-ever.md) | fixed |
+| H3 | [A checkpoint that does not fit on the disks stalls their groups](bug-no-room-for-a-checkpoint.md) | **open** |
+| H3 | [Redo took the room on the disks that the next checkpoint needed](bug-redo-filled-the-disk.md) | fixed |
 | H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](bug-starved-pings.md) | fixed |
 | H5 | [A store that reached `log_mib` could never start again](bug-store-at-log-limit.md) | fixed |
 | H6 | [A token that was refused at a limit hung its handler, or the commit, for ever](bug-refused-token-hangs.md) | fixed |
@@ -106,6 +109,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H15 | [Removing a host that had never started blocked every later rolling restart](bug-never-started-host-left-a-group.md) | fixed |
 | H16 | [Whoever took a transaction over was turned away from a convoy](bug-handed-over-turned-away.md) | fixed |
 | H16 | [An owner with no tries to spare is turned away from a busy lock after one short stall](bug-last-tries-turned-away.md) | **open** |
+| H16 | [On a busy host, a transaction can wait over 5 s to begin while newer ones pass it](bug-old-waiters-begin-last.md) | **open** |
 | H16 | [Old retries starved at a key that was merely busy](bug-starved-retries.md) | fixed |
 | H17 | [After a fork, the death of a Python owner or server went unnoticed](bug-python-fork.md) | fixed |
 | H18 | [A large transaction could never commit in the Python store](bug-python-large-transaction.md) | fixed |
@@ -135,8 +139,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
 |  | [A crash loop on a full disk can use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | **open** |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
+|  | [During a slow start, a cycle beside cut links can stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | **open** |
+|  | [A dead copy's knock and a takeover together leave a healthy host down](bug-dead-copy-and-a-takeover.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
+|  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
+|  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
+|  | [A damaged disk that has much to fetch can fill up before it is cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | **open** |
+|  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
+|  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
@@ -147,9 +158,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
+|  | [A deferred constraint is satisfied by a transaction that comes after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | **open** |
 |  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
+|  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
 |  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
+|  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit is forgotten while it is still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | **open** |
@@ -158,19 +172,28 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A service that is new to a database cannot tell that it is on an old disk](bug-postgres-successor-on-an-old-disk.md) | **open** |
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
+|  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |
 |  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
+|  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
+|  | [A transaction that a server has aborted can end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | **open** |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
+|  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](bug-removal-forgot-smaller-fleets.md) | fixed |
 |  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
+|  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
+|  | [A cycle whose servers take a second or more to answer may stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | **open** |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
+|  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
+|  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
 |  | [Three disks were restored across reboots, and the fourth replica saw it and said nothing](bug-three-old-disks-in-silence.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
+|  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
