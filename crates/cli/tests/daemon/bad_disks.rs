@@ -175,6 +175,13 @@ fn logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back() {
 
     cluster.during(Fault::Kill, &hosts, || {
         for host in hosts {
+            // The new log may have more files than the kept one, so the documented cure deletes them first.
+            for entry in fs::read_dir(cluster.layout().log(host)).unwrap() {
+                let path = entry.unwrap().path();
+                if path.extension().is_some_and(|it| it == "segment") {
+                    fs::remove_file(path).unwrap();
+                }
+            }
             for kept in kept_files(&cluster, host) {
                 fs::rename(&kept, kept.with_extension("")).unwrap();
             }
