@@ -191,6 +191,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
+|  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [Three disks were restored across reboots, and the fourth replica saw it and said nothing](bug-three-old-disks-in-silence.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
