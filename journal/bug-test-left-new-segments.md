@@ -14,3 +14,7 @@ The test follows the documented cure. What it demands is unchanged.
 
 ## Tests
 It then passed 42 of 42 runs side by side.
+
+## An independent check
+By reading only: the test was wrong, and the new one is as strict. The documents told the operator to delete the new files before this test failed. Only files that end in `.segment` are deleted, so the balance
+can still come only from the kept files, and the faults and assertions are the same. The 42 runs were not repeated.

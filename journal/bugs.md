@@ -165,6 +165,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
+|  | [Rows that many want in PostgreSQL can thrash for as long as the load lasts](bug-postgres-rows-thrash.md) | **open** |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit is forgotten while it is still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | **open** |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |

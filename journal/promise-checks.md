@@ -151,8 +151,8 @@ They were run on 7223469 first.
   All three passed alone at aaf32be, and had passed at 3401c10. That does not clear the slow start, which came in between: no control was run under the same load.
 - In `debian_package` the hosts were off for 40 s, and **the rig** gave up asking about an outcome after 30.
 
-**At 2c7f19c,** neither explained nor rerun, and with no test yet:
-- `postgres_behind_two_hosts` **thrashed with no fault.** Sixty transfers a second on 30 rows fell to about two commits a second for over a minute, with 3,623 deadlocks and 2,143 timeouts, and next to no work was turned away.
+**At 2c7f19c,** neither fully explained nor rerun, and with no test yet:
+- `postgres_behind_two_hosts` **thrashed with no fault,** which is now [a known issue](bug-postgres-rows-thrash.md). Sixty transfers a second on 30 rows fell to about two commits a second for over a minute, with 3,623 deadlocks and 2,143 timeouts, and next to no work was turned away.
   It ended only with the load. Two of PostgreSQL's own deadlocks were reported as `conflict`, which its page allows once a member has aborted, and the audit does not. The same scenario had 54 deadlocks at 103503c and 10 at 7223469, with seed 1.
 - In `tower_under_kills` a cycle of two stood for 3.1 s by the owners' clock. The driver was then 6 s behind, and three other hosts of five had faults, so the daemons may not be to blame.
 
@@ -169,3 +169,23 @@ They were run on 7223469 first.
 
 The hung disk's script breaks, since its transaction is now refused at its begin; `one_disk_hangs` takes its place. That of a removed key passes for nothing since the peers' protocol has changed, and a copy with the new number passed at 2c7f19c.
 The scripts' power losses keep a machine's memory, so they no longer show that a restored disk is safe after a reboot. The audit's scenarios lose it.
+
+## An independent check of changed tests
+These were judged by reading, by others than their authors. Nothing was run.
+
+**Not as strict as before:**
+- Two new scenarios got a longer load after they had missed their floor of 500 commits: `last_pages_are_lost` 3 s more after 410 commits, and `a_host_returns_while_its_log_is_reopened` 2 s more in each round after 476.
+  The floor is the same number, but is easier to reach. That changed the workload of a failing test, and their later passes do not show that the first forms would pass.
+- `last_pages_are_lost` now gives the operator's word if the group asks for it. It still demands that nothing is lost, but no longer that the group comes back by itself. No twin demands that.
+- `no_ring_ends_by_yielding` is looser in two ways, and stricter in that it accepts no `conflict`. It passes a ring whose members all commit within 3 s. That is sound: no wait of theirs stood for longer, other rules
+  judge what they read, and the scenarios keep their floors of deadlocks. But it excuses any such ring, not only one through a queue's order.
+  It also gives an `overload` 260 ms instead of 100 where round trips take 80 ms. That limit was raised after refusals of 165 to 187 ms had failed it. The old one left no room for the network,
+  but the new one cannot tell a refusal on arrival from one after a short wait. Without a slow network it is unchanged.
+- `stopped_hosts_wait_for_nobody` is unchanged, but is now expected to fail. Any of its expectations that fails counts as [the known issue](bug-whole-group-waits-for-the-fleet.md), so it could hide another.
+  Its twin makes all the same demands, but only under `disks_are_never_restored`.
+
+**As strict, or stricter:**
+- The simulator's judge in 6d40937 counts more machines as intact and fewer as replacements, and draws no other dice.
+- In 35d48c5 `Flaky` fails the same two reads as before, and `redo_leaves_room_on_a_small_disk_for_the_next_checkpoint` has the same steps and assertion.
+- In aaf32be the split of `agree` and the new `Stage::hang_disk` change no existing story.
+- [The test of putting kept files back](bug-test-left-new-segments.md).
