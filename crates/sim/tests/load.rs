@@ -230,6 +230,15 @@ fn in_a_wide_fleet_that_is_far_behind_few_hosts_sweep() {
 #[test]
 #[should_panic(expected = "a cycle stood")]
 fn cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors() {
+    assert_cycles_are_broken_in_a_rush(6);
+}
+
+#[test]
+fn cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast() {
+    assert_cycles_are_broken_in_a_rush(3);
+}
+
+fn assert_cycles_are_broken_in_a_rush(slowness: u32) {
     const CLOSED_US: u64 = 1_500_000;
     let (mut trace, conditions) = rush();
     let member = |id: u64| {
@@ -243,10 +252,13 @@ fn cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors() {
     let text = (0..30).fold(header, |text, id| text + "\n" + &member(id));
     trace.transactions.iter_mut().for_each(|it| it.at_us += 500_000);
     trace.transactions.splice(..0, Trace::read(text.as_bytes()).unwrap().transactions);
-    let (cpu, drain) = (conditions.cpu * 3, Duration::from_secs(3));
-    let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, 1);
-    for ring in stories[..30].chunks(3) {
-        let mut aborts = ring.iter().flat_map(|story| &story.aborts);
-        assert!(aborts.any(|it| it.0 < CLOSED_US + 3_000_000), "a cycle stood: {ring:?}");
-    }
+    let (cpu, drain) = (conditions.cpu * slowness, Duration::from_secs(3));
+    let has_late_cycle = |&seed: &u64| {
+        let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, seed);
+        stories[..30].chunks(3).any(|ring| {
+            ring.iter().flat_map(|story| &story.aborts).all(|it| it.0 >= CLOSED_US + 3_000_000)
+        })
+    };
+    let late = Vec::from_iter((1..=8).filter(has_late_cycle));
+    assert!(late.is_empty(), "a cycle stood with the seeds {late:?}");
 }
