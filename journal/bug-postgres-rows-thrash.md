@@ -4,7 +4,7 @@ New. Open.
 
 ## How it showed
 If transactions contend for a few rows in PostgreSQL without naming them by `txn.lock`, a slow moment can tip them into deadlocks and timeouts that do not end while the load goes on, although no host has failed.
-Next to nothing commits, and a few of PostgreSQL's own deadlocks are reported as `conflict`. It was seen in one run of the audit, and `scripts/test` has no test for it yet.
+Next to nothing commits, and a few of PostgreSQL's own deadlocks are reported as `conflict`. It was seen in one run of the audit.
 
 That run was `postgres_behind_two_hosts` with seed 4 at 2c7f19c, on a busy machine: 60 transactions a second on 30 rows, with no fault.
 
@@ -34,5 +34,6 @@ None was tried. First provoke it at will, by pausing the servers for half a seco
 Then try to let a statement that finds its row by a key pass the adapter's queue by itself, or to turn new transactions away from a database while its host sees thrashing.
 
 ## Tests
-`scripts/test` has none yet. What showed it is the audit's `postgres_behind_two_hosts`, by `sudo scripts/audit --seed 4 --only postgres_behind_two_hosts`. It was not run again, and since it depends on timing it may well pass.
+`tries_that_can_yield_are_turned_away_from_a_long_queue_for_a_row` is expected to fail. It shows only the known part of the cause, that nothing keeps new work out, and not the collapse.
+What showed that is the audit's `postgres_behind_two_hosts`, by `sudo scripts/audit --seed 4 --only postgres_behind_two_hosts`. It was not run again, and since it depends on timing it may well pass.
 Only the two `conflict`s failed that run, under `nobody_yields` and `no_false_alarm`. Its 619 commits met the floor of 300, so the audit would not have noticed the collapse alone.

@@ -177,10 +177,10 @@ These were judged by reading, by others than their authors. Nothing was run.
 - Two new scenarios got a longer load after they had missed their floor of 500 commits: `last_pages_are_lost` 3 s more after 410 commits, and `a_host_returns_while_its_log_is_reopened` 2 s more in each round after 476.
   The floor is the same number, but is easier to reach. That changed the workload of a failing test, and their later passes do not show that the first forms would pass.
 - `last_pages_are_lost` now gives the operator's word if the group asks for it. It still demands that nothing is lost, but no longer that the group comes back by itself. No twin demands that.
-- `no_ring_ends_by_yielding` is looser in two ways, and stricter in that it accepts no `conflict`. It passes a ring whose members all commit within 3 s. That is sound: no wait of theirs stood for longer, other rules
+- `no_ring_ends_by_yielding` is looser in one way, and stricter in that it accepts no `conflict`. It passes a ring whose members all commit within 3 s. That is sound: no wait of theirs stood for longer, other rules
   judge what they read, and the scenarios keep their floors of deadlocks. But it excuses any such ring, not only one through a queue's order.
-  It also gives an `overload` 260 ms instead of 100 where round trips take 80 ms. That limit was raised after refusals of 165 to 187 ms had failed it. The old one left no room for the network,
-  but the new one cannot tell a refusal on arrival from one after a short wait. Without a slow network it is unchanged.
+  In the later runs above it also gave an `overload` 260 ms instead of 100 where round trips take 80 ms. That limit had been raised after refusals of 165 to 187 ms failed it, and has been put back.
+  So expect that rule to fail on the slow network until it is replaced by one that tells a refusal on arrival from one after a wait.
 - `stopped_hosts_wait_for_nobody` is unchanged, but is now expected to fail. Any of its expectations that fails counts as [the known issue](bug-whole-group-waits-for-the-fleet.md), so it could hide another.
   Its twin makes all the same demands, but only under `disks_are_never_restored`.
 

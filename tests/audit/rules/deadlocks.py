@@ -119,10 +119,9 @@ def rings_lose_only_victims(record):
 
 def no_ring_ends_by_yielding(record):
     """A ring that stood has a victim in 3 s. It never closes if a request is turned away as it arrives, or passes those in its queue."""
-    refused_within = REFUSED_WITHIN + 2 * int(record.header.get("round_trip_ms", 0)) * MS  # The call, and its host's poll.
     for ring in rings(record, "yielding_ring"):
         closed = max((op["sent_us"] for attempt in ring for op in attempt["ops"]), default=0)
-        limits = {"deadlock": BROKEN_WITHIN, "overload": refused_within}
+        limits = {"deadlock": BROKEN_WITHIN, "overload": REFUSED_WITHIN}
         if all(committed(attempt) and attempt["end_us"] - closed <= BROKEN_WITHIN for attempt in ring):
             continue
         if not any(attempt["end_us"] - closed <= limits.get(attempt.get("reason"), -inf) for attempt in ring):

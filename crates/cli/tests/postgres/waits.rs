@@ -446,3 +446,19 @@ async fn a_cycle_through_a_rows_sharer_is_broken_while_its_writer_waits_for_the_
     let row = async { sql(&writer, 1, &bump(0)).await.map(drop) };
     assert_broken("behind a scan", first_abort(tea(&sharer), row).await);
 }
+
+// Known issue: journal/bug-postgres-rows-thrash.md
+#[tokio::test]
+#[should_panic(expected = "all eight joined the row's queue")]
+async fn tries_that_can_yield_are_turned_away_from_a_long_queue_for_a_row() {
+    let (fleet, row) = (Fleet::start(16).await, &*bump(0));
+    let holder = fleet.begin().await;
+    sql(&holder, 1, row).await.unwrap();
+    let host = fleet.hosts[0].with_yielding(true);
+    let update = async || sql(&*host.begin().await?, 1, row).await;
+    let mut updates = FuturesUnordered::from_iter((0..8).map(|_| update()));
+    tokio::select! {
+        Some(ended) = updates.next() => assert_eq!(ended.unwrap_err().reason(), Some(Reason::Overload)),
+        () = fleet.wait_until_blocked(1, 8) => panic!("all eight joined the row's queue"),
+    }
+}
