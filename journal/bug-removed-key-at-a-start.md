@@ -14,7 +14,7 @@ others in turn. An operator who reopens or refounds a log stands in for them. A 
 `remove` succeeds only once no majority of any group could lack its decree, and both it and `replace` name the hosts that have not heard.
 The old key of a replaced host, a restored map and [a host behind a cut](bug-removed-key-behind-a-cut.md) meet the same quarantine. But `replace` waits only for the members of that host's groups, and nothing can wait for a restore.
 
-A majority of the fleet would be a simpler rule, but every start would then need most hosts in reach. [Several keys of one group](bug-several-removed-keys.md) can still pose as its majority.
+A majority of the fleet would be a simpler rule, but every start would then need most hosts in reach. [Several keys of one group](bug-stale-host-believes-removed-keys.md) can still pose as its majority.
 
 ## What it costs
 The first message on a new link waits one round trip to the guardians, unless the host has asked them within a second. A host that reaches no majority of any group answers only `status` and the operator

@@ -1,22 +1,25 @@
-# The keys of several removed hosts of one group can still deceive a host that has missed all their removals
+# The keys of several removed hosts could have any log dropped, by way of a host that had missed their removals
 
-S4. Open.
+S4. Fixed.
 
 ## How it showed
-A host is down or cut off while two of its three guardians, or three members of another group, are removed or replaced. Whoever has all those old keys, and reaches that host before any true peer does, can give it a forged roster, which it passes on.
-The replicas of that log are then dropped or set aside. `remove` and `replace` name the hosts that have not heard; copy `cluster.changes` to them before they start.
-One key does the same where several hosts of one group have all missed a `replace`, or were restored to before a removal: it and they are a majority of maps that are all old.
+A host was down while two of its three guardians were removed. Their keys posed as its majority and gave it a forged roster, which it passed on. The replicas of that log were then dropped or set aside.
 
 ## The cause
-[A host believes a new link](bug-removed-key-at-a-start.md) once a majority of some group has shown it its map, and it knows the groups only by its own stale map.
+Any host was believed about any roster, and a roster did not say on whose word it had been taken. [The host itself cannot tell](bug-stale-host-believes-removed-keys.md) those keys from true guardians.
 
 ## The fix
-One key is no longer enough against one such host. To ask most hosts of the fleet instead would raise the number of keys to half of the hosts that it remembers, and make every first contact need most of the fleet in reach; that was not built.
-No rule can help a host that remembers only hosts which are all gone, short of certificates that expire soon.
+The forgery now goes no further than that host, which forgets it when it meets a true one.
+- Each copy of a roster says how many *shut-outs* were known where it was found committed. No host takes one that claims more than it knows, and one that knew them all would refuse the keys.
+- `remove`, `replace` and `rotate` end with a *seal*: a decree with the rosters of that moment. A roster that claims fewer shut-outs, and is not older than the sealed one or the same, is refused and forgotten. A replica that had entered it is set aside and rebuilt.
+- A replica that has the seal does not listen to one that lacks it, whose log may be forged too.
+
+To sign only the rosters that found a group anew would not have done: one that moves all seats drops as much.
+A seal leaves out a group that has too few sound replicas in reach to show its latest roster, since it might refute a true one. Running `remove` again seals that too, and so it does removals that an earlier build made.
+
+## What it costs
+A new kind of decree, which earlier builds cannot read, of about 100 bytes for each group that has changed since the last. The three commands ask all hosts once more, and wait up to 1 s for groups that are changing.
+A host that the operator did not reach is not heard in its groups until gossip brings it the seal, about half a second later. Rosters and the replicas' messages gained an optional field each.
 
 ## Tests
-`a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` is expected to fail.
-
-## An independent check
-By reasoning only: the deceived host sees exactly what it would see if it and two true guardians were cut off from the rest, and there the second promise demands that it go on. So no rule in the daemon can both refuse the keys and keep that promise.
-What is left to try is to have the authority sign every roster that founds a group anew, which would limit the harm.
+`a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` passes since the host has the seal before it answers the operator. `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas`, and the stories in `seals`.

@@ -29,7 +29,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | S3 | [Any local user could freeze the daemon by passing it a socket](bug-passed-descriptor.md) | fixed |
 | S4 | [A removed host's key erased logs, by way of a host that had been down](bug-removed-key-at-a-start.md) | fixed |
 | S4 | [A host that was cut off during a removal, and ran on, still believed the removed key](bug-removed-key-behind-a-cut.md) | fixed |
-| S4 | [The keys of several removed hosts of one group can still deceive a host that has missed all their removals](bug-several-removed-keys.md) | **open** |
+| S4 | [The keys of several removed hosts could have any log dropped, by way of a host that had missed their removals](bug-several-removed-keys.md) | fixed |
+| S4 | [A host that reaches only the keys of several removed hosts believes them until it meets a true one](bug-stale-host-believes-removed-keys.md) | **open** |
 | S5 | [A server that lies about its own callers can keep their cycle at other servers standing](bug-a-called-server-can-shield-a-cycle.md) | **open** |
 | S5 | [A client could abort others' transactions, or keep their cycles standing, with invented waits](bug-invented-waits.md) | fixed |
 | S6 | [A local user who could write the map's files could become the cluster's authority](bug-map-open-to-others.md) | fixed |

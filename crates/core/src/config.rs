@@ -9,6 +9,17 @@ use amalgam_wire::{HostId, replica::Roster};
 pub struct Placement {
     sites: Arc<[Site]>,
     rosters: Arc<[Roster]>,
+    shut_outs: u32,
+    seals: Arc<[Seal]>,
+}
+
+/// The authority's word that the map has every true roster which was made before some keys were shut out.
+#[derive(Clone, Debug)]
+pub struct Seal {
+    /// See [`Placement::shut_outs`].
+    pub shut_outs: u32,
+    /// The groups of which it could not be sure.
+    pub exempt: Vec<HostId>,
 }
 
 /// What the map says of one host.
@@ -38,11 +49,11 @@ pub enum State {
 impl Placement {
     /// From the sites, in order of host.
     pub fn of(sites: Vec<Site>) -> Self {
-        Self { sites: sites.into(), rosters: Arc::default() }
+        Self { sites: sites.into(), rosters: Arc::default(), shut_outs: 0, seals: Arc::default() }
     }
 
-    /// The same, with the rosters by which groups were [reopened](crate::replica::reopening). No
-    /// majority holds those, so the map keeps them, and a host that loses its log still knows them.
+    /// The same, with the rosters that were sealed, or by which groups were [reopened](crate::replica::reopening).
+    /// No majority holds the latter, so the map keeps them, and a host that loses its log still knows them.
     pub fn with_rosters(self, rosters: Vec<Roster>) -> Self {
         Self { rosters: rosters.into(), ..self }
     }
@@ -50,6 +61,22 @@ impl Placement {
     /// Those rosters.
     pub fn rosters(&self) -> &[Roster] {
         &self.rosters
+    }
+
+    /// The same, after keys have been shut out so often.
+    pub fn with_seals(self, shut_outs: u32, mut seals: Vec<Seal>) -> Self {
+        seals.sort_by_key(|seal| seal.shut_outs);
+        Self { shut_outs, seals: seals.into(), ..self }
+    }
+
+    /// How often keys have been shut out, by a removal or by voiding certificates.
+    pub fn shut_outs(&self) -> u32 {
+        self.shut_outs
+    }
+
+    /// How many of those times this group's last seal covers.
+    pub fn seal_of(&self, group: HostId) -> u32 {
+        self.seals.iter().rfind(|it| !it.exempt.contains(&group)).map_or(0, |it| it.shut_outs)
     }
 
     /// From the guardians of each host, in order of host. Each is a failure domain of its own.

@@ -25,7 +25,7 @@ mod strain;
 mod time;
 mod txn;
 
-pub use config::{Config, Placement, Site, State};
+pub use config::{Config, Placement, Seal, Site, State};
 pub use host::{Host, Input};
 pub use outbox::{Fatal, Outbox, Output, SessionId};
 pub use room::{Recipient, UNREAD_BYTES_MAX};

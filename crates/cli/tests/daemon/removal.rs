@@ -161,6 +161,15 @@ fn a_drain_after_a_removal_that_gave_up_lets_calls_in_again() {
 
 /// Links to a higher host with another's key, and tells it that the log of host 0 was founded anew.
 fn forge_roster(cluster: &Fixture, from: HostId, to: HostId) -> anyhow::Result<impl Write + use<>> {
+    forge_roster_of(0, cluster, from, to)
+}
+
+fn forge_roster_of(
+    group: HostId,
+    cluster: &Fixture,
+    from: HostId,
+    to: HostId,
+) -> anyhow::Result<impl Write + use<>> {
     let (file, mut roots) = (|name| cluster.layout().host(from).join(name), RootCertStore::empty());
     roots.add(CertificateDer::from_pem_file(file("authority.pem"))?)?;
     let chain = vec![CertificateDer::from_pem_file(file("host.pem"))?];
@@ -176,7 +185,7 @@ fn forge_roster(cluster: &Fixture, from: HostId, to: HostId) -> anyhow::Result<i
     let mut line = StreamOwned::new(tls, TcpStream::connect(address)?);
 
     let (members, incarnations) = (vec![0, 1, 2, 3], vec![0; 4]);
-    let roster = Roster { epoch: 9, founded: 9, members, incarnations, ..Roster::default() };
+    let roster = Roster { group, epoch: 9, founded: 9, members, incarnations, ..Roster::default() };
     let forged = GroupMessage { epoch: Some(9), body: Some(roster.into()), ..Default::default() };
     let mut greeting_and_more = bytes::BytesMut::from(&[1; 16][..]);
     Message::from(forged).write(&mut greeting_and_more)?;
@@ -225,9 +234,7 @@ fn a_host_that_was_cut_off_during_a_removal_does_not_believe_the_removed_key() {
     assert!(!shown.contains(r#""epoch": 9"#), "it has believed the removed key");
 }
 
-// Known issue: journal/bug-several-removed-keys.md
 #[test]
-#[should_panic(expected = "it has believed the removed keys")]
 fn a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys() {
     let cluster = Fixture::plain(7);
     let guardians = members(&fleet(cluster.directory(), "show --wait"), 6)[1..3].to_vec();
@@ -250,6 +257,47 @@ fn a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their
     }
     let (_, shown) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);
     assert!(!shown.contains(r#""epoch": 9"#), "it has believed the removed keys");
+}
+
+/// Host 6 starts alone, and two guardians that were removed meanwhile forge a roster of this group.
+fn deceive_host_6(group: HostId) -> (Fixture, impl FnOnce(&Fixture)) {
+    let cluster = Fixture::plain(7);
+    cluster.deposit(0, &[0]);
+    let guardians = members(&fleet(cluster.directory(), "show --wait"), 6)[1..3].to_vec();
+    let asleep = cluster.apply(Fault::Kill, &[6]).unwrap();
+    for host in &guardians {
+        fleet(cluster.directory(), &format!("remove {host} --yes"));
+    }
+    let others = Vec::from_iter((0..6).filter(|host| !guardians.contains(host)));
+    let away = cluster.apply(Fault::Kill, &others).unwrap();
+    cluster.heal(asleep).unwrap();
+
+    let link = |&host: &HostId| eventually(|| forge_roster_of(group, &cluster, host, 6));
+    let mut lines = Vec::from_iter(guardians.iter().map(link));
+    let mut no_news = bytes::BytesMut::new();
+    Message::from(Gossip { news: Some(Decrees::default().into()) }).write(&mut no_news).unwrap();
+    for _ in 0..15 {
+        thread::sleep(Duration::from_millis(200));
+        lines.iter_mut().for_each(|line| _ = line.write_all(&no_news).and(line.flush()));
+    }
+    (cluster, move |cluster: &Fixture| cluster.heal(away).unwrap())
+}
+
+#[test]
+fn what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas() {
+    let (cluster, bring_the_rest_back) = deceive_host_6(0);
+    bring_the_rest_back(&cluster);
+    cluster.deposit(6, &[6]);
+    assert_ne!(fleet(cluster.directory(), "show --wait")["groups"][0]["epoch"], 9);
+    assert_eq!(cluster.balance(0), 1);
+}
+
+// Known issue: journal/bug-stale-host-believes-removed-keys.md
+#[test]
+#[should_panic(expected = "it has stopped on the word of removed keys")]
+fn a_host_that_reaches_only_removed_keys_does_not_act_on_their_word() {
+    let (cluster, _) = deceive_host_6(6);
+    assert!(cluster.status(6).is_ok(), "it has stopped on the word of removed keys");
 }
 
 #[test]

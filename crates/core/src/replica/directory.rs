@@ -3,6 +3,11 @@
 //! A roster exists only once its group has committed it. So it may be out of date but is never
 //! false, and anybody may pass it on. A host also keeps the rosters that leave it out, so that a
 //! late message cannot make it start a replica again in a group that it has left.
+//!
+//! The exception is a host that has missed the removal of several others, and believed their keys. So
+//! each copy of a roster says how many shut-outs were known where it was found committed, and no host takes
+//! one that claims more than it knows itself. After a shut-out the operator *seals* the true rosters into
+//! the map, which *refutes* any other that claims fewer. Nobody takes that, and whoever has it forgets it.
 
 use std::{cmp::Reverse, collections::BTreeMap, hash::BuildHasher, time::Duration};
 
@@ -43,6 +48,11 @@ pub fn is_sensible(roster: &Roster) -> bool {
         && !members.iter().enumerate().any(is_repeated)
         && !members.iter().skip(1).any(|&host| host == roster.group)
         && numbers.iter().chain(incarnations).all(|&number| number < NUMBER_MAX)
+}
+
+/// The roster itself, whichever way this copy has come.
+pub fn bare(roster: &Roster) -> Roster {
+    Roster { shut_outs: None, ..roster.clone() }
 }
 
 pub fn first_roster(map: &Placement, group: HostId) -> Option<Roster> {
@@ -103,9 +113,55 @@ impl Directory {
         news
     }
 
-    /// True if it is news.
+    /// This host's copy of a roster that it has found committed, or in the map.
+    pub fn found(&self, roster: Roster) -> Roster {
+        Roster { shut_outs: Some(self.map.shut_outs()).filter(|&count| count > 0), ..roster }
+    }
+
+    /// Whether it may take this from a peer. An honest one that knows of more shut-outs is about to tell
+    /// of them. No group changes its size, and a deceived host that took itself for a whole group could
+    /// commit rosters of its own.
+    pub fn may_hear(&self, roster: &Roster) -> bool {
+        let sizes = [0, 1 + self.map.guardians(roster.group).len()];
+        roster.shut_outs() <= self.map.shut_outs()
+            && (self.map.state(roster.group).is_none() || sizes.contains(&roster.members.len()))
+    }
+
+    /// As a message says it.
+    pub fn seal_of(&self, group: HostId) -> Option<u32> {
+        Some(self.map.seal_of(group)).filter(|&count| count > 0)
+    }
+
+    /// Whether it may rest on a key that was shut out, and a seal shows that it did not exist before.
+    pub fn is_refuted(&self, roster: &Roster) -> bool {
+        let is_suspect = |it: &Roster| it.shut_outs() < self.map.seal_of(it.group);
+        let cleared = self.changed.get(&roster.group).filter(|it| !is_suspect(it));
+        let signed = || self.map.rosters().iter().filter(|it| it.group == roster.group);
+        roster.epoch > 0
+            && is_suspect(roster)
+            && signed().all(|it| it.epoch <= roster.epoch)
+            && signed().chain(cleared).all(|it| bare(it) != bare(roster))
+    }
+
+    /// Returns the groups whose rosters it has forgotten.
+    pub fn forget_refuted(&mut self) -> Vec<HostId> {
+        let refuted = self.changed().filter(|it| self.is_refuted(it));
+        let groups = Vec::from_iter(refuted.map(|it| it.group));
+        for group in &groups {
+            tracing::warn!(group, "it forgets a roster that it may have from a key which is void");
+            self.changed.remove(group);
+        }
+        groups
+    }
+
+    /// True if it is news, or a copy that claims more shut-outs.
     pub fn learn(&mut self, roster: &Roster) -> bool {
-        let is_news = roster.epoch > self.epoch(roster.group) && is_sensible(roster);
+        let is_safer =
+            |own: &Roster| own.shut_outs() < roster.shut_outs() && bare(own) == bare(roster);
+        let is_news = (roster.epoch > self.epoch(roster.group)
+            || self.changed.get(&roster.group).is_some_and(is_safer))
+            && is_sensible(roster)
+            && !self.is_refuted(roster);
         if is_news {
             self.changed.insert(roster.group, roster.clone());
             self.bytes = self.changed().map(|it| frame(it).encoded_len() as u64 + 20).sum();

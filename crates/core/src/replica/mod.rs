@@ -123,6 +123,8 @@ impl Replicas {
     ) -> Result<Self, Fatal> {
         let (disk, directory, stores) = store::recover(config, storage)?;
         let reopened = directory.news_in_map();
+        let refuted = stores.iter().filter(|it| directory.is_refuted(&it.promises.roster));
+        let refuted = Vec::from_iter(refuted.map(|it| it.promises.roster.group));
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
             indexer: disk.log.is_reading_back().then(|| Indexer::new(config, &stores)),
@@ -141,6 +143,7 @@ impl Replicas {
                 .changed()
                 .map(|it| it.group)
                 .chain(config.placement.wards(config.host))
+                .chain(refuted)
                 .collect(),
             shared: Shared {
                 disk,

@@ -93,6 +93,7 @@ impl Replicas {
     /// Takes a later version of the cluster's map.
     pub fn handle_map(&mut self, now: Time, map: Placement, out: &mut Outbox) {
         self.shared.directory.map = map;
+        self.unchecked.extend(self.shared.directory.forget_refuted());
         self.shared.handed_over.extend(self.shared.directory.news_in_map());
         self.follow_rosters(now, out);
         let turn = &mut self.shared.turn(now, out);

@@ -78,7 +78,9 @@ impl Replicas {
         out: &mut Outbox,
     ) -> bool {
         let (group, epoch) = (message.group, message.epoch());
-        if let Some(Body::Roster(roster) | Body::Invite(Invite { roster, .. })) = &message.body {
+        if let Some(Body::Roster(roster) | Body::Invite(Invite { roster, .. })) = &message.body
+            && self.shared.directory.may_hear(roster)
+        {
             self.learn(now, roster, out);
         }
         if let Some(Body::Roster(_)) = message.body {
@@ -98,6 +100,11 @@ impl Replicas {
                 if let Some(group) = find(&mut self.groups, group) {
                     group.handle_same_epoch(from, id, &mut self.shared.turn(now, out));
                 }
+                return false;
+            }
+            // The sender's replica may be the work of keys that are void.
+            _ if message.seal() < self.shared.directory.map.seal_of(group) => {
+                out.count("unsealed_messages_refused");
                 return false;
             }
             _ => {}
@@ -122,6 +129,7 @@ impl Replicas {
             refounded.extract_if(.., |(frame, _)| disk.is_durable(*frame)).map(|(_, it)| it),
         );
         while let Some(roster) = self.shared.handed_over.pop() {
+            let roster = self.shared.directory.found(roster);
             let (host, group) = (self.shared.directory.host, roster.group);
             let old = find(&mut self.groups, group);
             // Everybody may have to ask this group one day, when its first members are long gone.
@@ -182,7 +190,8 @@ impl Replicas {
         }
         if self.groups.iter().any(|group| group.is_engaged(now)) {
             let engaged = letter(roster.group, roster.epoch, Engaged {});
-            out.send(from, GroupMessage { incarnations: roster.incarnations, ..engaged });
+            let seal = directory.seal_of(roster.group);
+            out.send(from, GroupMessage { incarnations: roster.incarnations, seal, ..engaged });
         } else {
             self.create(now, roster, out);
         }
@@ -207,12 +216,16 @@ impl Replicas {
         };
         let (replica, host) = (&self.groups[at], self.shared.directory.host);
         let old = replica.roster();
-        if old.epoch >= roster.epoch || replica.is_halted {
+        let is_refuted = self.shared.directory.is_refuted(old);
+        if old.epoch >= roster.epoch && !is_refuted || replica.is_halted {
             return;
         }
         let has_survived = roster.founded == old.epoch + 1 && roster.survivors.contains(&host);
-        let is_left_out = old.founded != roster.founded && !has_survived;
-        let excess = replica.excess_over(roster);
+        let is_left_out = is_refuted || old.founded != roster.founded && !has_survived;
+        let excess = match is_refuted {
+            true => Some("it was in an epoch that only keys which are void had told of"),
+            false => replica.excess_over(roster),
+        };
         // A handover waits until a majority has every record, and a reopening until all survivors have.
         let is_held_elsewhere = excess.is_none() && (!is_left_out || !roster.survivors.is_empty())
             || replica.last().index == 0;

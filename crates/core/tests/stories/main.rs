@@ -20,6 +20,7 @@ mod quitters;
 mod regroup;
 mod reopening;
 mod restarts;
+mod seals;
 mod set_back;
 mod stage;
 mod stalls;

@@ -11,7 +11,7 @@ fn without_census() -> Stage {
 }
 
 /// One transaction that is born on host 0, and writes there.
-fn commit(stage: &mut Stage) -> TxnId {
+pub fn commit(stage: &mut Stage) -> TxnId {
     let (owner, server) = (stage.owner(0), stage.server(0, "stock"));
     let txn = stage.begin(owner);
     stage.call(txn, &[owner, server]);

@@ -229,7 +229,10 @@ impl Stage {
 
     /// The operator puts a roster into the map, which reaches only these hosts.
     pub fn publish(&mut self, roster: Roster, hosts: &[HostId]) {
-        let map = self.configs[0].placement.clone().with_rosters(vec![roster]);
+        self.give_map(self.configs[0].placement.clone().with_rosters(vec![roster]), hosts);
+    }
+
+    pub fn give_map(&mut self, map: Placement, hosts: &[HostId]) {
         for &host in hosts {
             self.configs[host as usize].placement = map.clone();
             self.input(host, Input::Map(map.clone()));

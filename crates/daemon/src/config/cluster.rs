@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::Path};
 
-use amalgam_core::{Placement, Site};
+use amalgam_core::{Placement, Seal, Site};
 use amalgam_wire::{HostId, fleet::State};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
@@ -121,7 +121,12 @@ impl Cluster {
             },
         });
         let rosters = self.reopenings().filter_map(|reopen| reopen.next.clone());
-        Placement::of(sites.collect()).with_rosters(rosters.collect())
+        let rosters = rosters.chain(self.seals().flat_map(|seal| seal.rosters.iter().cloned()));
+        let seals =
+            self.seals().map(|it| Seal { shut_outs: it.shut_outs, exempt: it.exempt.clone() });
+        Placement::of(sites.collect())
+            .with_rosters(rosters.collect())
+            .with_seals(self.shut_outs(), seals.collect())
     }
 
     fn ids(&self) -> FxHashMap<&str, HostId> {

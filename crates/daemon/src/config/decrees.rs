@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use amalgam_wire::fleet::{Admit, Decree, DecreeFrame, Decrees, Held, Reopen, Signed, State};
+use amalgam_wire::fleet::{Admit, Decree, DecreeFrame, Decrees, Held, Reopen, Seal, Signed, State};
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use rustc_hash::FxHashSet;
@@ -67,6 +67,19 @@ impl Cluster {
             Decree::Reopen(reopen) => Some(reopen),
             _ => None,
         })
+    }
+
+    pub(crate) fn seals(&self) -> impl Iterator<Item = &Seal> {
+        self.decrees().filter_map(|decree| match decree {
+            Decree::Seal(seal) => Some(seal),
+            _ => None,
+        })
+    }
+
+    /// A map that lacks any of the decrees which have shut keys out has fewer.
+    pub(crate) fn shut_outs(&self) -> u32 {
+        let revocations = self.decrees().filter(|decree| matches!(decree, Decree::Revoke(_)));
+        (self.hosts.len() - self.present().count() + revocations.count()) as u32
     }
 
     pub(crate) fn digest(&self) -> u64 {
@@ -183,6 +196,7 @@ impl Cluster {
                 Decree::Restate(restate) => restates.push(restate),
                 Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
                 Decree::Bid(_) | Decree::Reopen(_) | Decree::Trust(_) | Decree::Retire(_) => {}
+                Decree::Seal(_) => {}
             }
         }
         // Of those that concern one host, the last counts.

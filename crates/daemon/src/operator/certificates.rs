@@ -39,6 +39,7 @@ impl Fleet {
         }
         let revocation = |&host| Revocation { host, serial, address: None };
         self.decree(Revoke { hosts: renewed.iter().map(revocation).collect() })?;
+        self.seal()?;
 
         let (oldest, generation) = self.credentials.generations();
         let has_moved = |host| self.reply(host).is_some_and(|it| it.generation == generation);

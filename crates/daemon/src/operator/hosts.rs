@@ -140,6 +140,7 @@ impl Fleet {
         self.decree(Revoke { hosts: vec![revocation] })?;
         let is_ours = self.cluster.hosts[host as usize].serial_min == serial;
         ensure!(is_ours, "another operator has replaced host {host} at the same time");
+        self.seal()?;
         Ok(serial)
     }
 

@@ -14,6 +14,7 @@ mod numbering;
 mod refounding;
 mod removal;
 mod reopening;
+mod sealing;
 mod survey;
 
 use std::{

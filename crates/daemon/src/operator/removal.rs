@@ -98,6 +98,7 @@ impl Fleet {
             self.reopen(host, false)?;
         }
         self.wait(|fleet| fleet.duties(host, true))?;
+        self.seal()?;
         self.wait(|fleet| fleet.unheard_majority(host))
     }
 

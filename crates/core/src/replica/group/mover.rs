@@ -347,6 +347,7 @@ impl Group {
             checksum: self.node.end().checksum,
             incarnations: self.store.promises.incarnations.clone(),
             ticket: 0,
+            shut_outs: None,
             ..self.roster().clone()
         }
     }

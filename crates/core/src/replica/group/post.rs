@@ -79,6 +79,7 @@ impl Group {
             incarnations: self.store.promises.incarnations.clone(),
             epoch: Some(self.roster().epoch).filter(|&epoch| epoch > 0),
             end: (!matches!(body, Body::Append(_) | Body::Poll(_))).then(|| self.node.end()),
+            seal: turn.directory.seal_of(self.store.group),
             body: Some(body),
         };
         self.post.hold(frame, Word::ToReplica(to, message), turn);

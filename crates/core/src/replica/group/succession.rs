@@ -86,6 +86,7 @@ impl Group {
             members,
             ..self.next_roster()
         };
+        let roster = turn.directory.found(roster);
         let promises = Promises {
             host: old.host,
             roster: roster.clone(),

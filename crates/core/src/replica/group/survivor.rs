@@ -9,14 +9,18 @@ use bytes::Bytes;
 
 use super::Group;
 use crate::replica::{
-    Turn, consensus::NUMBER_MAX, directory::is_sensible, disk::Disk, store::handover,
+    Turn,
+    consensus::NUMBER_MAX,
+    directory::{bare, is_sensible},
+    disk::Disk,
+    store::handover,
 };
 
 impl Group {
     pub fn state(&self, disk: &Disk) -> ReplicaState {
         let vote = (0..self.seats()).find(|&seat| self.node.has_voted_for(seat));
         ReplicaState {
-            roster: self.roster().clone(),
+            roster: bare(self.roster()),
             term: self.node.term(),
             vote: vote.map(|seat| self.roster().members[seat]),
             last: self.node.last(),
