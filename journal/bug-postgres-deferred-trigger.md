@@ -10,11 +10,11 @@ The trigger took its locks at the vote. Two-phase locking allows none once anoth
 
 ## The fix
 After a locking statement that may have left such a trigger, the adapter runs the deferred triggers in a savepoint, for at most a second, undoes them, and locks the tables that they read.
-If they need yet another table at the vote, and anybody has voted in this database since the transaction's last statement, it aborts as `conflict`.
+They then run for good in [a last call](bug-postgres-deferred-constraint-sees-a-mix.md), before any server lets go.
 
 ## What it costs
 One more round trip for each different write of a transaction that is not plain. Deferred triggers run more often, and their tables are locked from the write on.
-One that shows only at the vote what it reads may often meet a `conflict` in a busy database. A `LOCK` of that table beforehand prevents it.
+One that shows only at the end what it reads may often close a cycle in a busy database. A `LOCK` of that table beforehand prevents it.
 
 ## Tests
 `a_deferred_trigger_is_shown_no_mix`. `an_abort_that_overtakes_prepare_leaves_nothing` is unchanged, and showed that the trial needs its limit.

@@ -159,7 +159,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
-|  | [A deferred constraint is satisfied by a transaction that comes after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | **open** |
+|  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
 |  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
 |  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
 |  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |

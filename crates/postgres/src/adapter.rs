@@ -133,6 +133,14 @@ impl Server for Postgres {
         part.has_written(&self.adapter).await == Ok(false)
     }
 
+    fn wants_last_call(&self, txn: TxnId) -> bool {
+        lock(&self.adapter.parts).get(&txn).is_some_and(|part| part.has_deferred())
+    }
+
+    async fn last_call(&self, txn: Caller) -> Result<()> {
+        Ok(self.join(&txn).run_deferred(&self.adapter, &txn).await?)
+    }
+
     async fn vote(&self, txn: Caller) -> Vote {
         let vote = self.join(&txn).vote(&self.adapter).await.unwrap_or_else(|abort| {
             txn.quit(abort);

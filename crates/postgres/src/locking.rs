@@ -34,8 +34,11 @@ use crate::{
 const SETTINGS: [&str; 6] = ["lock", "release", "reset", "savepoint", "set", "show"];
 
 const CHECK_DEFERRED: Query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
-const DEFERRED_TRIGGER: &str =
-    "SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal LIMIT 1";
+/// Nothing if no table that it has written can defer a check. True if that may be a trigger of the user's.
+const DEFERRED: &str = "
+    SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable AND 0 <
+        pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
+        + pg_stat_get_xact_tuples_deleted(tgrelid)";
 
 #[derive(Clone, Copy)]
 pub struct Query<'a> {
@@ -50,8 +53,6 @@ pub struct Done {
     pub may_have_written: bool,
     /// If not, it has run nothing but what its text shows.
     pub may_hide_code: bool,
-    /// It was undone, so that a table could be locked.
-    pub has_locked_table: bool,
 }
 
 /// A part's rows, as far as keys name them. PostgreSQL does not say who shares a row.
@@ -85,13 +86,7 @@ impl Query<'_> {
             let mut stream = pin!(connection.client.query_raw(&statement, parameters).await?);
             let rows = stream.as_mut().try_collect().await?;
             let count = stream.rows_affected().unwrap_or(0);
-            Ok(Done {
-                rows,
-                count,
-                may_have_written: true,
-                may_hide_code: true,
-                has_locked_table: false,
-            })
+            Ok(Done { rows, count, may_have_written: true, may_hide_code: true })
         };
         // A change to a table can spoil a statement that was parsed before it.
         done.await.inspect_err(|_| connection.forget_statements())
@@ -152,11 +147,17 @@ impl Locking<'_> {
         query.run(self.connection).await
     }
 
-    /// Runs the deferred triggers and undoes them, to lock now what they will read at the vote.
+    /// Nothing if no check can have been deferred. True if that may be a trigger of the user's.
+    pub async fn deferred(&self) -> Result<Option<bool>, Trouble> {
+        Ok(self.connection.query(DEFERRED, &[]).await?[0].get(0))
+    }
+
+    /// Runs the deferred triggers and undoes them, to lock now what they will read at the end. A table's
+    /// lock that comes last is likely to close a cycle.
     pub async fn rehearse(&self) -> Result<(), Trouble> {
-        let mut goes_on = !self.connection.query(DEFERRED_TRIGGER, &[]).await?.is_empty();
+        let mut goes_on = true;
         while goes_on {
-            // They were not written for this moment, and may not come to an end. The vote checks again.
+            // They were not written for this moment, and may not come to an end. They run again at the end.
             self.command("SAVEPOINT amalgam; SET LOCAL statement_timeout = '1s'").await?;
             let unlocked = match self.try_scanning(CHECK_DEFERRED).await {
                 Err(trouble) if trouble.is(&SqlState::QUERY_CANCELED) => BTreeMap::new(),
@@ -177,7 +178,6 @@ impl Locking<'_> {
     /// Each round but one locks another table, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
         let mut is_caught_up = self.adapter.promises.is_caught_up();
-        let mut has_locked_table = false;
         loop {
             self.command("SAVEPOINT amalgam").await?;
             let (done, unlocked) = match way {
@@ -189,7 +189,7 @@ impl Locking<'_> {
             };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
-                let done = Done { has_locked_table, ..done? };
+                let done = done?;
                 return self.command("RELEASE amalgam").await.map(|()| done);
             }
             self.undo_and_lock(&unlocked).await?;
@@ -197,7 +197,7 @@ impl Locking<'_> {
                 self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
             } else {
-                (way, has_locked_table) = (Way::Scanning, true);
+                way = Way::Scanning;
             }
         }
     }

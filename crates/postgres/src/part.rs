@@ -21,7 +21,7 @@ const EFFECTS: &str = "
            EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
                SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
                WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock')),
-           (SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable),
+           EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable),
            EXISTS (SELECT FROM pg_class WHERE oid < 16384 AND relkind = 'r' AND 0 <
                pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
                + pg_stat_get_xact_tuples_deleted(oid))";
@@ -66,7 +66,9 @@ struct State {
     may_notify: bool,
     /// One of its statements may have run a function, a view or a rule.
     may_hide_code: bool,
-    /// The locking statements that may have left a trigger for the vote.
+    /// It may have left a check for the end. True if that may be a trigger of the user's.
+    deferred: Option<bool>,
+    /// The locking statements that may have left such a trigger.
     rehearsed: HashSet<String>,
     /// How many promises had been made here when its last statement ended.
     promises_seen: u64,
@@ -90,8 +92,8 @@ pub struct Activity {
 /// What a part has left to commit.
 struct Effects {
     has_any: bool,
-    /// Nothing if no check can be deferred here. True if that may be a trigger of the user's.
-    deferred: Option<bool>,
+    /// The database has a check that can be deferred.
+    can_defer: bool,
     may_change_catalog: bool,
 }
 
@@ -163,19 +165,41 @@ impl Part {
                 true => locking.run(query).await?,
                 false => locking.run_unlocked(query).await?,
             };
-            let may_defer = locks_reads && done.may_have_written && done.may_hide_code;
+            let may_defer = adapter.locks_reads && done.may_have_written;
+            let deferred = if may_defer { locking.deferred().await? } else { None };
+            let has_trigger = locks_reads && done.may_hide_code && deferred == Some(true);
             // Once for each text, or a loop of statements would take quadratic time.
-            if may_defer && lock(&self.state).rehearsed.insert(query.text.to_owned()) {
+            if has_trigger && lock(&self.state).rehearsed.insert(query.text.to_owned()) {
                 locking.rehearse().await?;
             }
             connection.check_server()?;
             let mut state = lock(&self.state);
             state.promises_seen = adapter.promises.made();
+            state.deferred = state.deferred.max(deferred);
             state.may_have_written |= done.may_have_written;
             state.may_hide_code |= done.may_hide_code;
             Ok(done)
         })
         .await
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        lock(&self.state).deferred.is_some()
+    }
+
+    /// Makes the checks that were deferred, as its last statement. They read and lock like any other.
+    pub async fn run_deferred(&self, adapter: &Adapter, call: &Caller) -> Result<(), Abort> {
+        let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return self.check() };
+        lock(&self.state).call = Some(call.clone());
+        let locking = Locking { txn: call, ..self.locking(adapter, connection) };
+        self.attempt(adapter, async {
+            let has_triggers = lock(&self.state).deferred == Some(true);
+            locking.check_deferred(has_triggers).await?;
+            connection.check_server()
+        })
+        .await?;
+        lock(&self.state).deferred = None;
+        Ok(())
     }
 
     /// Waits for a lock of the adapter's own. `call` is the one in hand, which has the latest marks.
@@ -206,7 +230,7 @@ impl Part {
         };
         // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
         // would roll back without an error.
-        let Effects { has_any, deferred, may_change_catalog } =
+        let Effects { has_any, can_defer, may_change_catalog } =
             self.attempt(adapter, self.effects(connection)).await?;
         if !has_any {
             self.attempt(adapter, self.let_go(adapter, connection)).await?;
@@ -214,8 +238,8 @@ impl Part {
             loan.take().into_iter().for_each(|loan| adapter.pool.give_back(loan));
             return Ok(Vote::ReadOnly);
         }
-        if let Some(has_triggers) = deferred {
-            self.attempt(adapter, self.check_deferred(adapter, connection, has_triggers)).await?;
+        if self.has_deferred() || can_defer && !adapter.locks_reads {
+            self.attempt(adapter, self.check_at_vote(adapter, connection)).await?;
         }
         let (gid, floor) = self.reserve(adapter);
         let row = history::row(&gid, floor);
@@ -281,20 +305,18 @@ impl Part {
         Ok(loan)
     }
 
-    /// Servers that it only read may have let go by now. Whoever has used that to get past it there has
-    /// voted here since its last statement, and may have changed a table that is locked only now.
-    async fn check_deferred(
+    /// For a part that has had no last call, since its reads are unlocked or a daemon is of an earlier
+    /// version. Servers that it only read may have let go by now. Whoever has used that to get past it
+    /// there has voted here since its last statement.
+    async fn check_at_vote(
         &self,
         adapter: &Adapter,
         connection: &Connection,
-        has_triggers: bool,
     ) -> Result<(), Trouble> {
-        let locking = self.locking(adapter, connection);
-        let done = locking.check_deferred(has_triggers && adapter.locks_reads).await?;
-        let state = lock(&self.state);
-        let may_be_overtaken = adapter.promises.made() != state.promises_seen;
-        if done.has_locked_table && may_be_overtaken && !state.rehearsed.is_empty() {
-            let why = "a deferred trigger read a table that was not locked before the vote";
+        let has_triggers = lock(&self.state).deferred == Some(true);
+        self.locking(adapter, connection).check_deferred(has_triggers).await?;
+        if adapter.locks_reads && adapter.promises.made() != lock(&self.state).promises_seen {
+            let why = "its deferred checks had no last call, and may have seen a later transaction";
             return Err(Trouble::Refused(Reason::Conflict, why.into()));
         }
         Ok(())
@@ -340,7 +362,7 @@ impl Part {
         }
         let state = lock(&self.state);
         let has_any = state.may_have_written && row.get(0) || state.may_notify;
-        Ok(Effects { has_any, deferred: row.get(2), may_change_catalog: row.get(3) })
+        Ok(Effects { has_any, can_defer: row.get(2), may_change_catalog: row.get(3) })
     }
 
     /// Does `work` on the connection. Unless it runs to its end and succeeds, the transaction aborts.

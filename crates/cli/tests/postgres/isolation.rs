@@ -345,8 +345,8 @@ async fn a_cursor_skips_no_row() {
     assert!(error.to_string().contains("cursor"), "{error}");
 }
 
-/// It runs at the vote, when the second bank has let go of what the same transaction read there. In the
-/// second case nothing shows before the vote that it will read the table.
+/// It runs at the end, and the writer waits for what the same transaction read at the second bank. In the
+/// second case nothing shows before then that it will read the table, so the two close a cycle.
 #[tokio::test]
 async fn a_deferred_trigger_is_shown_no_mix() {
     let fleet = Fleet::start(2).await;
@@ -361,9 +361,9 @@ async fn a_deferred_trigger_is_shown_no_mix() {
     let (ask, turn) =
         ("INSERT INTO asked VALUES (0)", "UPDATE switch SET is_on = NOT is_on WHERE id = 0");
     for (lines, ended) in
-        [(ask, Ok(())), (&format!("{turn}\n{ask}\n{turn}"), Err(Some(Reason::Conflict)))]
+        [(ask, Ok(())), (&format!("{turn}\n{ask}\n{turn}"), Err(Some(Reason::Deadlock)))]
     {
-        let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+        let (writer, reader) = (fleet.begin().await, fleet.begin().await);
         sql(&reader, 2, &get(0)).await.unwrap();
         sql(&reader, 1, lines).await.unwrap();
         let writer = tokio::spawn(async move {
@@ -384,11 +384,20 @@ async fn a_deferred_trigger_is_shown_no_mix() {
 }
 
 /// The reader is before the writer at the second bank, so its row cannot take a place that the writer frees.
-// Known issue: journal/bug-postgres-deferred-constraint-sees-a-mix.md
 #[tokio::test]
-#[should_panic(expected = "it has committed both before and after the writer")]
 async fn nor_is_a_deferred_constraint() {
+    take_a_seat_that_a_later_writer_frees(Fleet::start(2).await).await;
+}
+
+/// As with a daemon of an earlier version.
+#[tokio::test]
+async fn nor_is_one_that_gets_no_last_call() {
     let fleet = Fleet::start(2).await;
+    fleet.wire(1).strip_offers(true);
+    take_a_seat_that_a_later_writer_frees(fleet).await;
+}
+
+async fn take_a_seat_that_a_later_writer_frees(fleet: Fleet) {
     let schema = "CREATE TABLE seats (id int PRIMARY KEY, seat int UNIQUE INITIALLY DEFERRED);
                   INSERT INTO seats VALUES (0, 7)";
     fleet.bypass(1).await.batch_execute(schema).await.unwrap();
@@ -407,4 +416,45 @@ async fn nor_is_a_deferred_constraint() {
     };
     let (wrote, took) = tokio::join!(write, take_seat);
     assert!(wrote.is_err() || took.is_err(), "it has committed both before and after the writer");
+}
+
+/// An insert reads no table, but it succeeds only because the writer has freed its key.
+#[tokio::test]
+async fn nor_is_a_deferred_trigger_that_only_inserts() {
+    let fleet = Fleet::start(2).await;
+    let schema = "
+        CREATE TABLE seats (seat int PRIMARY KEY); INSERT INTO seats VALUES (7);
+        CREATE TABLE asked (seat int);
+        CREATE FUNCTION seat() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO seats VALUES (NEW.seat); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER seat AFTER INSERT ON asked INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION seat()";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+    sql(&reader, 2, &get(0)).await.unwrap();
+    sql(&reader, 1, "INSERT INTO asked VALUES (7)").await.unwrap();
+    sql(&writer, 1, "DELETE FROM seats WHERE seat = 7").await.unwrap();
+    let write = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sql(&writer, 2, &bump(0)).await?;
+        writer.commit().await
+    };
+    let (wrote, took) = tokio::join!(write, reader.commit());
+    assert!(wrote.is_err() || took.is_err(), "it has committed both before and after the writer");
+}
+
+/// Those who commit meanwhile, even the holder of the row that its check waits for, cost it no retry.
+#[tokio::test]
+async fn a_deferred_check_that_has_to_wait_still_commits() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE cargo (cell int REFERENCES cells INITIALLY DEFERRED)";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (child, holder) = (fleet.begin().await, fleet.begin().await);
+    sql(&child, 1, "INSERT INTO cargo VALUES (0)").await.unwrap();
+    sql(&holder, 1, &format!("{} FOR UPDATE\n{}", get(0), bump(0))).await.unwrap();
+    let let_go = async {
+        fleet.wait_until_blocked(1, 1).await;
+        holder.commit().await
+    };
+    assert_eq!(tokio::join!(child.commit(), let_go), (Ok(()), Ok(())));
 }

@@ -283,10 +283,13 @@ async fn a_cycle_through_a_deferred_constraint_is_a_deadlock() {
 }
 
 /// The voter is prepared at the first bank, where the other wants its row, its table or its outcome. At
-/// the second bank its deferred constraint waits for the other.
+/// the second bank its deferred constraint waits for the other. Only with unlocked reads is that at the vote.
 #[tokio::test]
 async fn so_is_one_through_what_the_voter_has_prepared_elsewhere() {
-    let fleet = Fleet::start(4).await;
+    let mut fleet = Fleet::start(4).await;
+    fleet.stop_service(2).await;
+    let _service = fleet.serve(2, fleet.database(2).with_unlocked_reads());
+    fleet.read(2, 0).await;
     let table = "CREATE TABLE notes (cell int REFERENCES cells DEFERRABLE INITIALLY DEFERRED)";
     fleet.bypass(2).await.batch_execute(table).await.unwrap();
     for want in [&*bump(0), "SELECT sum(n) FROM cells", "unlocked SELECT 1"] {

@@ -72,7 +72,7 @@ impl Tripwire {
         }
     }
 
-    /// While this is on, the store is asked for its vote, and writes its redo only then.
+    /// While this is on, the store is asked for its vote, and writes its redo only then. No server gets a last call.
     pub fn strip_offers(&self, strips: bool) {
         self.orders.lock().unwrap().strips_offers = strips;
     }
@@ -111,7 +111,7 @@ fn without_offer(mut request: Request, redo: &mut Vec<Request>) -> Vec<Request> 
             return Vec::new();
         }
         Request::Reply(reply) => {
-            (reply.offer, reply.locks_are_logged) = (None, None);
+            (reply.offer, reply.locks_are_logged, reply.wants_last_call) = (None, None, None);
             return vec![request];
         }
         Request::Attach(attach) => attach.ends_can_wait = None,

@@ -71,6 +71,12 @@ impl Ballots {
         learners.map(|ballot| ballot.host).collect()
     }
 
+    /// The servers that want a last call, and their hosts.
+    pub fn last_calls(&self) -> Vec<(HostId, String)> {
+        let all = self.ballots.iter();
+        all.flat_map(|it| it.last_calls.iter().map(|server| (it.host, server.clone()))).collect()
+    }
+
     pub fn strongest(&self) -> Vote {
         self.ballots.iter().map(Ballot::vote).fold(Vote::ReadOnly, Vote::max)
     }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
+use bytes::Bytes;
 
 use super::tokens::is_same;
 use crate::{Recipient, SessionId, Time, context::Context, servers::ServerId};
@@ -34,7 +35,12 @@ pub(super) enum Caller {
     },
     /// The call that stands for a token, which this one carries out.
     Token(Stamp),
+    /// The root itself, which makes the last calls when its owner has asked to commit.
+    Root,
 }
+
+/// What a call brings to its server. A last call brings nothing.
+pub(super) type Payload = Option<Bytes>;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Callee {
@@ -56,7 +62,7 @@ impl Caller {
     pub fn session(self) -> Option<SessionId> {
         match self {
             Self::Session { session, .. } => Some(session),
-            Self::Peer { .. } | Self::Token(_) => None,
+            Self::Peer { .. } | Self::Token(_) | Self::Root => None,
         }
     }
 
@@ -66,7 +72,7 @@ impl Caller {
         match self {
             Self::Session { session, .. } => cx.reserve(Recipient::Session(session), bytes),
             Self::Peer { host, .. } => cx.reserve(Recipient::Peer(host), bytes),
-            Self::Token(_) => Ok(()),
+            Self::Token(_) | Self::Root => Ok(()),
         }
     }
 
@@ -82,7 +88,7 @@ impl Caller {
                 cx.send(host, Return { call, result, ..Return::default() })
             }
             // Its issuer hears of an abort through the call that stands for the token.
-            Self::Token(_) => {}
+            Self::Token(_) | Self::Root => {}
         }
     }
 }
@@ -104,6 +110,7 @@ enum Key {
     ToToken(u32),
     ByPeer(HostId, Stamp),
     ByToken(Stamp),
+    ByRoot,
     /// And whether it is handling a call.
     BySession(SessionId, bool),
     Within(u64),
@@ -119,6 +126,7 @@ impl Key {
             Caller::Session { session, within, .. } => Self::BySession(session, within.is_some()),
             Caller::Peer { host, call } => Self::ByPeer(host, call),
             Caller::Token(stamp) => Self::ByToken(stamp),
+            Caller::Root => Self::ByRoot,
         }
     }
 
@@ -130,7 +138,7 @@ impl Key {
         };
         let within = match call.caller {
             Caller::Session { within, .. } => within.map(Self::Within),
-            Caller::Peer { .. } | Caller::Token(_) => None,
+            Caller::Peer { .. } | Caller::Token(_) | Caller::Root => None,
         };
         let sequence = call.stamp.sequence;
         [to, Some(Self::by(call.caller)), within]

@@ -7,9 +7,8 @@
 //! pass nothing on by calls of its own or by a transport that the daemon never sees.
 
 use amalgam_wire::TxnId;
-use bytes::Bytes;
 
-use super::{already_ended, owner::refuse};
+use super::{already_ended, call::Payload, owner::refuse};
 use crate::{
     SessionId,
     context::{Awaiting, Context},
@@ -22,7 +21,7 @@ pub(super) struct Invocation {
     pub txn: TxnId,
     pub call: u64,
     pub server: ServerId,
-    pub payload: Bytes,
+    pub payload: Payload,
     /// The process that showed a token, and the tag of that request.
     pub bearer: Option<(SessionId, u64)>,
 }

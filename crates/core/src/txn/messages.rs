@@ -112,9 +112,8 @@ impl Manager {
             (Ok(()), Some(id)) => self.call_bearer(cx, txn, caller, id),
             (Ok(()), None) => {
                 let service = (cx.config.host, call.service);
-                self.step(cx, txn, |it, cx, shared| {
-                    it.call(cx, shared, caller, service, call.payload)
-                });
+                let payload = (call.is_last != Some(true)).then_some(call.payload);
+                self.step(cx, txn, |it, cx, shared| it.call(cx, shared, caller, service, payload));
             }
         }
     }
@@ -228,7 +227,7 @@ impl Manager {
         }
         let callee = (from, String::new());
         self.step(cx, txn, |it, cx, shared| {
-            it.call_peer(cx, shared, caller, callee, Bytes::new(), Some(id))
+            it.call_peer(cx, shared, caller, callee, Some(Bytes::new()), Some(id))
         });
     }
 
@@ -237,7 +236,7 @@ impl Manager {
         let bearer = self.bearers.take(cx, id, txn);
         self.step(cx, txn, |it, cx, shared| match bearer {
             Some((server, bearer)) => {
-                it.invoke(cx, shared, caller, server, Bytes::new(), Some(bearer))
+                it.invoke(cx, shared, caller, server, Some(Bytes::new()), Some(bearer))
             }
             None => it.fail_call(
                 cx,

@@ -35,6 +35,7 @@ struct Participant {
     bequeaths: bool,
     /// It may not start again until this branch has ended.
     is_closed: bool,
+    wants_last_call: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,6 +99,18 @@ impl Participants {
             writer.standing = Standing::Working;
         }
         true
+    }
+
+    pub fn note_last_call(&mut self, server: ServerId) {
+        if let Some(asker) = self.find(server).filter(|it| it.style == Style::TwoPhase) {
+            asker.wants_last_call = true;
+        }
+    }
+
+    /// The names of those that want a last call.
+    pub fn last_calls(&self, servers: &Servers) -> Vec<String> {
+        let askers = self.list.iter().filter(|it| it.wants_last_call);
+        askers.map(|it| servers[it.server].name.clone()).collect()
     }
 
     pub fn note_wait(&mut self) {
@@ -308,6 +321,7 @@ impl Participant {
             locks_are_logged: false,
             bequeaths: false,
             is_closed: false,
+            wants_last_call: false,
         }
     }
 

@@ -176,7 +176,7 @@ impl Manager {
             cx.refuse(session, tag, format!("there is no host {host}"));
         } else if let Some(caller) = self.admit_caller(cx, txn, session, tag, within) {
             self.step(cx, txn, |it, cx, shared| {
-                it.call(cx, shared, caller, (host, service), payload)
+                it.call(cx, shared, caller, (host, service), Some(payload))
             });
         }
     }

@@ -2,11 +2,11 @@
 
 use amalgam_core::Input;
 use amalgam_wire::{
-    Outcome, Reason, Style, Vote, local,
+    Answer, Outcome, Reason, Style, Vote, local,
     peer::{Message, Voted},
 };
 
-use crate::stage::{PATIENT, Stage, hears};
+use crate::stage::{PATIENT, Process, Stage, hears};
 
 #[test]
 fn a_deep_tree_commits_and_a_reader_hears_no_more() {
@@ -126,6 +126,73 @@ fn late_work_voids_a_vote_and_a_late_joiner_votes_too() {
 
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     assert!(stage.ended(voted) && stage.ended(joiner));
+}
+
+/// Answers the call that it has in hand, and asks for a last one.
+fn put_off_work(stage: &mut Stage, server: Process) {
+    let (call, result) = (hears!(stage, server, Invoke).call, Answer::Reply("".into()).into());
+    stage.ask(
+        server,
+        local::Reply { call, result, wants_last_call: Some(true), ..Default::default() },
+    );
+}
+
+/// The owner has asked to commit. A store and a plain server have read, and two servers have put off
+/// work: one on the birth host, and one deep in the tree. Returns the last calls that they have in hand.
+fn make_last_calls(stage: &mut Stage) -> ([Process; 5], [u64; 2]) {
+    let (owner, store) = (stage.owner(0), stage.server(1, "store"));
+    let [reader, near, deep] = [2, 0, 3].map(|host| stage.server(host, "s"));
+    let txn = stage.work(owner, &[store], Vote::ReadOnly);
+    stage.send_call(owner, None, txn, near);
+    put_off_work(stage, near);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.send_call(owner, None, txn, reader);
+    let call = hears!(stage, reader, Invoke).call;
+    stage.send_call(reader, Some(call), txn, deep);
+    put_off_work(stage, deep);
+    assert_eq!(stage.returned(reader), Ok(()));
+    stage.reply(reader, call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    let calls = [near, deep].map(|server| {
+        let invoke = hears!(stage, server, Invoke);
+        assert!(invoke.is_last() && !invoke.late);
+        invoke.call
+    });
+    ([owner, store, reader, near, deep], calls)
+}
+
+#[test]
+fn nobody_lets_go_until_the_last_calls_have_returned() {
+    let mut stage = Stage::new(5);
+    let (all @ [owner, store, reader, near, deep], calls) = make_last_calls(&mut stage);
+    for (server, call) in [near, deep].into_iter().zip(calls) {
+        all.into_iter().for_each(|process| assert_eq!(stage.next(process), None));
+        stage.reply(server, call);
+    }
+    stage.vote(reader, Vote::ReadOnly);
+    [near, deep].into_iter().for_each(|server| stage.vote(server, Vote::Recoverable));
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(stage.ended(near) && stage.ended(deep) && !stage.ended(store));
+}
+
+#[test]
+fn a_last_call_that_is_rejected_or_slow_or_outlasts_a_readers_locks_aborts() {
+    for reason in [Reason::Vetoed, Reason::Timeout, Reason::Failure] {
+        let mut stage = Stage::new(5);
+        let ([owner, _, reader, near, deep], [first, call]) = make_last_calls(&mut stage);
+        stage.reply(near, first);
+        match reason {
+            Reason::Vetoed => {
+                let result = Answer::Rejected("no".into()).into();
+                stage.ask(deep, local::Reply { call, result, ..Default::default() });
+            }
+            Reason::Timeout => stage.pass_ms(3100),
+            _ => stage.kill(reader),
+        }
+        assert_eq!(stage.finished(owner), Err(reason));
+        assert!(!stage.ended(near) && !stage.ended(deep));
+    }
 }
 
 #[test]

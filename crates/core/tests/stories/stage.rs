@@ -491,7 +491,14 @@ impl Stage {
         let has_waited = Some(self.contended.contains(&server));
         self.ask(
             server,
-            local::Reply { call, result, offer, locks_are_logged, has_waited, live_bytes: None },
+            local::Reply {
+                call,
+                result,
+                offer,
+                locks_are_logged,
+                has_waited,
+                ..Default::default()
+            },
         );
     }
 

@@ -7,7 +7,7 @@ use amalgam_wire::{
     local::{Attach, Bequeath, Notice, Ready, Welcome},
 };
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 
 use super::{
     Afterword, Door, Handlers, Log, Server, Start, Timer, Visit, Visitors, Waits, keep_connected,
@@ -75,7 +75,13 @@ async fn run<'a, S: Server>(
                 Notice::Invoke(invoke) => {
                     let txn = Caller::for_handler(link.clone(), &invoke);
                     let reply = || match invoke.tag {
-                        None => server.handle(txn.clone(), invoke.payload).left_future(),
+                        None if invoke.is_last == Some(true) => {
+                            let done = server.last_call(txn.clone()).map_ok(|()| Bytes::new());
+                            done.left_future().left_future()
+                        }
+                        None => {
+                            server.handle(txn.clone(), invoke.payload).right_future().left_future()
+                        }
                         Some(tag) => {
                             server.expect_visit(&txn);
                             let visit = Visit { server: server.clone(), txn: txn.clone() };
@@ -83,8 +89,11 @@ async fn run<'a, S: Server>(
                         }
                     };
                     let reply = || escalate(&**server, invoke.txn, reply());
-                    let offer =
-                        move || Afterword { offer: server.offer(invoke.txn), live_bytes: None };
+                    let offer = move || Afterword {
+                        offer: server.offer(invoke.txn),
+                        live_bytes: None,
+                        wants_last_call: server.wants_last_call(invoke.txn),
+                    };
                     handlers.answer(invoke.call, txn.clone(), reply, waits.admit(&txn), offer);
                 }
                 Notice::Prepare(prepare) => {

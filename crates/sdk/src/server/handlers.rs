@@ -33,6 +33,7 @@ type Key = (TxnId, u64);
 pub(crate) struct Afterword {
     pub offer: Option<Offer>,
     pub live_bytes: Option<u64>,
+    pub wants_last_call: bool,
 }
 
 /// The daemon bounds their number, by what it admits.
@@ -71,15 +72,17 @@ impl<'a> Handlers<'a> {
                 }
                 None => Answer::Aborted(Abort::new(Reason::Failure, "it ended during the call")),
             };
-            let Afterword { offer, live_bytes } = if matches!(answer, Answer::Aborted(_)) {
-                Afterword::default()
-            } else {
-                afterword()
-            };
+            let Afterword { offer, live_bytes, wants_last_call } =
+                if matches!(answer, Answer::Aborted(_)) {
+                    Afterword::default()
+                } else {
+                    afterword()
+                };
             let is_known = notes_changes || offer.is_some_and(|it| it.vote == Vote::ReadOnly);
             let changed_nothing = (is_known && !caller.has_changed()).then_some(true);
             let result = CallResult { answer: Some(answer), changed_nothing };
-            Some(Reply { live_bytes, ..Offer::reply(call, result, offer) }.into())
+            let wants_last_call = wants_last_call.then_some(true);
+            Some(Reply { live_bytes, wants_last_call, ..Offer::reply(call, result, offer) }.into())
         });
     }
 

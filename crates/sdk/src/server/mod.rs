@@ -56,6 +56,18 @@ pub trait Server: Send + Sync {
         async { true }
     }
 
+    /// Asked after each call. A two-phase server may not read or lock anything new as it votes. One that
+    /// has put off such work says so here, and does it in [`Self::last_call`].
+    fn wants_last_call(&self, _txn: TxnId) -> bool {
+        false
+    }
+
+    /// A call like any other, which comes when the owner has asked to commit, and before anybody lets go of
+    /// a lock. An error aborts the transaction. None comes before a checkpoint, nor from an earlier daemon.
+    fn last_call(&self, _txn: Caller) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
+
     /// Votes, for a two-phase server, which must override this. It may call other servers first.
     /// If it is itself called after that, it is asked again. So one that only read must find that out and
     /// let go in one step, with no `await` between.
@@ -126,7 +138,7 @@ impl Offer {
         let locks_are_logged = offer.map(|offer| offer.locks_are_logged);
         let has_waited = offer.is_some_and(|offer| offer.has_waited).then_some(true);
         let offer = offer.map(|offer| offer.vote.into());
-        Reply { call, result, offer, locks_are_logged, has_waited, live_bytes: None }
+        Reply { call, result, offer, locks_are_logged, has_waited, ..Reply::default() }
     }
 }
 

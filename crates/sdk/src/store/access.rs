@@ -108,7 +108,7 @@ impl Access {
         let mut shared = lock(&self.0.shared);
         let offer = shared.machine.offer(self.id());
         shared.flush(&self.link);
-        Afterword { offer, live_bytes: Some(shared.machine.live_bytes()) }
+        Afterword { offer, live_bytes: Some(shared.machine.live_bytes()), wants_last_call: false }
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {

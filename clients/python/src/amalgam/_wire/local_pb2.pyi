@@ -338,7 +338,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -348,6 +348,7 @@ class Invoke(_message.Message):
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     MARKS_FIELD_NUMBER: _ClassVar[int]
+    IS_LAST_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -357,23 +358,26 @@ class Invoke(_message.Message):
     timeout_ms: int
     tag: int
     marks: int
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ...) -> None: ...
+    is_last: bool
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ...) -> None: ...
 
 class Reply(_message.Message):
-    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes")
+    __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")
     CALL_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     LOCKS_ARE_LOGGED_FIELD_NUMBER: _ClassVar[int]
     HAS_WAITED_FIELD_NUMBER: _ClassVar[int]
     LIVE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    WANTS_LAST_CALL_FIELD_NUMBER: _ClassVar[int]
     call: int
     result: _txn_pb2.CallResult
     offer: _txn_pb2.Vote
     locks_are_logged: bool
     has_waited: bool
     live_bytes: int
-    def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ..., live_bytes: _Optional[int] = ...) -> None: ...
+    wants_last_call: bool
+    def __init__(self, call: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ..., offer: _Optional[_Union[_txn_pb2.Vote, str]] = ..., locks_are_logged: _Optional[bool] = ..., has_waited: _Optional[bool] = ..., live_bytes: _Optional[int] = ..., wants_last_call: _Optional[bool] = ...) -> None: ...
 
 class Prepare(_message.Message):
     __slots__ = ("txn", "keep_locks")

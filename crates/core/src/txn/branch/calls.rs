@@ -20,7 +20,7 @@ use crate::{
     servers::ServerId,
     txn::{
         Shared,
-        call::{Call, Callee, Caller, Presented},
+        call::{Call, Callee, Caller, Payload, Presented},
         held::Invocation,
         lost_its_part, not_open,
         owner::refuse,
@@ -57,7 +57,7 @@ impl Branch {
         shared: &mut Shared,
         caller: Caller,
         (host, service): (HostId, String),
-        payload: Bytes,
+        payload: Payload,
     ) {
         if host != cx.config.host {
             return self.call_peer(cx, shared, caller, (host, service), payload, None);
@@ -84,13 +84,14 @@ impl Branch {
         shared: &mut Shared,
         caller: Caller,
         (host, service): (HostId, String),
-        payload: Bytes,
+        payload: Payload,
         redeems: Option<Stamp>,
     ) {
         if redeems.is_none() && cx.peers.is_down(cx.now, host) {
             cx.out.count("calls_to_down_hosts");
             return self.fail_call(cx, shared, caller, unreachable(host));
         }
+        let (is_last, payload) = (payload.is_none().then_some(true), payload.unwrap_or_default());
         if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
             return self.fail_call(cx, shared, caller, abort);
         }
@@ -100,7 +101,19 @@ impl Branch {
             (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
         cx.send(
             host,
-            peer::Call { call, txn, age, timeout_ms, service, payload, late, era, marks, redeems },
+            peer::Call {
+                call,
+                txn,
+                age,
+                timeout_ms,
+                service,
+                payload,
+                late,
+                era,
+                marks,
+                redeems,
+                is_last,
+            },
         );
     }
 
@@ -111,7 +124,7 @@ impl Branch {
         shared: &mut Shared,
         caller: Caller,
         server: ServerId,
-        payload: Bytes,
+        payload: Payload,
         bearer: Option<(SessionId, u64)>,
     ) {
         let Some(stamp) = self.track(cx, shared, caller, Callee::Server(server)) else {
@@ -131,7 +144,8 @@ impl Branch {
         if self.failure().is_some() || !self.calls.is_for(invocation.call, invocation.server) {
             return invocation.give_up(cx);
         }
-        if let Err(abort) = cx.reserve_call(invocation.server, invocation.payload.len()) {
+        let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
+        if let Err(abort) = cx.reserve_call(invocation.server, bytes) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);
         }
@@ -147,8 +161,19 @@ impl Branch {
         }
         let (age, late, timeout_ms) = (self.age, self.is_late, Some(self.timeout_ms(cx.now)));
         let (tag, marks) = (bearer.map(|(_, tag)| tag), cx.marks.of(txn));
-        let invoke =
-            Invoke { call, txn, age, payload, late, timeout_ms, tag, marks, caution: None };
+        let (is_last, payload) = (payload.is_none().then_some(true), payload.unwrap_or_default());
+        let invoke = Invoke {
+            call,
+            txn,
+            age,
+            payload,
+            late,
+            timeout_ms,
+            tag,
+            marks,
+            is_last,
+            caution: None,
+        };
         cx.servers.invoke(server, invoke, &mut cx.out);
     }
 
@@ -184,6 +209,9 @@ impl Branch {
         let Some(caller) = self.untrack(cx, shared, reply.call, is_it) else { return };
         if reply.has_waited() {
             self.participants.note_wait();
+        }
+        if reply.wants_last_call() {
+            self.participants.note_last_call(server);
         }
         let changed_nothing = reply.result.changed_nothing;
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
@@ -279,6 +307,13 @@ impl Branch {
                 self.view.show(cx, self.txn, caller, result);
             }
             Caller::Session { .. } => caller.answer(cx, result),
+            Caller::Root => match result.answer {
+                Some(Answer::Rejected(why)) => {
+                    self.fail(cx, shared, Abort::new(Reason::Vetoed, why))
+                }
+                _ if self.calls.has_any_by(caller) => {}
+                _ => self.collect_votes(cx, shared),
+            },
             Caller::Token(stamp) => {
                 if result.changed_nothing() || matches!(result.answer, Some(Answer::Rejected(_))) {
                     self.calls.note_no_change(stamp);

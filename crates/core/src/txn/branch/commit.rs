@@ -8,6 +8,9 @@
 //! goes down the tree towards it, and it forces its own records before it answers. Servers may make
 //! calls while they vote. Those bring new ballots, so the root asks until none lacks a vote.
 //!
+//! Readers let go as the votes are collected, so no voter may take a lock. A server that has put off such
+//! work gets a *last call* before that, which is a call like any other.
+//!
 //! Nobody acknowledges the outcome, since whoever misses it will ask. A host whose locks are in demand
 //! also hears it [from the replicas](crate::txn::tally), which is sooner.
 
@@ -26,7 +29,7 @@ use crate::{
     context::Context,
     fencing::Trusted,
     servers::ServerId,
-    txn::{Shared, lost_its_part, owner::Owner, participants::Ending},
+    txn::{Shared, call::Caller, lost_its_part, owner::Owner, participants::Ending},
 };
 
 /// Whatever the deadline, the root gives up on votes in time to decide within 5 seconds.
@@ -60,7 +63,25 @@ impl Branch {
         tag: u64,
     ) {
         self.set_owner(Owner::Waiting { session, tag });
-        // A host that is behind may read this request before its watch has seen the deadline.
+        let mut last_calls = self.ballots.last_calls();
+        let own = self.participants.last_calls(&cx.servers);
+        last_calls.extend(own.into_iter().map(|server| (cx.config.host, server)));
+        // A checkpoint has already named the locks that its heir gets.
+        if last_calls.is_empty() || self.chain.next.is_some() {
+            return self.collect_votes(cx, shared);
+        }
+        self.deadline = self.deadline.min(cx.now + VOTING_TIME);
+        for server in last_calls {
+            if self.failure().is_none() {
+                cx.out.count("last_calls");
+                self.call(cx, shared, Caller::Root, server, None);
+            }
+        }
+    }
+
+    /// At the root, once no call is left to be made or answered.
+    pub(super) fn collect_votes(&mut self, cx: &mut Context, shared: &mut Shared) {
+        // A host that is behind may get here before its watch has seen the deadline.
         if self.deadline <= cx.now {
             return self.fail(cx, shared, Abort::new(Reason::Timeout, "its deadline passed"));
         }
@@ -259,6 +280,7 @@ impl Branch {
             needs_outcome: self.participants.need_outcome().then_some(true),
             delayed: self.participants.is_any_delayed().then_some(true),
             contended: self.participants.is_contended().then_some(true),
+            last_calls: self.participants.last_calls(&cx.servers),
             logged: cx.trust.logged(&cx.replicas),
         };
         self.ballots.send_with(own)
