@@ -1,17 +1,21 @@
-# A transaction that a server has aborted can end as `failure` without a fault
+# A transaction that a server had aborted could end as `failure` without a fault
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If a server aborts a transaction while another of its requests with a token is on the way to that host, the owner may hear `failure` instead of the server's reason. The abort itself is right, but a veto may then be retried.
+If a server aborted a transaction while another of its requests with a token was on the way to that host, the owner could hear `failure` instead of the server's reason. The abort itself was right, but a veto might then be retried.
 
 The simulator met it once in 3,000 seeds, at seed 2282.
 
 ## The cause
-The issuer's host has granted the token, and the branch ends while the server's host still holds the request back, so it is turned away. That response has no receipt, and can overtake the objection that carries the reason. The issuer takes it for a lost response.
+The issuer's host had granted the token, and the branch ended while the server's host still held the request back, so it was turned away. That response has no receipt, and could overtake the objection that carried the reason. The issuer took it for a lost response.
 
 ## The fix
-None was built. Left to try: an issuer that lacks a receipt asks the bearer's host for its reason, and waits a short while for that before it names one.
+An issuer's host that lacks a receipt no longer names the reason while the bearer's host has yet to answer. It tells that host to fail, where an earlier reason stands, and the abort comes back as any other does.
+If the bearer's reply comes instead, the issuer's host aborts by itself. No timer is needed, since the call to the bearer is watched like any other. Both SDKs report what their daemon says, over every transport, so neither has changed.
+
+## What it costs
+After a response is lost while its handler still runs, the abort comes one round trip later.
 
 ## Tests
-`a_request_that_is_turned_away_after_a_quit_is_no_failure` is expected to fail.
+`a_request_that_is_turned_away_after_a_quit_is_no_failure` and `a_request_whose_response_is_lost_aborts_whatever_its_bearer_does`. Seed 2282 passes.

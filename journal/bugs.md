@@ -179,7 +179,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
-|  | [A transaction that a server has aborted can end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | **open** |
+|  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
 |  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](bug-removal-forgot-smaller-fleets.md) | fixed |
 |  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |

@@ -56,6 +56,8 @@ pub(super) enum Presented {
     Once,
     /// And the issuer has the bearer's response.
     WithReceipt,
+    /// And the issuer will never have that response, so the transaction must abort.
+    WithoutReceipt,
 }
 
 impl Caller {
@@ -268,12 +270,19 @@ impl Calls {
         self.get(token.sequence).is_some_and(|call| call.stamp == token && call.changed_nothing)
     }
 
-    /// Whether both the bearer's reply and the issuer's receipt have come.
-    pub fn is_token_done(&self, stamp: Stamp) -> bool {
-        let has_receipt = |call: &Call| {
-            call.stamp == stamp && matches!(call.callee, Callee::Token(_, Presented::WithReceipt))
-        };
-        self.get(stamp.sequence).is_some_and(has_receipt) && !self.has_any_by(Caller::Token(stamp))
+    /// How a token stands, unless its bearer has yet to reply.
+    pub fn idle_token(&self, stamp: Stamp) -> Option<Presented> {
+        let call = self.get(stamp.sequence).filter(|call| call.stamp == stamp)?;
+        let Callee::Token(_, presented) = call.callee else { return None };
+        (!self.has_any_by(Caller::Token(stamp))).then_some(presented)
+    }
+
+    /// The other host on which a token's bearer has yet to reply.
+    pub fn host_of_bearer(&self, token: Stamp) -> Option<HostId> {
+        match self.with(Key::ByToken(token)).next()?.callee {
+            Callee::Peer(host) => Some(host),
+            Callee::Server(_) | Callee::Token(..) => None,
+        }
     }
 
     fn with(&self, key: Key) -> impl Iterator<Item = &Call> {

@@ -85,9 +85,7 @@ fn a_reader_is_shown_no_mix_after_a_prepared_server_quit() {
 
 /// The server quits while its host holds a request back, which is then turned away. That response travels
 /// apart from the hosts' messages, and comes before the news of the quit.
-// Known issue: journal/bug-refusal-overtakes-its-reason.md
 #[test]
-#[should_panic(expected = "it is told of Err(Failure)")]
 fn a_request_that_is_turned_away_after_a_quit_is_no_failure() {
     let mut stage = Stage::new(8);
     let (owner, server) = (stage.owner(0), stage.server(4, "desk"));
@@ -108,4 +106,28 @@ fn a_request_that_is_turned_away_after_a_quit_is_no_failure() {
     stage.deliver_lost();
     let returned = stage.returned(owner);
     assert!(returned == Err(Reason::Overload), "it is told of {returned:?}");
+}
+
+/// The bearer is still at work when its response is given up, and its reply may cross the news of that.
+#[test]
+fn a_request_whose_response_is_lost_aborts_whatever_its_bearer_does() {
+    for replies in [false, true] {
+        let mut stage = Stage::new(8);
+        let (owner, server) = (stage.owner(0), stage.server(4, "desk"));
+        let txn = stage.begin(owner);
+        let secret = bytes::Bytes::from_static(&[7; 16]);
+        let issue = Issue { tag: 70, returned_tag: 71, txn, secret: secret.clone(), within: None };
+        stage.ask(owner, issue);
+        let token = hears!(stage, owner, Issued).token;
+        stage.ask(server, Redeem { tag: 72, token });
+        let call = hears!(stage, server, Invoke).call;
+
+        stage.lose(move |_, _, message| replies && matches!(message, Message::Objection(_)));
+        stage.ask(owner, Recall { txn, secret, has_receipt: false });
+        if replies {
+            stage.reply(server, call);
+        }
+        assert_eq!(stage.returned(owner), Err(Reason::Failure));
+        assert!(!stage.ended(server));
+    }
 }

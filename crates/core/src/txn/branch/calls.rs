@@ -394,24 +394,35 @@ impl Branch {
                 let answer = Answer::Rejected("nobody redeemed the token".into());
                 self.close_token(cx, shared, call.stamp, answer.into());
             }
+            Presented::WithoutReceipt => {}
             _ if recall.has_receipt => {
                 *presented = Presented::WithReceipt;
                 self.close_token_if_done(cx, shared, call.stamp);
             }
             _ => {
                 cx.out.count("tokens_without_receipt");
-                let detail = "a request was carried out, and its response was lost";
-                self.fail(cx, shared, Abort::new(Reason::Failure, detail));
+                *presented = Presented::WithoutReceipt;
+                // The bearer's host may have turned the request away because of an abort, and the news
+                // of that may be behind the response. So that host fails, and its first reason stands.
+                let (txn, abort) = (self.txn, lost_response());
+                match self.calls.host_of_bearer(call.stamp) {
+                    Some(host) => cx.send(host, peer::Objection { txn, abort }),
+                    None => self.fail(cx, shared, abort),
+                }
             }
         }
     }
 
     /// The bearer's reply and the issuer's recall come by different ways, in either order.
     fn close_token_if_done(&mut self, cx: &mut Context, shared: &mut Shared, stamp: Stamp) {
-        if self.calls.is_token_done(stamp) {
-            let changed_nothing = self.calls.has_changed_nothing(stamp).then_some(true);
-            let result = CallResult { answer: Some(Answer::Reply(Bytes::new())), changed_nothing };
-            self.close_token(cx, shared, stamp, result);
+        match self.calls.idle_token(stamp) {
+            Some(Presented::WithReceipt) => {
+                let changed_nothing = self.calls.has_changed_nothing(stamp).then_some(true);
+                let answer = Some(Answer::Reply(Bytes::new()));
+                self.close_token(cx, shared, stamp, CallResult { answer, changed_nothing });
+            }
+            Some(Presented::WithoutReceipt) => self.fail(cx, shared, lost_response()),
+            Some(Presented::Never | Presented::Once) | None => {}
         }
     }
 
@@ -470,6 +481,10 @@ impl Branch {
     fn voucher(&self, cx: &Context, shared: &Shared) -> Voucher {
         Voucher { host: cx.config.host, branch: self.stamp, era: shared.eras.safe() }
     }
+}
+
+fn lost_response() -> Abort {
+    Abort::new(Reason::Failure, "a request was carried out, and its response was lost")
 }
 
 fn too_many_calls(cx: &Context) -> Abort {
