@@ -1,18 +1,22 @@
-# A server that lies about its own callers can keep their cycle at other servers standing
+# A server that lied about its own callers could keep their cycle at other servers standing
 
-S5. Open.
+S5. Fixed.
 
 ## How it showed
-A hostile server that is still being called by the members of a cycle, or takes part in them, can have that cycle end as `timeout` instead of `deadlock`. It invents a shorter cycle for each, denies it when asked, and reports it anew.
+A hostile server that was being called by the members of a cycle could have that cycle end as `timeout`. It invented a shorter cycle for each, denied it when asked, and reported it anew.
+By answering slowly it could also fill a victim's three places for confirmations.
 
 ## The cause
-A victim is accused of one cycle in each sweep. A server is disbelieved only if it leaves unchanged what it has denied, since honest servers deny and change waits all the time.
+A victim was accused of one cycle in each sweep. A server was disbelieved only if it left unchanged what it had denied, since honest servers deny and change waits all the time.
 
 ## The fix
-None was built. To hide every server that denies often would hide the honest ones in a gridlock, where sweeps matter most. A sweep could first choose victims without such servers' waits, and then with them.
-That is left to try, but is not enough alone: by answering slowly the liar can also fill a victim's three places for confirmations.
+A sweep now first looks only at claims that have stood for 500 ms, which a lie that is renewed never has (`deadlock/untangling.rs`). A server that has old lies in stock gains one sweep by them: if it denies a check of that look, or takes 300 ms
+over one, it is left out of the look for 3 s. Accusations of that look have precedence over the others, and places of their own. Confirmation is as it was, so no victim can be false.
 
-The liar gains little. By never replying it could hold the same transactions, and all who wait for them, until the same deadline.
+[Several such servers together](bug-many-liars-can-shield-a-cycle.md) can still do it.
+
+## What it costs
+A sweep that is shown such claims builds its graph twice, and they take a byte more each. The peers' protocol has changed.
 
 ## Tests
-`a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing`.
+`a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing`, and `nor_does_one_that_answers_slowly_or_has_old_lies_in_stock` with 96 cases, in which the liar denies after 0 to 1.4 s or ignores the check.

@@ -11,7 +11,7 @@ Waits were checked against the reporter only when a cycle was confirmed. Until t
 ## The fix
 A wait is dropped as it arrives unless its transaction has called that server, and its age is the daemon's own. A server that denies an edge which it has reported, and leaves the queue as it is, is not listened to for a second.
 
-A server can still end each invented wait as it denies it, as an honest one would. That touches only transactions that have called it, or wait for one that has, and is [open](bug-a-called-server-can-shield-a-cycle.md).
+A server can still end each invented wait as it denies it, as an honest one would. That touches only transactions that have called it, or wait for one that has, and was [mended later](bug-a-called-server-can-shield-a-cycle.md).
 
 ## Tests
 `a_wait_is_taken_only_from_a_server_that_its_transaction_has_called` and `a_server_that_denies_its_own_reports_keeps_no_cycle_of_its_callers_standing`. The three first reproducers pass.

@@ -1,16 +1,24 @@
-# Nothing keeps a knot from growing until its cycles outlast 3 s
+# Nothing kept a knot from growing until its cycles outlasted 3 s
 
-H9. Open.
+H9. Fixed.
 
 ## How it showed
-If 64,000 waits or more on several hosts are all in one knot, some of its cycles may be broken only after more than 3 s. On hosts that are short of processor time, that happens with fewer.
+With far more than 64,000 waits in knots, or many hundreds of thousands in all, a sweep took so long that cycles stood for over 3 s.
 
 ## The cause
-Choosing victims takes [more than linear time](bug-large-knots.md). Each host bounds its own waits, and no host knows how many the others have until a sweep has gathered them.
+Choosing victims takes [more than linear time](bug-large-knots.md). Each host bounded its own waits, and nothing bounded their sum.
 
 ## The fix
-The choice was made about ten times quicker. No limit was tried. A sweep that finds too large a knot could have its hosts turn new waits away as `overload`, which would stop a knot that grows, but not one that closes
-between two sweeps. A fixed share for each host would stop both, and in a fleet of 400 would leave a host only 160 waits. Hosts that share the work of one sweep are the other way.
+There are two limits now, and a transaction that is beyond one is aborted as `overload`.
+- **65,536 waits in knots.** A sweep counts them as soon as it has found the knots, which takes linear time. It turns away the youngest members of the largest knots, and chooses victims among the rest.
+- **524,288 queues and claims in one sweep.** Each host says how many it has before it shows them. If they are too many, the fullest hosts get a ration, and turn away their newest waits. A host with less than an even share of half the limit loses none.
+
+So a wait that is too many is refused by the next sweep, and not as it begins. No host knows the sum at that moment, and a fixed share would leave each of 400 hosts only 160 waits.
+
+The limits count work and not time. Hosts that are short of processor time can be late below them.
+
+## What it costs
+Beyond the first limit, members of real cycles end as `overload` and not as `deadlock`, and more of them than victims would have. The peers' protocol has changed.
 
 ## Tests
-`so_is_one_of_twice_as_many`, which counts turns for 128,000 waits.
+`so_is_one_of_twice_as_many`, whose helper now makes its `Untangling` by a constructor, `a_knot_of_too_many_waits_loses_its_youngest_as_overload` and `of_more_waits_than_a_sweep_has_time_for_the_fullest_hosts_turn_away_their_newest`.

@@ -12,7 +12,7 @@ Among quick hosts a confirmation was abandoned after 775 ms. Every answer came t
 A confirmation that has heard from all the roots lingers for 2 s more, and meanwhile holds up no other. If the servers then say yes, it asks the roots once more, so that a cycle which has lost a member loses no second one.
 The argument for safety is the same, since it never rested on time.
 
-A server's first slow answer only shows that it is slow, so at 1 s or more its cycle [may take over 3 s](bug-slow-servers-delay-their-cycle.md). A server that takes nearly 3 s is in effect paused.
+A server's first slow answer only shows that it is slow, so at 1 s or more its cycle [could still take over 3 s](bug-slow-servers-delay-their-cycle.md). A server that takes nearly 3 s is in effect paused.
 
 ## Tests
 `a_cycle_is_broken_although_its_servers_answer_after_the_last_repeat` and `a_late_answer_makes_no_victim_of_a_cycle_that_has_been_broken_meanwhile`.

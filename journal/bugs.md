@@ -31,8 +31,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | S4 | [A host that was cut off during a removal, and ran on, still believed the removed key](bug-removed-key-behind-a-cut.md) | fixed |
 | S4 | [The keys of several removed hosts could have any log dropped, by way of a host that had missed their removals](bug-several-removed-keys.md) | fixed |
 | S4 | [A host that reaches only the keys of several removed hosts believes them until it meets a true one](bug-stale-host-believes-removed-keys.md) | **open** |
-| S5 | [A server that lies about its own callers can keep their cycle at other servers standing](bug-a-called-server-can-shield-a-cycle.md) | **open** |
+| S5 | [A server that lied about its own callers could keep their cycle at other servers standing](bug-a-called-server-can-shield-a-cycle.md) | fixed |
 | S5 | [A client could abort others' transactions, or keep their cycles standing, with invented waits](bug-invented-waits.md) | fixed |
+| S5 | [Many servers that lie about the same callers can keep their cycle standing](bug-many-liars-can-shield-a-cycle.md) | **open** |
 | S6 | [A local user who could write the map's files could become the cluster's authority](bug-map-open-to-others.md) | fixed |
 | S7 | [Any user of a database could keep its service from starting, with one `PREPARE`](bug-postgres-strangers-entry.md) | fixed |
 | S8 | [One user could fill a host with checkpoints, despite `user.transactions`](bug-checkpoints-fill-host.md) | fixed |
@@ -92,7 +93,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H8 | [One call that waited for many keys stopped a Rust store for minutes](bug-store-many-waits.md) | fixed |
 | H8 | [One transaction with very many calls stopped its callee's daemon](bug-wide-calls.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](bug-wide-waits.md) | fixed |
-| H9 | [Nothing keeps a knot from growing until its cycles outlast 3 s](bug-knots-have-no-limit.md) | **open** |
+| H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](bug-knots-have-no-limit.md) | fixed |
 | H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](bug-large-knots.md) | fixed |
 | H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
@@ -127,6 +128,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H20 | [A task that waited for a lock of the Rust store was never woken when its transaction aborted](bug-store-task-never-woken.md) | fixed |
 | H20 | [The unit stopped restarting a daemon that had failed for five seconds](bug-unit-gives-up.md) | fixed |
 | H21 | [A host that lacks over 8 MiB of changes to the map can never be told them](bug-decrees-outgrow-a-frame.md) | **open** |
+| H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](bug-holder-without-a-branch-has-no-detour.md) | fixed |
 | H21 | [A log that is mostly garbage is read whole before its host votes](bug-overgrown-log-delays-a-vote.md) | **open** |
 | H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
 | H21 | [A ward that is lost just as it replaces a dead guardian leaves its transactions undecided](bug-unannounced-handover.md) | **open** |
@@ -186,7 +188,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
-|  | [A cycle whose servers take a second or more to answer may stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | **open** |
+|  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |

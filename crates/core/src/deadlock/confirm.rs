@@ -17,8 +17,8 @@ use std::{
 use amalgam_wire::{
     HostId, TxnId, Wait,
     deadlock::{
-        Accusation, AskActive, AskStands, Check, Checked, Edge, FromDetector, QueueId, Route, Step,
-        Testimony,
+        Accusation, AskActive, AskStands, Check, Checked, Edge, FromDetector, Look, QueueId, Route,
+        Step, Testimony,
     },
     inspect::Deadlock,
 };
@@ -36,7 +36,7 @@ use super::{
 };
 use crate::{Outbox, Recipient, SessionId, Time};
 
-/// More than one, so that a stale accusation does not keep out a true one.
+/// More than one, so that a stale accusation does not keep out a true one. Each look has so many of its own.
 const CONFIRMATIONS_PER_VICTIM_MAX: usize = 3;
 const CHECKS_MAX: usize = 1 << 16;
 const LINGERING_TIME: Duration = Duration::from_secs(2);
@@ -104,9 +104,10 @@ impl Confirmations {
         let mut onward = Routes::default();
         accusation.detours.drain(..).for_each(|route| onward.note(route));
         let victim = accusation.precedence.victim;
+        let is_alike = |other: &&Accusation| other.precedence.look == accusation.precedence.look;
         if !self.is_alive(victim, txns)
             || !is_closed(&accusation)
-            || self.against(victim).count() >= CONFIRMATIONS_PER_VICTIM_MAX
+            || self.against(victim).filter(is_alike).count() >= CONFIRMATIONS_PER_VICTIM_MAX
             || self.against(victim).any(|other| *other == accusation)
         {
             return;
@@ -145,13 +146,17 @@ impl Confirmations {
     pub fn pass_on(
         &mut self,
         (now, asker, topic): (Time, Route, u64),
-        AskStands { question, queue, edges }: AskStands,
+        AskStands { question, queue, edges, look }: AskStands,
         session: Option<SessionId>,
         queues: &mut Queues,
         post: &mut Post,
         out: &mut Outbox,
     ) {
+        let is_lasting = look == i32::from(Look::Lasting);
         let Some(session) = session.filter(|&it| out.reserve(Recipient::Session(it), 0)) else {
+            if is_lasting {
+                queues.witnesses.doubt(now, queue.reporter);
+            }
             return post.send(asker, topic, Testimony { question, yes: false });
         };
         if self.checks.len() == CHECKS_MAX {
@@ -160,6 +165,9 @@ impl Confirmations {
         let is_reported = edges.iter().all(|edge| queues.shows(queue, edge));
         let reported = queues.version(queue).filter(|_| is_reported).map(|it| (queue, it));
         let id = self.check(now, (session, queue), edges, queues, out);
+        if is_lasting {
+            queues.witnesses.note_lasting_check(now, queue.reporter, id);
+        }
         self.checks.insert(id, PassedOn { session, asker, topic, question, reported });
     }
 
@@ -203,7 +211,7 @@ impl Confirmations {
         queues: &mut Queues,
         post: &mut Post,
     ) {
-        queues.witnesses.note_answer(now, reporter, checked.id);
+        queues.witnesses.note_answer(now, reporter, checked);
         if self.checks.get(&checked.id).is_some_and(|check| check.session == session)
             && let Some(PassedOn { asker, topic, question, reported, .. }) =
                 self.checks.remove(&checked.id)
@@ -361,7 +369,8 @@ impl Confirmation {
         for &question in &self.unanswered {
             let step = &steps[question as usize / 2];
             if question % 2 == 0 {
-                let ask = AskStands { question, queue: step.queue, edges: step.edges.clone() };
+                let (queue, edges) = (step.queue, step.edges.clone());
+                let ask = AskStands { question, queue, edges, look: precedence.look };
                 routes_to(step.queue.host)
                     .into_iter()
                     .for_each(|to| post.send(to, id, ask.clone()));

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use amalgam_wire::{
     TxnId,
-    deadlock::{Claim, Queue, Standing},
+    deadlock::{Claim, Look, Queue, Standing},
 };
 use petgraph::graph::NodeIndex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -66,7 +66,7 @@ pub(super) fn knot_of<'q>(
     active: &FxHashSet<TxnId>,
 ) -> Option<Knot> {
     let active = active.iter().map(|&txn| (txn, u32::MAX)).collect();
-    let mut builder = Builder::new(queues.cloned().collect(), active);
+    let mut builder = Builder::new(queues.cloned().collect(), active, Look::Usual);
     while !builder.advance() {}
     builder.knots().find(|knot| knot.contains(txn))
 }
@@ -74,6 +74,7 @@ pub(super) fn knot_of<'q>(
 /// Makes the graph of the waits among active transactions, some queues at a time.
 pub(super) struct Builder {
     queues: Queues,
+    look: Look,
     /// With the milliseconds that each has left.
     active: FxHashMap<TxnId, u32>,
     /// It goes through the queues twice: for the waiters, and then for what they wait for.
@@ -93,9 +94,9 @@ struct Entry<'q> {
 }
 
 impl Builder {
-    pub fn new(queues: Queues, active: FxHashMap<TxnId, u32>) -> Self {
+    pub fn new(queues: Queues, active: FxHashMap<TxnId, u32>, look: Look) -> Self {
         let (steps, graph, waiters, components) = Default::default();
-        Self { queues, active, steps, graph, waiters, components }
+        Self { queues, look, active, steps, graph, waiters, components }
     }
 
     /// Says whether the graph is whole, and its knots are known.
@@ -119,11 +120,21 @@ impl Builder {
         let (graph, queues) = (std::mem::take(&mut self.graph), self.queues.clone());
         let mut parts = std::mem::take(&mut self.components.found);
         parts.sort_by_key(|nodes| Reverse(nodes.len()));
-        Knots { inside: vec![None; graph.node_count()], graph, queues, parts }
+        Knots { inside: vec![None; graph.node_count()], graph, queues, look: self.look, parts }
+    }
+
+    /// Those that count in this look, with their places.
+    fn claims<'q>(&self, queue: &'q Queue) -> impl Iterator<Item = (u32, &'q Claim)> + use<'q> {
+        let look = self.look;
+        (0..).zip(&queue.claims).filter(move |&(at, _)| match look {
+            Look::Lasting => queue.is_lasting.get(at as usize) == Some(&true),
+            Look::Usual => !queue.is_overdue(),
+            Look::Overdue => true,
+        })
     }
 
     fn add_waiters(&mut self, index: u32, queue: &Queue) {
-        for (at, claim) in (0..).zip(&queue.claims) {
+        for (at, claim) in self.claims(queue) {
             if claim.standing() != Standing::Holding
                 && let Some(left_ms) = self.active.remove(&claim.txn)
             {
@@ -134,7 +145,7 @@ impl Builder {
     }
 
     fn add_queue(&mut self, index: u32, queue: &Queue) {
-        let entries = (0..).zip(&queue.claims).map(|(at, claim)| Entry {
+        let entries = self.claims(queue).map(|(at, claim)| Entry {
             claim,
             obstacle: Node { role: Role::Obstacle, left_ms: u32::MAX, queue: index, claim: at },
             waiter: self.waiters.get(&claim.txn).copied(),
@@ -225,9 +236,35 @@ impl Builder {
 pub(super) struct Knots {
     graph: Graph,
     queues: Queues,
+    look: Look,
+    /// Largest first.
     parts: Vec<Vec<NodeIndex>>,
     /// Where each node is in the knot that is being made.
     inside: Vec<Option<NodeIndex>>,
+}
+
+impl Knots {
+    /// The members without which they have no more waits than this: the youngest of the largest knots.
+    pub fn surplus(&self, waits_max: usize) -> Vec<TxnId> {
+        let is_wait =
+            |node: &&NodeIndex| matches!(self.graph[**node].role, Role::Wait | Role::PoolWait);
+        let mut excess =
+            self.parts.iter().flatten().filter(is_wait).count().saturating_sub(waits_max);
+        let mut surplus = Vec::new();
+        for part in &self.parts {
+            if excess == 0 {
+                break;
+            }
+            let claims = part.iter().filter(is_wait).map(|&it| self.graph[it].claim(&self.queues));
+            let mut waits: Vec<_> = claims.map(|claim| Reverse((claim.age, claim.txn))).collect();
+            waits.sort_unstable();
+            waits.truncate(excess);
+            excess -= waits.len();
+            surplus.extend(waits.into_iter().map(|Reverse((_, txn))| txn));
+        }
+        surplus.dedup();
+        surplus
+    }
 }
 
 impl Iterator for Knots {
@@ -236,7 +273,7 @@ impl Iterator for Knots {
     /// Whatever lies beyond a knot will finish, or have its own deadlock broken. So a pool with a
     /// holder out there is not stuck.
     fn next(&mut self) -> Option<Knot> {
-        let Self { graph, queues, parts, inside } = self;
+        let Self { graph, queues, look, parts, inside } = self;
         let (mut nodes, mut part) = (parts.pop()?, Graph::default());
         nodes.sort_unstable();
         nodes.iter().for_each(|&node| inside[node.index()] = Some(part.add_node(graph[node])));
@@ -247,6 +284,6 @@ impl Iterator for Knots {
             }
         }
         nodes.iter().for_each(|node| inside[node.index()] = None);
-        Some(Knot::new(part, queues.clone()))
+        Some(Knot::new(part, queues.clone(), *look))
     }
 }

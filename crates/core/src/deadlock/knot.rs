@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     TxnId,
-    deadlock::{Accusation, Edge, Precedence, Step},
+    deadlock::{Accusation, Edge, Look, Precedence, Step},
 };
 use petgraph::{Direction::Incoming, graph::NodeIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -48,6 +48,7 @@ type Nodes = Vec<bool>;
 pub(super) struct Knot {
     graph: Graph,
     queues: Queues,
+    look: Look,
     /// Oldest first.
     members: Vec<Member>,
     /// Rising: the time left to the member whose deadline comes second, fifth, 17th and so on.
@@ -136,7 +137,7 @@ impl Culling {
 }
 
 impl Knot {
-    pub fn new(graph: Graph, queues: Queues) -> Self {
+    pub fn new(graph: Graph, queues: Queues, look: Look) -> Self {
         let txns = graph.node_indices().filter(|&node| graph[node].role == Role::Txn);
         let member = |node: NodeIndex| {
             let claim = graph[node].claim(&queues);
@@ -148,7 +149,7 @@ impl Knot {
         left_ms.sort_unstable();
         let places = std::iter::successors(Some(1), |place| Some(place * TIER_FACTOR));
         let tiers_ms = places.take_while(|place| 2 * place < left_ms.len()).map(|it| left_ms[it]);
-        Self { tiers_ms: tiers_ms.collect(), effort: EFFORT, graph, queues, members }
+        Self { tiers_ms: tiers_ms.collect(), effort: EFFORT, graph, queues, look, members }
     }
 
     /// About what it takes to walk all of it. Only pools give it more than two edges for each node.
@@ -303,7 +304,8 @@ impl Knot {
             members.extend(blockers.into_iter().filter(|&blocker| known.insert(blocker)));
             steps.push(step);
         }
-        let precedence = Precedence { youngest, age: victim.age, victim: victim.id };
+        let look = self.look.into();
+        let precedence = Precedence { look, youngest, age: victim.age, victim: victim.id };
         Some(Accusation { steps, cycle_length, precedence, detours: Vec::new(), links: Vec::new() })
     }
 

@@ -91,6 +91,7 @@ pub struct Detector {
     sweeps: Sweeps,
     probes: Probes,
     confirmations: Confirmations,
+    turned_away: Vec<TxnId>,
     post: Post,
 }
 
@@ -106,6 +107,7 @@ impl Detector {
             sweeps: Sweeps::new(random.random()),
             probes: Probes::default(),
             confirmations: Confirmations::new(random.random()),
+            turned_away: Vec::new(),
             post: Post::new(config.host, config.placement.hosts()),
         }
     }
@@ -194,6 +196,11 @@ impl Detector {
     /// Takes a confirmed cycle. Its first waiter was born here, and must be aborted at once.
     pub fn poll_victim(&mut self) -> Option<Vec<Wait>> {
         self.confirmations.poll_victim()
+    }
+
+    /// Takes a waiter for which a sweep has no time. It must be aborted as overload.
+    pub fn poll_turned_away(&mut self) -> Option<TxnId> {
+        self.turned_away.pop()
     }
 
     /// Begins to measure the depth of the waits of a transaction that was born here.
@@ -292,6 +299,9 @@ impl Detector {
                 // No confirmation would accept such a wait, so it could only draw accusations from true cycles.
                 let session = |reporter: u64| SessionId(reporter.wrapping_sub(self.run));
                 queues.retain_waits(|txn, reporter| txns.has_joined(txn, session(reporter)));
+                if let Some(entries_max) = ask.entries_max {
+                    self.turned_away.extend(queues.shrink_to(entries_max as usize));
+                }
                 for part in sweeps.show(now, ask, queues, txns, post) {
                     post.send(from.clone(), topic, part);
                 }
@@ -301,6 +311,9 @@ impl Detector {
                 }
             }
             Kind::Waits(waits) => sweeps.handle_waits(now, topic, from.host, waits),
+            Kind::TurnAway(it) => {
+                self.turned_away.extend(it.txns.into_iter().filter(|&txn| txns.is_active(txn)));
+            }
             Kind::Accusation(accusation) => {
                 confirmations.begin(now, from, accusation, txns, post, out)
             }

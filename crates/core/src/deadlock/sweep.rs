@@ -7,6 +7,9 @@
 //!
 //! A host is asked for its waits only once it has answered. So the large answer takes a route that works
 //! both ways, and a host that this one cannot hear is not led to rely on it.
+//!
+//! A sweep has time for only so many waits. Once the hosts that it has asked have that many, the others are *put off*
+//! until all have been counted. Those then share as much room again, and each turns away what exceeds its *ration*.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,10 +24,10 @@ use amalgam_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    graph::Builder,
     post::Post,
     routes::{Routes, direct, for_repeat},
     trees::Trees,
+    untangling::Untangling,
 };
 use crate::Time;
 
@@ -40,6 +43,8 @@ const DETOURS_MAX: usize = 4;
 const DEPTH_MAX: u32 = 8;
 /// It keeps no more queues and claims than this, which take some hundreds of megabytes.
 const ENTRIES_MAX: usize = 1 << 22;
+/// Twice so many queues and claims take a sweep about a second.
+const ROOM: u32 = 1 << 18;
 
 pub(super) struct Sweep {
     id: u64,
@@ -51,6 +56,8 @@ pub(super) struct Sweep {
     /// Servers choose these ids, and could make them collide in a hash table.
     queues: BTreeMap<QueueId, Arc<Queue>>,
     entries: usize,
+    /// For the hosts that are not put off.
+    room_left: u32,
     /// With the milliseconds that each has left.
     active: FxHashMap<TxnId, u32>,
     heard_at: Time,
@@ -67,10 +74,15 @@ struct Visit {
     depth: u32,
     /// The hosts that have named it, and so have a link to it. The next to be tried is last.
     informants: VecDeque<HostId>,
+    /// An informant has named it for a holder without a branch, and so may have no link to it after all.
+    is_stranger: bool,
     tries: u32,
     asked_at: Time,
     /// Those that have come of its latest answer.
     parts: FxHashSet<u32>,
+    /// The queues and claims that it has taken room for.
+    entries: u32,
+    ration: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -81,6 +93,8 @@ enum Progress {
     Named,
     /// It has been named by a host that is itself reached by a detour, and asked by way of that one.
     NamedBeyondCut,
+    /// It has so many queues and claims, for which there was no room.
+    PutOff(u32),
     /// It was asked for its waits after this many tries. Links keep their order, so the waits were lost
     /// if it answers a later try first.
     Showing(u32),
@@ -88,6 +102,16 @@ enum Progress {
 }
 
 impl Visit {
+    fn ask_waits(&mut self, now: Time, rank: Rank) -> AskWaits {
+        (self.progress, self.asked_at) = (Progress::Showing(self.tries), now);
+        self.parts.clear();
+        AskWaits { rank, tries: self.tries, entries_max: self.ration }
+    }
+
+    fn is_put_off(&self) -> bool {
+        matches!(self.progress, Progress::PutOff(_))
+    }
+
     fn is_awaited(&self) -> bool {
         !matches!(self.progress, Progress::Unnamed | Progress::Done)
     }
@@ -106,6 +130,7 @@ impl Sweep {
             has_asked_all,
             queues,
             entries,
+            room_left: ROOM,
             active,
             heard_at,
             tick_at,
@@ -140,21 +165,28 @@ impl Sweep {
         let host = by.host;
         let Some(visit) = self.visits.get_mut(&host) else { return };
         match visit.progress {
-            Progress::Done => return,
+            Progress::Done | Progress::PutOff(_) => return,
             Progress::Showing(tries) if it.tries <= tries => return,
             Progress::Showing(_) => {}
             _ => self.heard_at = now,
         }
-        visit.asked_at = now;
-        visit.progress = if it.has_waits { Progress::Showing(visit.tries) } else { Progress::Done };
-        if it.has_waits {
-            visit.parts.clear();
-            post.send(by.clone(), self.id, AskWaits { rank: self.rank, tries: visit.tries });
+        let room = self.room_left + visit.entries;
+        if !it.has_waits {
+            visit.progress = Progress::Done;
+        } else if it.entries > room && visit.ration.is_none() {
+            visit.progress = Progress::PutOff(it.entries);
+        } else {
+            visit.entries = it.entries.min(room);
+            self.room_left = room - visit.entries;
+            post.send(by.clone(), self.id, visit.ask_waits(now, self.rank));
         }
         let depth = visit.depth + 1;
         self.routes.note(by);
         for neighbour in it.hosts.into_iter().filter(|&it| it < post.hosts).collect::<Vec<_>>() {
             self.name(now, neighbour, host, depth, post);
+        }
+        for stranger in it.strangers {
+            self.visits.entry(stranger).and_modify(|visit| visit.is_stranger = true);
         }
         if depth > DEPTH_MAX && !std::mem::replace(&mut self.has_asked_all, true) {
             for host in 0..post.hosts {
@@ -185,17 +217,22 @@ impl Sweep {
     /// Repeats the questions that have been out for long.
     pub fn handle_time(&mut self, now: Time, post: &mut Post) {
         self.refresh(now, post);
+        self.ration(now, post);
         if now < self.tick_at {
             return;
         }
         self.tick_at = now + SILENCE_MIN / 2;
         // That is sooner than a confirmation repeats. A repeat is one small letter, and every cycle waits for it.
         let silence = (2 * post.round_trip.usual()).max(SILENCE_MIN).max(post.lull);
-        let is_overdue = |it: &Visit| it.is_awaited() && now.since(it.asked_at) >= silence;
+        let is_overdue =
+            |it: &Visit| it.is_awaited() && !it.is_put_off() && now.since(it.asked_at) >= silence;
         let overdue = self.visits.iter().filter(|(_, visit)| is_overdue(visit));
         for (host, tries) in overdue.map(|(&host, it)| (host, it.tries)).collect::<Vec<_>>() {
             let detours_max = if post.lull.is_zero() { DETOURS_MAX } else { 1 };
             self.ask(now, host, detours_max.min(tries as usize), post);
+            if self.visits[&host].is_stranger {
+                self.ask_through_others(host, post);
+            }
         }
     }
 
@@ -214,10 +251,11 @@ impl Sweep {
     }
 
     /// What it has gathered, if that has changed.
-    pub fn take_graph(&mut self) -> Option<Builder> {
+    pub fn take_graph(&mut self) -> Option<Untangling> {
         let shown = self.visits.iter().filter(|(_, it)| !it.is_awaited() && !it.parts.is_empty());
         self.stale.get_or_insert_with(|| shown.map(|(&host, _)| host).collect());
-        let graph = || Builder::new(self.queues.values().cloned().collect(), self.active.clone());
+        let graph =
+            || Untangling::new(self.queues.values().cloned().collect(), self.active.clone());
         std::mem::take(&mut self.has_news).then(graph)
     }
 
@@ -232,14 +270,32 @@ impl Sweep {
         self.active.retain(|txn, _| !stale.contains(&txn.birth));
         for (&host, visit) in self.visits.iter_mut().filter(|(host, _)| stale.contains(host)) {
             visit.tries += 1;
-            (visit.progress, visit.asked_at) = (Progress::Showing(visit.tries), now);
-            visit.parts.clear();
-            post.send(
-                self.routes.to(host),
-                self.id,
-                AskWaits { rank: self.rank, tries: visit.tries },
-            );
+            post.send(self.routes.to(host), self.id, visit.ask_waits(now, self.rank));
         }
+    }
+
+    /// Asks those that were put off, once nobody else is expected. Only the hosts with the most waits lose any.
+    fn ration(&mut self, now: Time, post: &mut Post) {
+        let need = |(&host, visit): (&HostId, &Visit)| match visit.progress {
+            Progress::PutOff(entries) => Some((entries, host)),
+            _ => None,
+        };
+        let mut needs: Vec<_> = self.visits.iter().filter_map(need).collect();
+        let is_expected = |it: &Visit| it.is_awaited() && !it.is_put_off();
+        if needs.is_empty()
+            || (self.visits.values().any(is_expected) && !self.is_stalled(now, post))
+        {
+            return;
+        }
+        needs.sort_unstable();
+        let mut room = ROOM + std::mem::take(&mut self.room_left);
+        for (sharers, &(entries, host)) in (1..=needs.len() as u32).rev().zip(&needs) {
+            let visit = self.visits.entry(host).or_default();
+            visit.ration = Some(room / sharers);
+            room -= entries.min(room / sharers);
+            post.send(self.routes.to(host), self.id, visit.ask_waits(now, self.rank));
+        }
+        self.heard_at = now;
     }
 
     fn name(&mut self, now: Time, host: HostId, informant: HostId, depth: u32, post: &mut Post) {
@@ -260,6 +316,23 @@ impl Sweep {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// No call says which links lead to a stranger. So each repeat tries another of the hosts that have
+    /// answered, and another of all hosts.
+    fn ask_through_others(&self, host: HostId, post: &mut Post) {
+        let tries = self.visits[&host].tries;
+        let turn = (self.id as u32 >> 1) + tries;
+        let heard = self.visits.iter().filter(|(_, it)| it.progress == Progress::Done);
+        let heard: Vec<_> = heard.map(|(&host, _)| host).collect();
+        let known = heard.get(turn as usize % heard.len().max(1)).copied();
+        let any = Some(turn % post.hosts).filter(|&it| !post.is_too_dear(it));
+        for relay in known.into_iter().chain(any).filter(|&it| it != host) {
+            let ways = for_repeat(post.host(), self.routes.to(relay), direct(host));
+            if let Some(detour) = ways.last().filter(|_| relay != post.host()) {
+                post.send(detour, self.id, AskNeighbours { rank: self.rank, tries });
+            }
         }
     }
 

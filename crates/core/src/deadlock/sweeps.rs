@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{Active, AskNeighbours, AskWaits, Neighbours, Nested, Rank, Route, Waits},
+    deadlock::{Active, AskNeighbours, AskWaits, Neighbours, Nested, Rank, Route, TurnAway, Waits},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -82,7 +82,7 @@ impl Sweeps {
         txns: &impl Transactions,
     ) -> Neighbours {
         if self.is_outranked(now, rank) {
-            return Neighbours { tries, hosts: Vec::new(), has_waits: false };
+            return Neighbours { tries, ..Neighbours::default() };
         }
         self.dear_answer.take_if(|(since, _)| now.since(*since) >= DEAR_ANSWER_KEPT);
         if let Some((_, answer)) = &self.dear_answer {
@@ -95,8 +95,11 @@ impl Sweeps {
             has_waits = has_waits || txns.is_active(txn) || nested(txn, txns).is_some();
         }
         // A server that reports its own waits may name a holder that has no branch here.
-        hosts.extend(queues.holders().filter(|&txn| txns.age(txn).is_none()).map(|txn| txn.birth));
-        let answer = Neighbours { tries, hosts: hosts.into_iter().collect(), has_waits };
+        let births = queues.holders().filter(|&txn| txns.age(txn).is_none()).map(|txn| txn.birth);
+        let strangers = births.filter(|&host| hosts.insert(host)).collect();
+        let entries = queues.entries() as u32;
+        let hosts = hosts.into_iter().collect();
+        let answer = Neighbours { tries, hosts, has_waits, entries, strangers };
         self.dear_answer = (looks >= DEAR_LOOKS).then(|| (now, answer.clone()));
         answer
     }
@@ -105,7 +108,7 @@ impl Sweeps {
     pub fn show(
         &mut self,
         now: Time,
-        AskWaits { rank, tries }: AskWaits,
+        AskWaits { rank, tries, .. }: AskWaits,
         queues: &Queues,
         txns: &impl Transactions,
         post: &Post,
@@ -172,6 +175,7 @@ impl Sweeps {
             let mut accusations = untangling.advance(now);
             accusations.iter_mut().for_each(|it| it.links = trees.links(&it.steps));
             post.accuse(accusations, routes, "sweep_accusations", out);
+            turn_away(untangling.take_turned_away(), routes, post);
             self.untangling.take_if(|(untangling, ..)| untangling.is_done());
             self.untangle_at = now + UNTANGLING_PAUSE;
         }
@@ -190,7 +194,7 @@ impl Sweeps {
         if is_complete || (self.untangling.is_none() && sweep.is_stalled(now, post)) {
             if let Some(graph) = sweep.take_graph() {
                 let (routes, trees) = (sweep.routes().clone(), sweep.trees().clone());
-                self.untangling = Some((Untangling::Building(graph.into()), routes, trees));
+                self.untangling = Some((graph, routes, trees));
             }
             self.gathering.take_if(|sweep| is_complete || sweep.is_hopeless(now, post));
         }
@@ -214,6 +218,13 @@ impl Sweeps {
 /// During a lull, the sweep that has just asked needs some round trips more.
 fn pause(post: &Post) -> Duration {
     PAUSE + (4 * post.round_trip.usual()).min(2 * post.lull)
+}
+
+fn turn_away(mut txns: Vec<TxnId>, routes: &Routes, post: &mut Post) {
+    txns.sort_unstable_by_key(|txn| txn.birth);
+    for txns in txns.chunk_by(|a, b| a.birth == b.birth).flat_map(|it| it.chunks(PART_ENTRIES)) {
+        post.send(routes.to(txns[0].birth), 0, TurnAway { txns: txns.to_vec() });
+    }
 }
 
 fn lasting(now: Time, txns: &impl Transactions) -> impl Iterator<Item = TxnId> {

@@ -1,9 +1,17 @@
 //! Takes what a sweep has gathered to its victims, a little in each turn of the event loop.
+//!
+//! A victim is accused of one cycle. If that cannot be confirmed, it must not keep the victim's other cycles
+//! standing. So a sweep takes up to three *looks*, from the claims that are surest to be confirmed to the least
+//! sure, and each leaves out the victims of those before. An earlier look's accusations also have precedence.
 
-use amalgam_wire::deadlock::Accusation;
+use amalgam_wire::{
+    TxnId,
+    deadlock::{Accusation, Look},
+};
+use rustc_hash::FxHashMap;
 
 use super::{
-    graph::{Builder, Knots},
+    graph::{Builder, Knots, Queues},
     knot::{Culling, Knot, VISITS_PER_TURN},
 };
 use crate::Time;
@@ -11,70 +19,114 @@ use crate::Time;
 /// About how often each node of a knot is visited before its victims are chosen.
 const VISITS_PER_NODE: usize = 16;
 
-pub(super) enum Untangling {
+/// Choosing victims takes more than linear time, and for knots with so many waits it takes up to half of the 3 s.
+/// The waiters that are too many are turned away as overload.
+const KNOT_WAITS_MAX: usize = 1 << 16;
+
+pub(super) struct Untangling {
+    queues: Queues,
+    /// With the milliseconds that each has left. Victims are taken out.
+    active: FxHashMap<TxnId, u32>,
+    /// Those that are not finished, the present one last.
+    looks: Vec<Look>,
+    /// None between two looks.
+    stage: Option<Stage>,
+    turned_away: Vec<TxnId>,
+}
+
+enum Stage {
     Building(Box<Builder>),
     Choosing(Knots, Option<Work>),
-    Done,
 }
 
 /// A knot that takes several turns.
-pub(super) enum Work {
+enum Work {
     Made(Box<Knot>),
     Culling(Box<Culling>),
 }
 
 impl Untangling {
+    pub fn new(queues: Queues, active: FxHashMap<TxnId, u32>) -> Self {
+        let overdue = queues.iter().any(|it| it.is_overdue()).then_some(Look::Overdue);
+        let lasting = queues.iter().any(|it| !it.is_lasting.is_empty()).then_some(Look::Lasting);
+        let looks = [overdue, Some(Look::Usual), lasting].into_iter().flatten().collect();
+        Self { queues, active, looks, stage: None, turned_away: Vec::new() }
+    }
+
     pub fn is_done(&self) -> bool {
-        matches!(self, Self::Done)
+        self.looks.is_empty()
+    }
+
+    pub fn take_turned_away(&mut self) -> Vec<TxnId> {
+        std::mem::take(&mut self.turned_away)
     }
 
     pub fn advance(&mut self, now: Time) -> Vec<Accusation> {
-        let (mut accusations, mut visits) = (Vec::new(), 0);
-        match self {
-            Self::Building(builder) => {
+        let Some(&look) = self.looks.last() else { return Vec::new() };
+        let builder = || Builder::new(self.queues.clone(), self.active.clone(), look);
+        match self.stage.get_or_insert_with(|| Stage::Building(builder().into())) {
+            Stage::Building(builder) => {
                 if builder.advance() {
-                    *self = Self::Choosing(builder.knots(), None);
+                    let knots = builder.knots();
+                    self.begin_choosing(knots, look);
                 }
+                Vec::new()
             }
-            Self::Choosing(knots, work) => {
-                while visits < VISITS_PER_TURN {
-                    match work.take() {
-                        Some(Work::Made(knot)) => {
-                            visits += VISITS_PER_NODE * knot.size();
-                            let (victims, rest) = knot.choose(now);
-                            accusations.extend(victims);
-                            *work = rest.map(|rest| Work::Culling(rest.into()));
-                        }
-                        Some(Work::Culling(mut culling)) => {
-                            visits += VISITS_PER_TURN;
-                            accusations.extend(culling.advance());
-                            *work = (!culling.is_done()).then_some(Work::Culling(culling));
-                        }
-                        None => {
-                            let Some(knot) = knots.next() else {
-                                *self = Self::Done;
-                                break;
-                            };
-                            visits += knot.size();
-                            *work = Some(Work::Made(knot.into()));
-                        }
-                    }
+            Stage::Choosing(knots, work) => {
+                let (accusations, is_done) = choose(now, knots, work);
+                accusations.iter().for_each(|it| _ = self.active.remove(&it.precedence.victim));
+                if is_done {
+                    self.stage = None;
+                    self.looks.pop();
                 }
+                accusations
             }
-            Self::Done => {}
         }
-        accusations
     }
+
+    /// If the knots are too large, the look begins again without their surplus.
+    fn begin_choosing(&mut self, knots: Knots, look: Look) {
+        let surplus = knots.surplus(KNOT_WAITS_MAX);
+        self.stage = surplus.is_empty().then_some(Stage::Choosing(knots, None));
+        surplus.iter().for_each(|txn| _ = self.active.remove(txn));
+        // The waits of a server that does not answer may be long gone.
+        if look != Look::Overdue {
+            self.turned_away.extend(surplus);
+        }
+    }
+}
+
+/// As many victims as one turn has time for, and whether those were the last.
+fn choose(now: Time, knots: &mut Knots, work: &mut Option<Work>) -> (Vec<Accusation>, bool) {
+    let (mut accusations, mut visits) = (Vec::new(), 0);
+    while visits < VISITS_PER_TURN {
+        match work.take() {
+            Some(Work::Made(knot)) => {
+                visits += VISITS_PER_NODE * knot.size();
+                let (victims, rest) = knot.choose(now);
+                accusations.extend(victims);
+                *work = rest.map(|rest| Work::Culling(rest.into()));
+            }
+            Some(Work::Culling(mut culling)) => {
+                visits += VISITS_PER_TURN;
+                accusations.extend(culling.advance());
+                *work = (!culling.is_done()).then_some(Work::Culling(culling));
+            }
+            None => {
+                let Some(knot) = knots.next() else { return (accusations, true) };
+                visits += knot.size();
+                *work = Some(Work::Made(knot.into()));
+            }
+        }
+    }
+    (accusations, false)
 }
 
 #[cfg(test)]
 mod tests {
     use std::{collections::BTreeSet, sync::Arc};
 
-    use amalgam_wire::{
-        TxnId,
-        deadlock::{Claim, Queue, QueueId, Standing},
-    };
+    use amalgam_wire::deadlock::{Claim, Queue, QueueId, Standing};
     use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
     use super::*;
@@ -98,9 +150,8 @@ mod tests {
     /// The accusations of one sweep, and how many turns of the event loop they took.
     fn sweep(queues: &[Queue], active: &BTreeSet<u64>) -> (Vec<Accusation>, usize) {
         let active = active.iter().map(|&it| (txn(it), 20_000 + it as u32 / 4)).collect();
-        let builder = Builder::new(queues.iter().cloned().map(Arc::new).collect(), active);
-        let (mut untangling, mut all, mut turns) =
-            (Untangling::Building(builder.into()), vec![], 0);
+        let queues = queues.iter().cloned().map(Arc::new).collect();
+        let (mut untangling, mut all, mut turns) = (Untangling::new(queues, active), vec![], 0);
         while !untangling.is_done() {
             all.extend(untangling.advance(Time(1 << 40)));
             turns += 1;
@@ -142,9 +193,7 @@ mod tests {
         }
     }
 
-    // Known issue: journal/bug-knots-have-no-limit.md
     #[test]
-    #[should_panic(expected = "too many turns for 3 s")]
     fn so_is_one_of_twice_as_many() {
         let (_, turns) = sweep(&random_knot(64_000, 2), &BTreeSet::from_iter(0..64_000));
         // A turn takes about 3 ms, and gathering and confirming need their time too.

@@ -3,10 +3,14 @@
 //! A victim is accused of one cycle, the same one each time. If a server of that cycle does not answer, or
 //! denies what it has reported, the victim is never convicted, and its other cycles stand too. So the waits of
 //! such a server are hidden for now. That is safe, since only a confirmation aborts anybody.
+//!
+//! That does not stop a server which ends each invented wait as it denies it, since an honest one does the same.
+//! But such waits never last, so a sweep [looks first](super::untangling) at those that do. A server that fails
+//! a check of those too, by denying it or by being late, is *doubted*, and left out of that look.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::deadlock::QueueId;
+use amalgam_wire::deadlock::{Checked, QueueId};
 
 use crate::Time;
 
@@ -20,6 +24,8 @@ const LAG_MAX: Duration = Duration::from_millis(1200);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than the time between two sweeps.
 const DISBELIEF: Duration = Duration::from_secs(1);
+/// As long as any cycle may stand.
+const DOUBT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -37,6 +43,17 @@ struct Witness {
     lag: Duration,
     /// The queue of which it last denied edges that it had reported, its version then, and when that was.
     denial: Option<(QueueId, u64, Time)>,
+    /// The checks of lasting waits that it has yet to answer, and when each is overdue.
+    lasting_checks: BTreeMap<u64, Time>,
+    doubted_until: Time,
+}
+
+impl Witness {
+    fn note_overdue_checks(&mut self, now: Time) {
+        while let Some(first) = self.lasting_checks.first_entry().filter(|it| *it.get() <= now) {
+            self.doubted_until = self.doubted_until.max(first.remove() + DOUBT);
+        }
+    }
 }
 
 impl Witnesses {
@@ -48,15 +65,31 @@ impl Witnesses {
         if let Some(witness) = self.by_reporter.get_mut(&reporter) {
             witness.asked_at = now;
             witness.owed.get_or_insert((check, now));
+            witness.note_overdue_checks(now);
+        }
+    }
+
+    pub fn note_lasting_check(&mut self, now: Time, reporter: u64, check: u64) {
+        if let Some(witness) = self.by_reporter.get_mut(&reporter) {
+            witness.lasting_checks.insert(check, now + OVERDUE_MAX);
+        }
+    }
+
+    pub fn doubt(&mut self, now: Time, reporter: u64) {
+        if let Some(witness) = self.by_reporter.get_mut(&reporter) {
+            witness.doubted_until = now + DOUBT;
         }
     }
 
     /// A later answer counts too, so that one which is lost hides nobody for ever.
-    pub fn note_answer(&mut self, now: Time, reporter: u64, check: u64) {
-        if let Some(witness) = self.by_reporter.get_mut(&reporter)
-            && let Some((_, since)) = witness.owed.take_if(|(owed, _)| *owed <= check)
-        {
+    pub fn note_answer(&mut self, now: Time, reporter: u64, Checked { id, stands }: Checked) {
+        let Some(witness) = self.by_reporter.get_mut(&reporter) else { return };
+        if let Some((_, since)) = witness.owed.take_if(|(owed, _)| *owed <= id) {
             witness.lag = now.since(since).clamp(witness.lag / 2, LAG_MAX);
+        }
+        witness.note_overdue_checks(now);
+        if witness.lasting_checks.remove(&id).is_some() && !stands {
+            self.doubt(now, reporter);
         }
     }
 
@@ -78,13 +111,23 @@ impl Witnesses {
         due.map(|(&reporter, _)| reporter).collect()
     }
 
-    pub fn is_credible(&self, reporter: u64, version_of: impl Fn(QueueId) -> Option<u64>) -> bool {
-        let is_over = |(queue, version, since)| {
+    pub fn is_believed(&self, reporter: u64, version_of: impl Fn(QueueId) -> Option<u64>) -> bool {
+        let denial = self.by_reporter.get(&reporter).and_then(|witness| witness.denial);
+        denial.is_none_or(|(queue, version, since)| {
             self.now.since(since) >= DISBELIEF || version_of(queue) != Some(version)
-        };
-        self.by_reporter.get(&reporter).is_none_or(|witness| {
-            let is_in_time = |(_, since)| self.now.since(since) < witness.lag + OVERDUE_MAX;
-            witness.denial.is_none_or(is_over) && witness.owed.is_none_or(is_in_time)
+        })
+    }
+
+    pub fn is_overdue(&self, reporter: u64) -> bool {
+        self.by_reporter.get(&reporter).is_some_and(|witness| {
+            witness.owed.is_some_and(|(_, at)| self.now.since(at) >= witness.lag + OVERDUE_MAX)
+        })
+    }
+
+    pub fn is_doubted(&self, reporter: u64) -> bool {
+        self.by_reporter.get(&reporter).is_some_and(|witness| {
+            let first_due = witness.lasting_checks.values().next();
+            self.now < witness.doubted_until || first_due.is_some_and(|&due| due <= self.now)
         })
     }
 }

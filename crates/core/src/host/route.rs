@@ -314,6 +314,10 @@ impl Host {
                 let mut abort = Abort { cycle, ..Abort::new(Reason::Deadlock, detail) };
                 abort.bound();
                 self.txns.fail(&mut self.cx, victim, abort);
+            } else if let Some(txn) = self.detector.poll_turned_away() {
+                self.cx.out.count("waits_turned_away");
+                let detail = "there are more waits than can be searched for deadlocks in time";
+                self.txns.fail(&mut self.cx, txn, Abort::new(Reason::Overload, detail));
             } else if let Some(event) = self.cx.replicas.poll_event() {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {

@@ -301,9 +301,7 @@ fn a_cycle_is_broken_although_its_servers_answer_after_the_last_repeat() {
     assert_slow_rings_are_broken(&[1200], 5000);
 }
 
-// Known issue: journal/bug-slow-servers-delay-their-cycle.md
 #[test]
-#[should_panic(expected = "these rings have stood for too long")]
 fn a_cycle_is_broken_in_time_although_its_servers_take_over_a_second_to_answer() {
     assert_slow_rings_are_broken(&[1400], 3000);
 }
@@ -335,9 +333,7 @@ fn a_slow_server_that_is_then_paused_keeps_no_cycle_of_other_servers_standing() 
     }
 }
 
-// Known issue: journal/bug-a-called-server-can-shield-a-cycle.md
 #[test]
-#[should_panic(expected = "a liar has kept the cycle standing")]
 fn a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing() {
     let mut stage = Stage::new(8);
     let members = parties(&mut stage);
@@ -350,4 +346,158 @@ fn a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing() 
         honest.pass_ms(&mut stage, 10, &members)
     });
     assert!(heard.is_some(), "a liar has kept the cycle standing");
+}
+
+/// What a liar does with a check of one of its waits.
+#[derive(Clone, Copy, Debug)]
+enum Trick {
+    /// It denies it after so many milliseconds, and then reports that queue anew.
+    Deny(u64),
+    /// It answers only the checks that ask about nothing.
+    Ignore,
+}
+
+/// Each liar has invented so many waits for each member of a ring, long enough ago for them to count as lasting.
+fn outlasts_liars(liars: usize, stock: u64, trick: Trick, phase_ms: u64) -> bool {
+    const NAMES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    let mut stage = Stage::new(8);
+    let members = parties::<3>(&mut stage);
+    let invent =
+        |id: u64| queue(id, true, &[members[id as usize % 3].1], &[members[id as usize % 3].1]);
+    let liars =
+        Vec::from_iter(NAMES[..liars].iter().map(|&it| called_by(&mut stage, (7, it), &members)));
+    for &liar in &liars {
+        report(&mut stage, liar, (0..3 * stock).flat_map(invent).collect());
+    }
+    let (mut honest, mut owed) = (SlowServers::new(&[], 0), VecDeque::new());
+    let heard = (0..phase_ms + 3000).step_by(10).find_map(|ms| {
+        if ms == phase_ms {
+            honest.servers = ring_of_three(&mut stage, members).into();
+        }
+        for &liar in &liars {
+            while let Some(notice) = stage.next(liar) {
+                let Notice::Deadlock(FromDetector { kind: Some(Check(check)) }) = notice else {
+                    continue;
+                };
+                match (check.edges.first(), trick) {
+                    (None, _) => stage.ask(liar, checked(check.id, true)),
+                    (Some(edge), Trick::Deny(lag)) => {
+                        owed.push_back((ms + lag, liar, check.id, edge.wait >> 32))
+                    }
+                    (Some(_), Trick::Ignore) => {}
+                }
+            }
+        }
+        while let Some((_, liar, check, id)) = owed.pop_front_if(|it| it.0 <= ms) {
+            stage.ask(liar, checked(check, false));
+            report(&mut stage, liar, invent(id));
+        }
+        honest.pass_ms(&mut stage, 10, &members)
+    });
+    format!("{heard:?}").contains("reason: Deadlock")
+}
+
+fn checked(id: u64, stands: bool) -> ToDetector {
+    ToDetector { kind: Some(Checked { id, stands }.into()) }
+}
+
+#[test]
+fn nor_does_one_that_answers_slowly_or_has_old_lies_in_stock() {
+    for trick in [0, 100, 280, 700, 1400].map(Trick::Deny).into_iter().chain([Trick::Ignore]) {
+        for (stock, phase_ms) in
+            [1, 40].into_iter().flat_map(|it| (0..8).map(move |n| (it, n * 430)))
+        {
+            assert!(outlasts_liars(1, stock, trick, phase_ms), "{trick:?}, {stock}, {phase_ms}");
+        }
+    }
+}
+
+// Known issue: journal/bug-many-liars-can-shield-a-cycle.md
+#[test]
+#[should_panic(expected = "the liars have kept the cycle standing")]
+fn nor_do_many_that_take_turns() {
+    assert!(outlasts_liars(12, 40, Trick::Deny(0), 0), "the liars have kept the cycle standing");
+}
+
+#[test]
+fn a_cycle_needs_only_one_answer_from_each_of_its_servers() {
+    assert_slow_rings_are_broken(&[1000, 1800, 2300], 3000);
+}
+
+/// Each of four transactions waits for 17,000 locks of the next one, on a host of its own.
+#[test]
+fn a_knot_of_too_many_waits_loses_its_youngest_as_overload() {
+    let mut stage = Stage::new(8);
+    let members = parties::<4>(&mut stage);
+    let servers =
+        [0, 1, 2, 3].map(|at| called_by(&mut stage, (4 + at as u32, "s"), &[members[at]]));
+    for at in 0..4 {
+        let (waiter, holder) = (members[at].1, members[(at + 1) % 4].1);
+        let queues = (0..17_000).flat_map(|id| queue(id, false, &[holder], &[waiter]));
+        report(&mut stage, servers[at], queues.collect());
+    }
+    // Nobody vouches for a wait, so no quick search comes first.
+    let heard = (0..300).find_map(|_| {
+        servers.iter().for_each(|&server| answer_only_empty_checks(&mut stage, server));
+        stage.pass_ms(10);
+        stage.next(members[3].0)
+    });
+    assert!(format!("{heard:?}").contains("reason: Overload"), "{heard:?}");
+    assert!(members[..3].iter().all(|it| stage.next(it.0).is_none()));
+}
+
+fn answer_only_empty_checks(stage: &mut Stage, server: Process) {
+    while let Some(notice) = stage.next(server) {
+        if let Notice::Deadlock(FromDetector { kind: Some(Check(check)) }) = notice
+            && check.edges.is_empty()
+        {
+            stage.ask(server, checked(check.id, true));
+        }
+    }
+}
+
+/// Six hosts have 100,000 claims each, and one has 2,000. All wait for one holder, which joins them in a sweep.
+#[test]
+fn of_more_waits_than_a_sweep_has_time_for_the_fullest_hosts_turn_away_their_newest() {
+    let mut stage = Stage::new(8);
+    let [holder, old, modest, new] = parties(&mut stage);
+    let mut servers =
+        Vec::from_iter((0..6).map(|at| called_by(&mut stage, (at, "s"), &[old, new])));
+    let last = called_by(&mut stage, (7, "s"), &[modest, old]);
+    let add = |stage: &mut Stage, ids: std::ops::Range<u64>, waiter: Party| {
+        for &server in &servers {
+            let queues = ids.clone().flat_map(|id| queue(id, false, &[holder.1; 998], &[waiter.1]));
+            report(stage, server, queues.collect());
+        }
+    };
+    add(&mut stage, 0..30, old);
+    stage.pass_ms(1);
+    add(&mut stage, 30..100, new);
+    report(&mut stage, last, queue(0, false, &[holder.1; 2000], &[modest.1]));
+    servers.push(last);
+    let heard = SlowServers::new(&servers, 0).pass_ms(&mut stage, 1000, &[new]);
+    assert!(format!("{heard:?}").contains("reason: Overload"), "{heard:?}");
+    assert_eq!([old, modest].map(|it| stage.next(it.0)), [None, None]);
+}
+
+/// As with two services of one database: each holder took its lock by way of the other's host.
+#[test]
+fn a_cycle_is_broken_although_its_holders_have_no_branch_and_no_link_where_they_are_awaited() {
+    for phase_ms in (0..600).step_by(60) {
+        let mut stage = Stage::new(8);
+        let members = parties::<2>(&mut stage);
+        stage.lose(|from, to, _| {
+            [(0, 5), (1, 4), (4, 5), (0, 1)].contains(&(from.min(to), from.max(to)))
+        });
+        stage.pass_ms(phase_ms);
+        let servers = [0, 1].map(|at| called_by(&mut stage, (4 + at as u32, "s"), &[members[at]]));
+        for at in 0..2 {
+            report(
+                &mut stage,
+                servers[at],
+                queue(1, false, &[members[1 - at].1], &[members[at].1]),
+            );
+        }
+        assert_broken(&mut stage, &servers, &[], &members);
+    }
 }

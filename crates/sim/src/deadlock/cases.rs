@@ -137,6 +137,14 @@ pub fn cycles_among_slow_hosts(
     Measured::after_the_last_cycle(stage)
 }
 
+/// The same cycles on 8 hosts, of which two take so much longer to be heard.
+pub fn cycles_beside_slow_hosts(seed: u64, cycles: u32, lag: Duration) -> Measured {
+    let mut stage =
+        Stagehand::new(8, Weather { slow: (0..2, lag), ..Weather::calm(NEAR_US) }, seed);
+    add_cycles(&mut stage, cycles);
+    Measured::after_the_last_cycle(stage)
+}
+
 fn add_cycles(stage: &mut Stagehand, cycles: u32) {
     for number in 0..cycles {
         let start = Time(1_200_000) + BETWEEN_CYCLES * number;

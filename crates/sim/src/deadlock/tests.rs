@@ -77,10 +77,12 @@ fn detours_make_no_false_victim_and_no_lasting_deadlock() {
 #[test]
 #[should_panic(expected = "a deadlock stood")]
 fn detours_are_in_time_during_a_lull_too() {
-    assert!(race_beside_cuts(108).longest_deadlock < PROMISED, "it is late without a lull");
-    let races = race::race_beside_cuts_in_a_lull(108);
-    assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
-    assert!(races.longest_deadlock < PROMISED, "a deadlock stood: {races:?}");
+    for seed in [108, 674, 784, 1970] {
+        assert!(race_beside_cuts(seed).longest_deadlock < PROMISED, "it is late without a lull");
+        let races = race::race_beside_cuts_in_a_lull(seed);
+        assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
+        assert!(races.longest_deadlock < PROMISED, "a deadlock stood: {races:?}");
+    }
 }
 
 #[test]

@@ -276,6 +276,9 @@ impl World {
         while let Some(cycle) = self.hosts[id as usize].detector.poll_victim() {
             self.kill(cycle);
         }
+        while let Some(txn) = self.hosts[id as usize].detector.poll_turned_away() {
+            self.schedule(self.now, Event::Txn(TxnEvent::Abort(txn)));
+        }
         while let Some(output) = self.hosts[id as usize].out.poll() {
             match output {
                 Output::Message(to, Message::Deadlock(message)) => self.send(id, to, message),

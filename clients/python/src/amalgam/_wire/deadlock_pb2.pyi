@@ -13,9 +13,18 @@ class Standing(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     STANDING_HOLDING: _ClassVar[Standing]
     STANDING_UPGRADING: _ClassVar[Standing]
     STANDING_QUEUED: _ClassVar[Standing]
+
+class Look(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    LOOK_LASTING: _ClassVar[Look]
+    LOOK_USUAL: _ClassVar[Look]
+    LOOK_OVERDUE: _ClassVar[Look]
 STANDING_HOLDING: Standing
 STANDING_UPGRADING: Standing
 STANDING_QUEUED: Standing
+LOOK_LASTING: Look
+LOOK_USUAL: Look
+LOOK_OVERDUE: Look
 
 class Claim(_message.Message):
     __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "is_busy")
@@ -126,18 +135,22 @@ class QueueId(_message.Message):
     def __init__(self, host: _Optional[int] = ..., reporter: _Optional[int] = ..., table: _Optional[int] = ..., queue: _Optional[int] = ...) -> None: ...
 
 class Queue(_message.Message):
-    __slots__ = ("id", "server", "key", "pool", "claims")
+    __slots__ = ("id", "server", "key", "pool", "claims", "is_lasting", "is_overdue")
     ID_FIELD_NUMBER: _ClassVar[int]
     SERVER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     POOL_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
+    IS_LASTING_FIELD_NUMBER: _ClassVar[int]
+    IS_OVERDUE_FIELD_NUMBER: _ClassVar[int]
     id: QueueId
     server: str
     key: bytes
     pool: bool
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
-    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...) -> None: ...
+    is_lasting: _containers.RepeatedScalarFieldContainer[bool]
+    is_overdue: bool
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., is_lasting: _Optional[_Iterable[bool]] = ..., is_overdue: _Optional[bool] = ...) -> None: ...
 
 class DetectorMessage(_message.Message):
     __slots__ = ("letters", "sent_us", "echo_us")
@@ -150,7 +163,7 @@ class DetectorMessage(_message.Message):
     def __init__(self, letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ..., sent_us: _Optional[int] = ..., echo_us: _Optional[int] = ...) -> None: ...
 
 class Letter(_message.Message):
-    __slots__ = ("topic", "seek", "sighting", "ask_neighbours", "neighbours", "ask_waits", "waits", "accusation", "ask_active", "ask_stands", "testimony", "ahead", "behind")
+    __slots__ = ("topic", "seek", "sighting", "ask_neighbours", "neighbours", "ask_waits", "waits", "turn_away", "accusation", "ask_active", "ask_stands", "testimony", "ahead", "behind")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SIGHTING_FIELD_NUMBER: _ClassVar[int]
@@ -158,6 +171,7 @@ class Letter(_message.Message):
     NEIGHBOURS_FIELD_NUMBER: _ClassVar[int]
     ASK_WAITS_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
+    TURN_AWAY_FIELD_NUMBER: _ClassVar[int]
     ACCUSATION_FIELD_NUMBER: _ClassVar[int]
     ASK_ACTIVE_FIELD_NUMBER: _ClassVar[int]
     ASK_STANDS_FIELD_NUMBER: _ClassVar[int]
@@ -171,13 +185,14 @@ class Letter(_message.Message):
     neighbours: Neighbours
     ask_waits: AskWaits
     waits: Waits
+    turn_away: TurnAway
     accusation: Accusation
     ask_active: AskActive
     ask_stands: AskStands
     testimony: Testimony
     ahead: _containers.RepeatedScalarFieldContainer[int]
     behind: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., ask_neighbours: _Optional[_Union[AskNeighbours, _Mapping]] = ..., neighbours: _Optional[_Union[Neighbours, _Mapping]] = ..., ask_waits: _Optional[_Union[AskWaits, _Mapping]] = ..., waits: _Optional[_Union[Waits, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., ahead: _Optional[_Iterable[int]] = ..., behind: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., ask_neighbours: _Optional[_Union[AskNeighbours, _Mapping]] = ..., neighbours: _Optional[_Union[Neighbours, _Mapping]] = ..., ask_waits: _Optional[_Union[AskWaits, _Mapping]] = ..., waits: _Optional[_Union[Waits, _Mapping]] = ..., turn_away: _Optional[_Union[TurnAway, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., ahead: _Optional[_Iterable[int]] = ..., behind: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("host", "via")
@@ -226,22 +241,28 @@ class AskNeighbours(_message.Message):
     def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...) -> None: ...
 
 class Neighbours(_message.Message):
-    __slots__ = ("tries", "hosts", "has_waits")
+    __slots__ = ("tries", "hosts", "has_waits", "entries", "strangers")
     TRIES_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     HAS_WAITS_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    STRANGERS_FIELD_NUMBER: _ClassVar[int]
     tries: int
     hosts: _containers.RepeatedScalarFieldContainer[int]
     has_waits: bool
-    def __init__(self, tries: _Optional[int] = ..., hosts: _Optional[_Iterable[int]] = ..., has_waits: _Optional[bool] = ...) -> None: ...
+    entries: int
+    strangers: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, tries: _Optional[int] = ..., hosts: _Optional[_Iterable[int]] = ..., has_waits: _Optional[bool] = ..., entries: _Optional[int] = ..., strangers: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class AskWaits(_message.Message):
-    __slots__ = ("rank", "tries")
+    __slots__ = ("rank", "tries", "entries_max")
     RANK_FIELD_NUMBER: _ClassVar[int]
     TRIES_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_MAX_FIELD_NUMBER: _ClassVar[int]
     rank: Rank
     tries: int
-    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ...) -> None: ...
+    entries_max: int
+    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ..., entries_max: _Optional[int] = ...) -> None: ...
 
 class Waits(_message.Message):
     __slots__ = ("queues", "active", "tries", "part", "parts", "nested")
@@ -274,6 +295,12 @@ class Active(_message.Message):
     txn: _txn_pb2.TxnId
     left_ms: int
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
+
+class TurnAway(_message.Message):
+    __slots__ = ("txns",)
+    TXNS_FIELD_NUMBER: _ClassVar[int]
+    txns: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    def __init__(self, txns: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
 
 class Accusation(_message.Message):
     __slots__ = ("steps", "cycle_length", "precedence", "detours", "links")
@@ -312,14 +339,16 @@ class Step(_message.Message):
     def __init__(self, waiter: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
 
 class Precedence(_message.Message):
-    __slots__ = ("youngest", "age", "victim")
+    __slots__ = ("look", "youngest", "age", "victim")
+    LOOK_FIELD_NUMBER: _ClassVar[int]
     YOUNGEST_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     VICTIM_FIELD_NUMBER: _ClassVar[int]
+    look: Look
     youngest: bool
     age: int
     victim: _txn_pb2.TxnId
-    def __init__(self, youngest: _Optional[bool] = ..., age: _Optional[int] = ..., victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+    def __init__(self, look: _Optional[_Union[Look, str]] = ..., youngest: _Optional[bool] = ..., age: _Optional[int] = ..., victim: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class AskActive(_message.Message):
     __slots__ = ("question", "txn", "precedence")
@@ -332,14 +361,16 @@ class AskActive(_message.Message):
     def __init__(self, question: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ...) -> None: ...
 
 class AskStands(_message.Message):
-    __slots__ = ("question", "queue", "edges")
+    __slots__ = ("question", "queue", "edges", "look")
     QUESTION_FIELD_NUMBER: _ClassVar[int]
     QUEUE_FIELD_NUMBER: _ClassVar[int]
     EDGES_FIELD_NUMBER: _ClassVar[int]
+    LOOK_FIELD_NUMBER: _ClassVar[int]
     question: int
     queue: QueueId
     edges: _containers.RepeatedCompositeFieldContainer[Edge]
-    def __init__(self, question: _Optional[int] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ...) -> None: ...
+    look: Look
+    def __init__(self, question: _Optional[int] = ..., queue: _Optional[_Union[QueueId, _Mapping]] = ..., edges: _Optional[_Iterable[_Union[Edge, _Mapping]]] = ..., look: _Optional[_Union[Look, str]] = ...) -> None: ...
 
 class Testimony(_message.Message):
     __slots__ = ("question", "yes")

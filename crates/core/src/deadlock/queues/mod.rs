@@ -21,6 +21,9 @@ use crate::Time;
 /// Queues and claims together. A queue of this length still fits in a frame.
 const ENTRIES_MAX: usize = 1 << 17;
 
+/// Most cycles are broken before their claims are this old.
+const LASTING_AGE: Duration = Duration::from_millis(500);
+
 /// How much of a queue a quick search is shown.
 const EXCERPT_HOLDERS_MAX: usize = 32;
 const EXCERPT_AHEAD_MAX: usize = 6;
@@ -153,6 +156,29 @@ impl Queues {
         }
     }
 
+    /// Drops the newest waits until it has no more entries than this, and returns their transactions.
+    pub fn shrink_to(&mut self, entries_max: usize) -> Vec<TxnId> {
+        if self.entries <= entries_max {
+            return Vec::new();
+        }
+        // A queue in which nobody waits is shown to no sweep.
+        let idle = self.copies.values().filter(|copy| copy.is_idle());
+        let mut unseen: usize = idle.map(QueueCopy::size).sum();
+        let since = |wait: ClaimId| self.copies[&wait.queue].places[&wait.place.2].1;
+        let mut waits = Vec::from_iter(self.waits.iter().map(|&(txn, it)| (since(it), txn, it)));
+        waits.sort_unstable_by_key(|&(since, ..)| since);
+        let mut turned_away = Vec::new();
+        while self.entries - unseen > entries_max
+            && let Some((_, txn, ClaimId { queue, place: (.., id) })) = waits.pop()
+        {
+            self.version += 1;
+            self.remove(queue, id);
+            unseen += self.copies.get(&queue).filter(|it| it.is_idle()).map_or(0, QueueCopy::size);
+            turned_away.push(txn);
+        }
+        turned_away
+    }
+
     pub fn reported_by(&self, reporter: u64) -> impl Iterator<Item = QueueId> {
         let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
         self.copies.range(first..).map(|(&id, _)| id).take_while(move |id| id.reporter == reporter)
@@ -192,8 +218,16 @@ impl Queues {
     }
 
     pub fn all(&self) -> impl Iterator<Item = Queue> {
-        let credible = self.copies.iter().filter(|(id, _)| self.is_shown(**id));
-        credible.map(|(&id, copy)| copy.with_claims(id, copy.claims.values()))
+        let awaited = self.copies.iter().filter(|(_, copy)| !copy.is_idle());
+        awaited.filter(|(id, _)| self.is_believed(**id)).map(|(&id, copy)| {
+            let mut queue = copy.with_claims(id, copy.claims.values());
+            if self.witnesses.is_overdue(id.reporter) {
+                queue.is_overdue = Some(true);
+            } else if !self.witnesses.is_doubted(id.reporter) {
+                queue.is_lasting = copy.lasting(self.witnesses.now);
+            }
+            queue
+        })
     }
 
     pub fn holders(&self) -> impl Iterator<Item = TxnId> {
@@ -259,7 +293,11 @@ impl Queues {
     }
 
     fn is_shown(&self, id: QueueId) -> bool {
-        self.witnesses.is_credible(id.reporter, |queue| self.version(queue))
+        self.is_believed(id) && !self.witnesses.is_overdue(id.reporter)
+    }
+
+    fn is_believed(&self, id: QueueId) -> bool {
+        self.witnesses.is_believed(id.reporter, |queue| self.version(queue))
     }
 
     fn has_room(&self, id: QueueId, claim: Claim) -> bool {
@@ -358,8 +396,23 @@ fn size_of_queue(pool: bool, claims: usize, holders: usize) -> usize {
 }
 
 impl QueueCopy {
+    fn is_idle(&self) -> bool {
+        self.claims.len() == self.holders
+    }
+
     fn size(&self) -> usize {
         size_of_queue(self.pool, self.claims.len(), self.holders)
+    }
+
+    /// For each claim in order, or nothing if none is lasting. A part of a pool's holders would make it look stuck.
+    fn lasting(&self, now: Time) -> Vec<bool> {
+        if now.since(self.opened) < LASTING_AGE {
+            return Vec::new();
+        }
+        let is_lasting = |claim: &Claim| now.since(self.places[&claim.id].1) >= LASTING_AGE;
+        let all: Vec<_> = self.claims.values().map(is_lasting).collect();
+        let is_partial = self.pool && all[..self.holders].contains(&false);
+        if is_partial || !all.contains(&true) { Vec::new() } else { all }
     }
 
     fn with_claims<'a>(
@@ -370,6 +423,6 @@ impl QueueCopy {
         let mut copies = Vec::with_capacity(claims.clone().count());
         copies.extend(claims);
         let (server, key) = (self.server.clone(), self.key.clone());
-        Queue { id, server, key, pool: self.pool, claims: copies }
+        Queue { id, server, key, pool: self.pool, claims: copies, ..Queue::default() }
     }
 }
