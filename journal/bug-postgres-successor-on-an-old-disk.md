@@ -1,16 +1,24 @@
-# A service that is new to a database cannot tell that it is on an old disk
+# A service that was new to a database could not tell that it was on an old disk
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If a PostgreSQL service moves to another host, and its database is put back to an earlier state before the new service has committed there, reads miss acknowledged commits.
-By reading, the same holds for a service that stays with a former primary while a second one is started on the promoted standby.
+A PostgreSQL service moved to another host, and its database was put back to an earlier state before the new service had committed there. Reads missed acknowledged commits.
+A second service could also start on a promoted standby, while the first stayed with the former primary.
 
 ## The cause
-What a database [must have](bug-postgres-old-disk.md) is kept in the log of the service's host. A successor has a new log, and nothing links it to the old one. The database cannot be the witness, since it is what went back.
+What a database [must have](bug-postgres-old-disk.md) is kept in the log of the service's host. A successor has a new log, and took the database as it found it.
 
 ## The fix
-None was built. It takes a record for each database that outlives a host and that a successor can find, or a way to move a service's log to another host.
+Each service leaves a row with its name in `amalgam_commits` before it serves. One that finds another's name refuses to start, until an operator vouches with `Database::taken_over_from`. The error says how to make sure: run the earlier service once more, since it checks.
+The successor then logs its own row like a commit, so the database cannot go back to before that word, and leaves a row that keeps its predecessors out. A name that was retired on the same host needs no word.
+
+The successor does not ask the earlier host by itself. That may be gone, or in another cluster, and no answer of its log would show that its service has stopped.
+[A database with no trace of its last service](bug-postgres-restored-to-before-any-service.md) remains.
+
+## What it costs
+To move a service now takes the operator's word, once. A successor that began under an earlier version and has never voted is asked for it at its upgrade. A first start takes one more commit in PostgreSQL.
 
 ## Tests
-`nor_does_it_through_a_service_that_has_moved_to_another_host` is expected to fail.
+`nor_does_it_through_a_service_that_has_moved_to_another_host`, `nor_after_a_move_that_was_vouched_for`, `a_service_that_was_followed_by_another_does_not_just_come_back` and `a_promoted_standby_takes_no_second_service_while_the_first_stays_with_the_primary`.
+In `a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits` the operator now also gives that word, and all else is as it was.

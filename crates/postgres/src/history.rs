@@ -19,6 +19,7 @@ use crate::{
     names::txn_of,
     promises::Promise,
     reasons::describe,
+    succession::{self, HEIR},
 };
 
 const TABLE: &str =
@@ -47,6 +48,10 @@ pub struct History {
     pub prepared: HashMap<String, Entry>,
     committed: HashSet<String>,
     floor: Lsn,
+    /// The signature of the last service that has taken it over, if any has.
+    pub heir: Option<String>,
+    /// The rows of other services.
+    pub strangers: Vec<String>,
 }
 
 /// A prepared transaction.
@@ -99,12 +104,12 @@ impl History {
     /// It is true of the promises that were made before this was called.
     pub async fn read(adapter: &Adapter, connection: &Connection) -> Result<Self, Trouble> {
         let read = async |text| {
-            let mut rows = promptly(connection.query(text, &[])).await?;
-            rows.retain(|row| adapter.names.is_ours(row.get(0)));
-            Ok::<_, Trouble>(rows)
+            let rows = promptly(connection.query(text, &[])).await?.into_iter();
+            Ok::<(Vec<_>, Vec<_>), Trouble>(rows.partition(|row| adapter.names.is_ours(row.get(0))))
         };
         // In this order, so that one which commits meanwhile is not missed.
-        let (prepared, committed) = (read(PREPARED).await?, read(COMMITTED).await?);
+        let ((prepared, _), (committed, others)) = (read(PREPARED).await?, read(COMMITTED).await?);
+        let others = || others.iter().map(|row| row.get::<_, &str>(0));
         let prepared = prepared
             .iter()
             .map(|row| (row.get(0), Entry { role: row.get(1), is_in_reach: row.get(2) }));
@@ -112,7 +117,22 @@ impl History {
             prepared: prepared.collect(),
             floor: committed.iter().map(|row| row.get::<_, i64>(1) as Lsn).max().unwrap_or(0),
             committed: committed.iter().map(|row| row.get(0)).collect(),
+            heir: others().find_map(|gid| gid.strip_prefix(HEIR)).map(str::to_owned),
+            strangers: others()
+                .filter(|gid| !gid.starts_with(HEIR) && !adapter.names.has_our_identity(gid))
+                .map(str::to_owned)
+                .collect(),
         })
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
+    /// Fails if another service has taken the database over, as one may while this has no connection.
+    pub fn check_heir(&self, adapter: &Adapter) -> Result<(), Trouble> {
+        let other = self.heir.as_ref().filter(|heir| !adapter.names.has_our_identity(heir));
+        other.map_or(Ok(()), |heir| Err(succession::refusal(heir)))
     }
 
     pub fn find(&self, gid: &str, promise: &Promise) -> Found {
@@ -170,6 +190,7 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
         let voted = adapter.promises.voted();
         let history = History::read(adapter, connection).await?;
         history.check(adapter, &voted)?;
+        history.check_heir(adapter)?;
         let mut is_sure = true;
         for (gid, promise) in &voted {
             match history.find(gid, promise) {

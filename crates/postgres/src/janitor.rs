@@ -73,6 +73,7 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
     let voted = promises.voted();
     let history = History::read(adapter, connection).await?;
     history.check(adapter, &voted)?;
+    history.check_heir(adapter)?;
 
     for (gid, promise) in voted.iter().filter(|(_, promise)| promise.keeper != Keeper::Part) {
         match history.find(gid, promise) {

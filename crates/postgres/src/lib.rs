@@ -9,7 +9,7 @@
 //! | `locking`, `keyed`, `scans` | lock what a statement reads: the row that a key finds, or else the table |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
-//! | `history`, `rivals` | refuse a database that lacks a commit, or that another service has |
+//! | `history`, `rivals`, `succession` | refuse a database that lacks a commit, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
@@ -29,6 +29,7 @@ mod recovery;
 mod rivals;
 mod scans;
 mod sql;
+mod succession;
 mod tokens;
 mod watch;
 
@@ -47,6 +48,7 @@ pub struct Database {
     connections: usize,
     has_moved: bool,
     lost: Option<TxnId>,
+    predecessor: Option<String>,
     locks_reads: bool,
 }
 
@@ -55,7 +57,14 @@ impl Database {
     pub fn new(address: &str) -> Result<Self> {
         let wrong = |error| Error::Refused(reasons::describe(&error));
         let config = address.parse().map_err(wrong)?;
-        Ok(Self { config, connections: 16, has_moved: false, lost: None, locks_reads: true })
+        Ok(Self {
+            config,
+            connections: 16,
+            has_moved: false,
+            lost: None,
+            predecessor: None,
+            locks_reads: true,
+        })
     }
 
     /// Lets this many transactions use it at once, instead of 16. The adapter needs two more
@@ -74,6 +83,13 @@ impl Database {
     /// commits. `lost` is the transaction that the refusal named, so this excuses no other loss.
     pub fn restored_without(self, lost: TxnId) -> Self {
         Self { lost: Some(lost), ..self }
+    }
+
+    /// Accepts a database that another service has had, as when the service moves to another host. This is
+    /// your word that the other has stopped for good, and that the database has all its commits. `tenure`
+    /// is what the refusal named, so this excuses no later change of hands.
+    pub fn taken_over_from(self, tenure: &str) -> Self {
+        Self { predecessor: Some(tenure.to_owned()), ..self }
     }
 
     /// Runs every statement as [`Sql::unlocked`] does, at the database's own isolation level.

@@ -43,6 +43,15 @@ impl Names {
         self.run_of(name).is_some_and(|run| run < self.run)
     }
 
+    /// Whether any run of this service gave the name.
+    pub fn has_our_identity(&self, name: &str) -> bool {
+        self.run_of(name).is_some()
+    }
+
+    pub fn place(&self) -> &str {
+        &self.place
+    }
+
     fn run_of(&self, name: &str) -> Option<Lsn> {
         let rest =
             name.strip_prefix("amalgam:")?.strip_prefix(&self.identity)?.strip_prefix(':')?;
@@ -55,6 +64,16 @@ impl Names {
 /// The transaction in one of our gids.
 pub fn txn_of(gid: &str) -> Option<TxnId> {
     gid.rsplit(':').next()?.parse().ok()
+}
+
+/// The identity and the run in any service's gid.
+pub fn tenure_of(gid: &str) -> String {
+    Vec::from_iter(gid.split(':').skip(1).take(2)).join(":")
+}
+
+/// The service and the host in any service's gid.
+pub fn place_of(gid: &str) -> &str {
+    gid.split(':').nth(4).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -116,6 +116,17 @@ impl Promises {
         });
     }
 
+    /// Writes the record of a row that PostgreSQL has committed without a vote.
+    pub fn note_commit(&self, gid: &str) {
+        self.state.send_modify(|state| {
+            let lsn = self.log.next();
+            self.log.write(None, format!("{COPY}{lsn} {gid}{HAS_ROW}")).expect("a gid is short");
+            let promise =
+                Promise { lsn, keeper: Keeper::Janitor, has_row: true, may_change_catalog: false };
+            state.kept.insert(gid.to_owned(), promise);
+        });
+    }
+
     pub fn made(&self) -> u64 {
         self.state.borrow().made
     }

@@ -16,6 +16,7 @@ use crate::{
     pool::Pool,
     promises::{Promise, Promises},
     reasons::{Place, reason},
+    succession::{self, Warrant},
     watch::Watch,
 };
 
@@ -41,6 +42,8 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         return Err(Error::Unrecoverable(format!("{service:?} has another kind of server's log")));
     }
 
+    let was_retired = known.is_none() && log.tail() > 0;
+    let warrant = Warrant { vouched: database.predecessor.as_deref(), was_retired };
     let (identity, origin) = known.unzip();
     let mut address = Address {
         config: database.config.clone(),
@@ -65,7 +68,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         place: Place { host, service: service.to_owned() },
         locks_reads: database.locks_reads,
         names,
-        promises: Promises::new(log, header, promises),
+        promises: Promises::new(log.clone(), header, promises),
         pool: Pool::new(address.clone(), database.connections),
         control: Control::new(address.clone()),
         janitor: Janitor::new(Control::new(address)),
@@ -77,6 +80,8 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         persist(|| history::write_off(&adapter, lost)).await?;
         adapter.promises.checkpoint()?;
     }
+    persist(|| succession::sign(&adapter, &warrant)).await?;
+    log.force().await?;
     persist(|| janitor::sweep(&adapter)).await?;
     Ok(adapter)
 }

@@ -227,12 +227,26 @@ async fn a_database_on_an_old_disk_gives_no_old_answer() {
     assert_eq!(fleet.read(1, 0).await, 0);
 }
 
-// Known issue: journal/bug-postgres-successor-on-an-old-disk.md
+#[tokio::test]
+async fn nor_does_it_through_a_service_that_has_moved_to_another_host() {
+    let fleet = Fleet::start(2).await;
+    tamper(&fleet, COPY).await;
+    move_after_a_commit_is_lost(fleet).await;
+}
+
+// Known issue: journal/bug-postgres-restored-to-before-any-service.md
 #[tokio::test]
 #[should_panic(expected = "it answered from before the commit")]
-async fn nor_does_it_through_a_service_that_has_moved_to_another_host() {
+async fn nor_if_the_disk_is_from_before_any_service() {
     let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    fleet.bypass(1).await.batch_execute("DROP TABLE amalgam_commits").await.unwrap();
     tamper(&fleet, COPY).await;
+    fleet.start_service(1);
+    move_after_a_commit_is_lost(fleet).await;
+}
+
+async fn move_after_a_commit_is_lost(mut fleet: Fleet) {
     bump_both(&fleet).await;
     fleet.settle().await;
     fleet.stop_service(1).await;
@@ -246,6 +260,67 @@ async fn nor_does_it_through_a_service_that_has_moved_to_another_host() {
         _refused = successor => {}
         read = read => assert_eq!(read, 1, "it answered from before the commit"),
     }
+}
+
+/// The operator's word was about the disk that the database then had.
+#[tokio::test]
+async fn nor_after_a_move_that_was_vouched_for() {
+    let mut fleet = Fleet::start(2).await;
+    tamper(&fleet, COPY).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    let vouched = fleet.take_over(3).await;
+    let successor = fleet.serve_at(3, vouched.clone());
+    fleet.wait_for_servers(3, 2).await;
+    assert_eq!(fleet.read(3, 0).await, 1);
+    tamper(&fleet, SWAP).await;
+    let error = sql(&*fleet.begin().await, 3, &get(0)).await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Failure), "{error}");
+    successor.abort();
+    let why = fleet.refusal(3, vouched).await;
+    assert!(why.contains("lacks the commit"), "{why}");
+}
+
+/// The first service's own disk is sound, and has all that its log knows of.
+#[tokio::test]
+async fn a_service_that_was_followed_by_another_does_not_just_come_back() {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    let first_word = fleet.take_over(3).await;
+    for (host, database) in [(3, Some(first_word.clone())), (1, None), (3, None)] {
+        let database = match database {
+            Some(database) => database,
+            None => {
+                let why = fleet.refusal(host, first_word.clone()).await;
+                assert!(why.contains(&format!("served by db@{}", 4 - host)), "{why}");
+                fleet.take_over(host).await
+            }
+        };
+        // It needs the word only once.
+        for database in [database, fleet.database(1)] {
+            let service = fleet.serve_at(host, database);
+            fleet.wait_for_servers(host, 2).await;
+            let write = |txn| async move { sql(&txn, host, &bump(0)).await };
+            fleet.hosts[0].transact(write).await.unwrap();
+            fleet.read(host, 0).await;
+            service.abort();
+            fleet.wait_for_servers(host, 1).await;
+        }
+    }
+    assert_eq!(fleet.peek(1, &get(0)).await, ["7"]);
+}
+
+/// Its rival is on another server, where it has no session to be seen by.
+#[tokio::test]
+async fn a_promoted_standby_takes_no_second_service_while_the_first_stays_with_the_primary() {
+    let fleet = Fleet::with_settings(2, Default::default()).await;
+    let (pair, [_, standby], _) = serve_a_pair(&fleet).await;
+    standby.batch_execute("SELECT pg_promote()").await.unwrap();
+    let why = fleet.refusal(0, Database::new(&pair.address(1)).unwrap()).await;
+    assert!(why.contains("served by db@3"), "{why}");
 }
 
 #[tokio::test]

@@ -115,6 +115,31 @@ impl Fleet {
         })
     }
 
+    /// The same on any host, and past its tripwire.
+    pub fn serve_at(&self, host: HostId, database: Database) -> JoinHandle<Error> {
+        let socket = self.cluster.socket(host);
+        tokio::spawn(async move {
+            amalgam_postgres::serve(socket, "db", database, obey).await.unwrap_err()
+        })
+    }
+
+    /// Why such a service does not start.
+    pub async fn refusal(&self, host: HostId, database: Database) -> String {
+        let ended = timeout(LIMIT, self.serve_at(host, database)).await;
+        ended.expect("it was let in").unwrap().to_string()
+    }
+
+    /// The first bank's database, with the word that a service on this host is asked for.
+    pub async fn take_over(&self, host: HostId) -> Database {
+        let why = self.refusal(host, self.database(1)).await;
+        self.database(1).taken_over_from(why.split('"').nth(1).expect(&why))
+    }
+
+    pub async fn wait_for_servers(&self, host: HostId, count: usize) {
+        let host = &self.hosts[host as usize];
+        eventually(async || host.status().await.unwrap().servers.len() == count).await;
+    }
+
     pub fn start_service(&mut self, bank: HostId) {
         if self.services[index(bank)].is_none() {
             self.services[index(bank)] = Some(self.serve(bank, self.database(bank)));

@@ -7,12 +7,11 @@ use amalgam_daemon::Settings;
 use amalgam_lab::faults::Fault;
 use tokio::time::timeout;
 
-use crate::fleet::{BANKS, BINARY, Fleet, LIMIT, bump, eventually, obey, sql};
+use crate::fleet::{BANKS, BINARY, Fleet, LIMIT, bump, eventually, sql};
 
 /// Starts a service of the first bank on another host, and returns why that ended.
 async fn refusal(fleet: &Fleet, host: u32) -> String {
-    let serve = amalgam_postgres::serve(fleet.cluster.socket(host), "db", fleet.database(1), obey);
-    timeout(LIMIT, serve).await.expect("it was let in").unwrap_err().to_string()
+    fleet.refusal(host, fleet.database(1)).await
 }
 
 /// It would not wait for the first one's commits, nor see its waits.
@@ -73,7 +72,7 @@ async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits(
     // The operator does as the refusal says.
     eventually(async || fleet.hosts[0].outcome(id).await == Ok(Outcome::Committed)).await;
     fleet.bypass(1).await.batch_execute(&format!("COMMIT PREPARED '{gid}'")).await.unwrap();
-    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(4), "db", fleet.database(1), obey));
+    fleet.serve_at(4, fleet.take_over(4).await);
     eventually(async || fleet.hosts[4].status().await.unwrap().servers.len() == 2).await;
     assert_eq!(fleet.read(4, 0).await, 1);
 }
