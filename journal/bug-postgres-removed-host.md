@@ -13,10 +13,10 @@ A service does not start while another's entries are prepared in its database. T
 It does not finish them itself: a name does not say which cluster its transaction belongs to, so the answer of this one might be about another.
 
 ## What it costs
-The operator has to finish those entries, within the day for which outcomes are kept.
+The operator has to finish those entries.
 
 ## Tests
 `a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits`, which now also follows the advice and reads the commit.
 
 ## An independent check
-Its test passed again, and the advice is safe: once the outcome is no longer kept, the answer is "forgotten" and not "aborted". But [the operator is then left without one](bug-postgres-stranded-commit-is-forgotten.md), which is open.
+Its test passed again, and the advice is safe: once the outcome is no longer kept, the answer is "forgotten" and not "aborted". But [the operator was then left without one](bug-postgres-stranded-commit-is-forgotten.md), which has been fixed since.

@@ -11,6 +11,7 @@ pub struct Placement {
     rosters: Arc<[Roster]>,
     shut_outs: u32,
     seals: Arc<[Seal]>,
+    is_unsettled: bool,
 }
 
 /// The authority's word that the map has every true roster which was made before some keys were shut out.
@@ -49,7 +50,13 @@ pub enum State {
 impl Placement {
     /// From the sites, in order of host.
     pub fn of(sites: Vec<Site>) -> Self {
-        Self { sites: sites.into(), rosters: Arc::default(), shut_outs: 0, seals: Arc::default() }
+        Self {
+            sites: sites.into(),
+            rosters: Arc::default(),
+            shut_outs: 0,
+            seals: Arc::default(),
+            is_unsettled: false,
+        }
     }
 
     /// The same, with the rosters that were sealed, or by which groups were [reopened](crate::replica::reopening).
@@ -77,6 +84,16 @@ impl Placement {
     /// How many of those times this group's last seal covers.
     pub fn seal_of(&self, group: HostId) -> u32 {
         self.seals.iter().rfind(|it| !it.exempt.contains(&group)).map_or(0, |it| it.shut_outs)
+    }
+
+    /// The same, with or without a removed host whose servers may have left transactions prepared elsewhere.
+    pub fn with_unsettled(self, is_unsettled: bool) -> Self {
+        Self { is_unsettled, ..self }
+    }
+
+    /// Whether it has such a host, for which an operator may yet need any outcome.
+    pub fn is_unsettled(&self) -> bool {
+        self.is_unsettled
     }
 
     /// From the guardians of each host, in order of host. Each is a failure domain of its own.

@@ -1,11 +1,11 @@
 //! A database has one service at a time.
 
-use std::process::Command;
+use std::{process::Command, time::Duration};
 
 use amalgam::{Outcome, TxnId};
 use amalgam_daemon::Settings;
 use amalgam_lab::faults::Fault;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::fleet::{BANKS, BINARY, Fleet, LIMIT, bump, eventually, sql};
 
@@ -55,11 +55,19 @@ async fn strand_a_commit(fleet: &mut Fleet) -> TxnId {
     let end = end.await;
     fleet.stop_service(1).await;
     let _for_good = (fleet.cluster.apply(Fault::Kill, &[1]).unwrap(), drop(end));
-    let mut remove = Command::new(BINARY);
-    remove.args(["fleet", "remove", "1", "--dead", "--yes", "--timeout", "90", "--dir"]);
-    let removed = remove.arg(fleet.cluster.directory()).output().unwrap();
-    assert!(removed.status.success(), "{removed:?}");
+    amalgam(fleet, REMOVE);
     id
+}
+
+const REMOVE: &str = "fleet remove 1 --dead --yes --timeout 90";
+
+/// Runs a command on the cluster's directory, and returns what it printed.
+fn amalgam(fleet: &Fleet, line: &str) -> String {
+    let mut command = Command::new(BINARY);
+    let output = command.args(line.split(' ')).arg("--dir").arg(fleet.cluster.directory()).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
 }
 
 #[tokio::test]
@@ -77,9 +85,7 @@ async fn a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits(
     assert_eq!(fleet.read(4, 0).await, 1);
 }
 
-// Known issue: journal/bug-postgres-stranded-commit-is-forgotten.md
 #[tokio::test]
-#[should_panic(expected = "it is still prepared, and Ok(Forgotten)")]
 async fn a_removed_hosts_commit_is_remembered_while_it_is_prepared() {
     let settings = Settings { outcome_retention_s: Some(1), ..Settings::default() };
     let mut fleet = Fleet::with_hosts(5, 2, settings).await;
@@ -89,6 +95,31 @@ async fn a_removed_hosts_commit_is_remembered_while_it_is_prepared() {
     if timeout(LIMIT / 2, changed).await.is_ok() && !fleet.prepared(1).await.is_empty() {
         panic!("it is still prepared, and {:?}", fleet.hosts[0].outcome(id).await);
     }
+}
+
+/// The birth host forgot it while the service's host was up, and the service was not.
+#[tokio::test]
+async fn so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_settled() {
+    let settings = Settings { outcome_retention_s: Some(1), ..Settings::default() };
+    let mut fleet = Fleet::with_hosts(5, 2, settings).await;
+    let txn = fleet.begin().await;
+    sql(&txn, 1, &bump(0)).await.unwrap();
+    let (id, end) = (txn.id(), fleet.wire(1).hold("End"));
+    txn.commit().await.unwrap();
+    let end = end.await;
+    fleet.stop_service(1).await;
+    drop(end);
+    eventually(async || fleet.hosts[0].outcome(id).await == Ok(Outcome::Forgotten)).await;
+    let _for_good = fleet.cluster.apply(Fault::Kill, &[1]).unwrap();
+    assert!(amalgam(&fleet, REMOVE).contains("amalgam fleet settle 1"));
+
+    let has_its_log = || amalgam(&fleet, "fleet show --wait --json").contains(r#""ward": 1,"#);
+    sleep(Duration::from_secs(4)).await;
+    let dump = amalgam(&fleet, &format!("log dump --host 2 --group 1 --txn {id}"));
+    assert!(dump.contains(r#"fate="committed""#), "{dump}");
+    assert!(has_its_log());
+    amalgam(&fleet, "fleet settle 1");
+    eventually(async || !has_its_log()).await;
 }
 
 #[tokio::test]

@@ -150,6 +150,22 @@ impl Ledger {
         &self.streams
     }
 
+    /// Whether a server may keep its state elsewhere, as in a database. None such uses the coordinator log.
+    pub fn may_have_outside_state(&self) -> bool {
+        self.streams.values().any(|stream| !stream.coordinator_log && stream.tail < stream.next)
+    }
+
+    /// What became of the transaction of a record, if a server still needs that record.
+    pub fn fate(&self, record: &Data) -> Option<Outcome> {
+        let stream = self.stream(&record.server)?;
+        let txn = record.txn.filter(|_| (stream.tail..stream.next).contains(&record.lsn))?;
+        Some(match self.open.contains_key(&txn) {
+            _ if stream.aborted.contains(&record.lsn) => Outcome::Aborted,
+            true => Outcome::Undecided,
+            false => Outcome::Committed,
+        })
+    }
+
     /// The transactions that have records here and no fate yet.
     pub fn open(&self) -> &BTreeMap<TxnId, Open> {
         &self.open

@@ -31,6 +31,8 @@ pub struct Examined {
     pub open: usize,
     /// The records that its servers still need.
     pub streams: Vec<Stream>,
+    /// What its entries up to `applied` add up to.
+    pub ledger: Ledger,
 }
 
 impl Replicas {
@@ -49,6 +51,7 @@ impl Replicas {
             incomplete_servers: store.incomplete_servers().into_keys().collect(),
             open: store.ledger.open().len(),
             streams: streams(&store.ledger),
+            ledger: store.ledger.clone(),
         };
         Ok(store::replay(config, storage, Start::Floor)?
             .map(|(.., stores)| stores.iter().map(examined).collect()))

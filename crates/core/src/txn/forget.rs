@@ -12,6 +12,9 @@
 //!
 //! The executor of a removed host asks the same about all of that host's ids, its *estate*, and then
 //! dissolves its group.
+//!
+//! A removed host is not asked. But if it is *unsettled*, an operator may have to finish by hand what its
+//! servers had prepared in a database. So that counts as a host that does not answer, until the operator does.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -185,7 +188,7 @@ impl Forgetter {
     fn conclude_canvass(&mut self, cx: &mut Context, estate: Option<HostId>) {
         let Some(canvass) = self.canvasses.get_mut(&estate) else { return };
         canvass.follow(&cx.config.placement);
-        if !canvass.awaited.is_empty() {
+        if !canvass.awaited.is_empty() || cx.config.placement.is_unsettled() {
             return;
         }
         if let Some(estate) = estate {

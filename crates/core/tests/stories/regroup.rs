@@ -417,6 +417,26 @@ fn a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes() {
     assert!((1..8).all(|host| stage.host(host).replicas().ledger(0).is_none()));
 }
 
+/// The removed host was the birth host of the first transaction, and may have had a part in the second.
+#[test]
+fn nothing_is_forgotten_while_a_removed_host_is_unsettled() {
+    let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));
+    let server = stage.server(0, "s");
+    let txns = [0, 4].map(|birth| {
+        let owner = stage.owner(birth);
+        stage.transact(owner, &[server])
+    });
+    stage.crash(0);
+    let mut sites = stage.config(1).placement.sites().to_vec();
+    sites[0].state = State::Removed;
+    for (is_unsettled, outcome) in [(true, Outcome::Committed), (false, Outcome::Forgotten)] {
+        let map = Placement::of(sites.clone()).with_unsettled(is_unsettled);
+        stage.give_map(map, &Vec::from_iter(1..8));
+        stage.pass_ms(15_000);
+        assert_eq!(txns.map(|txn| stage.outcome(5, txn)), [outcome; 2]);
+    }
+}
+
 #[test]
 fn a_question_is_answered_by_the_news_that_its_group_is_dissolved() {
     let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));

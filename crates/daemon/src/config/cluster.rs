@@ -40,6 +40,9 @@ pub struct Member {
     /// What the operator wants of it.
     #[serde(skip)]
     pub state: State,
+    /// It was removed, and its servers may have left transactions prepared in a database.
+    #[serde(skip)]
+    pub is_unsettled: bool,
     /// Its certificates with a lower serial number are void.
     #[serde(skip)]
     pub serial_min: u64,
@@ -126,6 +129,7 @@ impl Cluster {
             self.seals().map(|it| Seal { shut_outs: it.shut_outs, exempt: it.exempt.clone() });
         Placement::of(sites.collect())
             .with_rosters(rosters.collect())
+            .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
     }
 

@@ -210,7 +210,8 @@ impl Cluster {
             hosts.push(newcomer(admit, &hosts)?);
         }
         for restate in restates {
-            hosts.get_mut(restate.host as usize).context(UNKNOWN)?.state = restate.state();
+            let member = hosts.get_mut(restate.host as usize).context(UNKNOWN)?;
+            (member.state, member.is_unsettled) = (restate.state(), restate.is_unsettled());
         }
         for revocation in revocations {
             let member = hosts.get_mut(revocation.host as usize).context(UNKNOWN)?;
@@ -235,6 +236,7 @@ fn newcomer(admit: &Admit, hosts: &[Member]) -> Result<Member> {
         edge: admit.edge,
         guardians: admit.guardians.iter().map(name).collect::<Result<_>>()?,
         state: State::Active,
+        is_unsettled: false,
         serial_min: admit.serial,
     })
 }

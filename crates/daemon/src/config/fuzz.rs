@@ -27,6 +27,7 @@ fn founders() -> Cluster {
         edge: false,
         guardians: (1..3).map(|step| host_name((host + step) % FOUNDERS)).collect(),
         state: State::Active,
+        is_unsettled: false,
         serial_min: 0,
     };
     Cluster::found((0..FOUNDERS).map(member).collect())
@@ -41,8 +42,8 @@ fn samples(authority: &Authority) -> Vec<Signed> {
     let decrees: [Decree; 7] = [
         Bid { host, ballot: 1, admit: Some(admit.clone()) }.into(),
         admit.into(),
-        Restate { host, state: State::Draining.into(), clock: 2 }.into(),
-        Restate { host: 2, state: State::Removed.into(), clock: 3 }.into(),
+        Restate { host, state: State::Draining.into(), clock: 2, is_unsettled: None }.into(),
+        Restate { host: 2, state: State::Removed.into(), clock: 3, is_unsettled: None }.into(),
         Revoke { hosts: vec![revocation] }.into(),
         authority.beget().unwrap().0.into(),
         Retire { generation: 1 }.into(),

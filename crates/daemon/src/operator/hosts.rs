@@ -171,7 +171,14 @@ impl Fleet {
     }
 
     pub(super) fn restate(&mut self, host: HostId, state: State) -> Result<()> {
-        self.decree(Restate { host, state: state.into(), clock: self.next_number() })?;
+        let is_unsettled =
+            (state == State::Removed && self.may_have_outside_state(host)).then_some(true);
+        self.decree(Restate {
+            host,
+            state: state.into(),
+            clock: self.next_number(),
+            is_unsettled,
+        })?;
         let now = self.state(host)?;
         ensure!(now == state, "another operator has made host {host} {now:?} at the same time");
         Ok(())

@@ -3,13 +3,16 @@
 //! Its log says what became of the transactions that it began, and may hold other hosts' commits. As a
 //! rule its guardians keep that log until nobody needs it. One that has no other replica ends with its
 //! host, so the command must see to that itself, and then tell everybody that the group is dissolved.
+//!
+//! A server that keeps its state elsewhere may have left transactions prepared there, which an operator must
+//! then finish. Such a host is *unsettled*, and no outcome is forgotten until the operator says that it is not.
 
 use std::collections::BTreeSet;
 
 use amalgam_core::replica::reopening::survivors_needed;
 use amalgam_wire::{
     HostId,
-    fleet::{Order, Reopen, State},
+    fleet::{Order, Reopen, Restate, State},
     replica::Roster,
 };
 use anyhow::{Result, bail, ensure};
@@ -102,6 +105,20 @@ impl Fleet {
         self.wait(|fleet| fleet.unheard_majority(host))
     }
 
+    /// The operator's word that nothing is left prepared by the servers of a removed host.
+    pub fn settle(&mut self, host: HostId) -> Result<()> {
+        ensure!(self.state(host)? == State::Removed, "host {host} has not been removed");
+        let (state, clock) = (State::Removed.into(), self.next_number());
+        self.decree(Restate { host, state, clock, is_unsettled: None })
+    }
+
+    /// Nobody can say that of a dead host whose log has no other replica, so that one may.
+    pub(super) fn may_have_outside_state(&self, host: HostId) -> bool {
+        let mut replicas = self.replicas().filter(|(_, it)| it.group == host).peekable();
+        replicas.peek().is_none() && self.cluster.hosts[host as usize].guardians.is_empty()
+            || replicas.any(|(_, it)| it.may_have_outside_state())
+    }
+
     /// The hosts that may not know yet that this one is shut out.
     pub fn unaware_of(&self, host: HostId) -> Vec<HostId> {
         self.silent_besides(host)
@@ -135,6 +152,10 @@ impl Fleet {
             let hosts = self.cluster.present().filter(|&it| it != host && is_meant(it));
             Some(list(&Vec::from_iter(hosts))).filter(|hosts| !hosts.is_empty())
         };
+        let is_needy = |&it: &HostId| it != host && self.cluster.hosts[it as usize].is_unsettled;
+        if let Some(other) = (0..self.cluster.hosts.len() as HostId).find(is_needy) {
+            return Some(format!("host {other} is unsettled; see `amalgam fleet settle`"));
+        }
         let answer = |host| self.reply(host).map(|reply| &reply.answer);
         if let Some(hosts) = those(&|it| answer(it).is_none_or(|answer| !answer.open)) {
             return Some(format!("hosts {hosts} cannot say whether they still need it"));

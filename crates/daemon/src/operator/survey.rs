@@ -44,6 +44,8 @@ pub struct HostView {
     pub edge: bool,
     /// "active", "draining", "closed" or "removed".
     pub state: String,
+    /// It was removed, and no outcome is forgotten until `amalgam fleet settle` names it.
+    pub unsettled: bool,
     /// Whether it answered. If not, what only it can tell is missing below.
     pub answers: bool,
     /// What is wrong with it.
@@ -139,6 +141,7 @@ impl Fleet {
             failure_domain: member.failure_domain.clone(),
             edge: member.edge,
             state: format!("{:?}", member.state).to_lowercase(),
+            unsettled: member.is_unsettled,
             answers: reply.is_some(),
             trouble: self.replies.get(&host).and_then(|reply| match reply {
                 Ok(Reply { answer, .. }) if !answer.open => Some(answer.standing.clone()),

@@ -129,6 +129,7 @@ fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
         edge: site.edge,
         guardians: Vec::new(),
         state: Default::default(),
+        is_unsettled: false,
         serial_min: 0,
     });
     let mut members = Vec::from_iter(members);

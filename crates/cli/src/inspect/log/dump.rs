@@ -3,7 +3,8 @@
 
 use std::io::{self, BufWriter, Write};
 
-use amalgam_core::log::Location;
+use amalgam_core::{log::Location, replica::Examined};
+use amalgam_daemon::Finding;
 use amalgam_wire::{
     HostId, Stamp, TxnId,
     record::{Data, Record, Trust},
@@ -19,7 +20,7 @@ const DATA_SHOWN_BYTES: usize = 48;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only the records of this transaction
+    /// Only the records of this transaction. Those that a server still needs also show their fate
     #[arg(long)]
     txn: Option<TxnId>,
     /// Only those of this server
@@ -35,9 +36,14 @@ pub struct Args {
 pub fn run(args: Args) -> Result<bool> {
     let mut out = BufWriter::new(io::stdout().lock());
     let mut written = Ok(());
-    let damage = args.disk.config()?.read_log(|location, frame| {
+    let config = args.disk.config()?;
+    let groups = match args.txn.map(|_| config.verify_log()) {
+        Some(Ok(Finding::Sound(groups))) => groups,
+        _ => Vec::new(),
+    };
+    let damage = config.read_log(|location, frame| {
         if written.is_ok() {
-            written = args.print(location, frame, &mut out);
+            written = args.print(location, frame, &groups, &mut out);
         }
     })?;
     written.and_then(|()| out.flush())?;
@@ -48,13 +54,22 @@ pub fn run(args: Args) -> Result<bool> {
 }
 
 impl Args {
-    fn print(&self, at: Location, frame: Bytes, out: &mut impl Write) -> io::Result<()> {
+    fn print(
+        &self,
+        at: Location,
+        frame: Bytes,
+        groups: &[Examined],
+        out: &mut impl Write,
+    ) -> io::Result<()> {
         let Frame { group, content, .. } = Frame::decode(frame)?;
         let data_max = if self.disk.json { usize::MAX } else { DATA_SHOWN_BYTES };
         for (kind, mut fields) in items(content, data_max)? {
             let is_wanted = self.group.is_none_or(|wanted| wanted == group)
                 && self.txn.is_none_or(|txn| fields["txn"] == json!(txn))
                 && self.server.as_ref().is_none_or(|server| fields["server"] == **server);
+            if is_wanted && ["data", "copy"].contains(&kind) {
+                fields["fate"] = self.fate(&fields, groups, group).into();
+            }
             let Some(fields) = fields.as_object_mut().filter(|_| is_wanted) else { continue };
             fields.retain(|_, value| !value.is_null());
             if self.disk.json {
@@ -67,6 +82,14 @@ impl Args {
             }
         }
         Ok(())
+    }
+
+    /// The record of a transaction's end may have been cleaned away, and then only the ledger knows.
+    fn fate(&self, fields: &Value, groups: &[Examined], group: HostId) -> Option<String> {
+        let ledger = &groups.iter().find(|it| it.group == group && it.aside.is_none())?.ledger;
+        let (server, lsn) = (fields["server"].as_str()?.into(), fields["lsn"].as_u64()?);
+        let fate = ledger.fate(&Data { server, lsn, txn: self.txn, ..Data::default() })?;
+        Some(format!("{fate:?}").to_lowercase())
     }
 }
 

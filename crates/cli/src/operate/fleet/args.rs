@@ -61,6 +61,9 @@ pub(super) enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// Give your word that a removed host has left nothing prepared in a database, so that outcomes
+    /// may be forgotten again
+    Settle { host: HostId },
     /// Shut a dead machine out, and make the directory of one that takes over its host and its data
     Replace {
         host: HostId,

@@ -109,6 +109,9 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Remove { host, dead, yes, accept_data_loss } => {
             remove(fleet, Removal { host, is_dead: dead, accepts_loss: accept_data_loss }, yes)?
         }
+        Command::Settle { host } => {
+            fleet.settle(host).map(|()| done(format!("Host {host} is settled.")))?
+        }
         Command::Replace { host, address, old_machine_is_off } => {
             let aside = fleet.replace(host, address.map(|it| it.socket), old_machine_is_off)?;
             let aside = aside.map(|it| format!(" Its directory is kept as {}.", it.display()));
@@ -204,9 +207,17 @@ fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> 
         true => "Other hosts answer for the transactions that it began.",
         false => "The transactions that it began are forgotten.",
     };
+    let unsettled = match fleet.survey().hosts[host as usize].unsettled {
+        true => format!(
+            "\nA service of its may have left transactions prepared in a database. Finish any such as \
+             `amalgam outcome` says, and then run `amalgam fleet settle {host}`. Until then no \
+             outcome is forgotten."
+        ),
+        false => String::new(),
+    };
     let message = format!(
         "Host {host} is removed and shut out, and the data of its services{names} is out of reach. \
-         {answers}{}",
+         {answers}{unsettled}{}",
         unaware(fleet, host)
     );
     Ok(done(message))

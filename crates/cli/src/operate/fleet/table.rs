@@ -20,7 +20,14 @@ fn row(host: &HostView, survey: &Survey) -> [String; 7] {
         host.host.to_string(),
         host.address.to_string(),
         host.failure_domain.clone() + if host.edge { " (edge)" } else { "" },
-        host.state.clone() + if is_down { ", down" } else { "" },
+        host.state.clone()
+            + if is_down {
+                ", down"
+            } else if host.unsettled {
+                ", unsettled"
+            } else {
+                ""
+            },
         list(guardians),
         list(&host.guards),
         host.certificate_days_left.map(|days| format!("{days} days")).unwrap_or_default(),

@@ -23,7 +23,7 @@ fn decreed(
 }
 
 fn removal(host: HostId) -> Decree {
-    Restate { host, state: State::Removed.into(), clock: 1 }.into()
+    Restate { host, state: State::Removed.into(), clock: 1, is_unsettled: None }.into()
 }
 
 #[test]
@@ -67,7 +67,9 @@ fn only_the_clusters_own_authority_changes_its_map() {
 fn decrees_add_up_alike_in_any_order() {
     let directory = tempfile::tempdir().unwrap();
     let configs = cluster(directory.path(), 2);
-    let restate = |host, state: State, clock| Restate { host, state: state.into(), clock }.into();
+    let restate = |host, state: State, clock| {
+        Restate { host, state: state.into(), clock, is_unsettled: None }.into()
+    };
     let moved = |serial, to: Option<&str>| {
         Revoke { hosts: vec![Revocation { host: 0, serial, address: to.map(Into::into) }] }.into()
     };
