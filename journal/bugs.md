@@ -168,12 +168,13 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
+|  | [A database that goes back to before its last service came is taken as it is by another service](bug-postgres-restored-to-before-any-service.md) | **open** |
 |  | [Rows that many want in PostgreSQL can thrash for as long as the load lasts](bug-postgres-rows-thrash.md) | **open** |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
-|  | [A removed host's commit is forgotten while it is still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | **open** |
+|  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |
 |  | [The adapter used a table of commits that a stranger had made](bug-postgres-strangers-table.md) | fixed |
-|  | [A service that is new to a database cannot tell that it is on an old disk](bug-postgres-successor-on-an-old-disk.md) | **open** |
+|  | [A service that was new to a database could not tell that it was on an old disk](bug-postgres-successor-on-an-old-disk.md) | fixed |
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |

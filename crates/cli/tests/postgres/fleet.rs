@@ -132,7 +132,7 @@ impl Fleet {
     /// The first bank's database, with the word that a service on this host is asked for.
     pub async fn take_over(&self, host: HostId) -> Database {
         let why = self.refusal(host, self.database(1)).await;
-        self.database(1).taken_over_from(why.split('"').nth(1).expect(&why))
+        self.database(1).taken_over_from(tenure(&why))
     }
 
     pub async fn wait_for_servers(&self, host: HostId, count: usize) {
@@ -225,6 +225,11 @@ impl Fleet {
         }
         self.cluster.check().unwrap();
     }
+}
+
+/// What a refusal tells the operator to vouch for.
+pub fn tenure(refusal: &str) -> &str {
+    refusal.split('"').nth(1).expect(refusal)
 }
 
 pub async fn connect(address: &str) -> Client {

@@ -29,7 +29,8 @@ async fn serve(fleet: &mut Fleet) -> (Door, String) {
 async fn serve_route(fleet: &mut Fleet, route: MethodRouter) -> (Door, String) {
     fleet.stop_service(1).await;
     let door = Door::new();
-    let (socket, database, behind) = (fleet.cluster.socket(0), fleet.database(1), door.clone());
+    let (socket, database, behind) =
+        (fleet.cluster.socket(0), fleet.take_over(0).await, door.clone());
     tokio::spawn(async move { serve_with(&behind, socket, "web", database, obey).await });
     let app = Router::new().route("/", route).layer(JoinLayer::new(&door));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -7,7 +7,7 @@ use amalgam_lab::postgres::{Instances, Setup};
 use amalgam_postgres::{Database, Door, Sql, serve_with};
 use tokio::time::timeout;
 
-use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, obey, sql};
+use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, obey, sql, tenure};
 
 #[tokio::test]
 async fn two_databases_and_a_store_commit_or_abort_together() {
@@ -136,7 +136,8 @@ async fn an_unfit_or_strange_database_is_refused_with_advice() {
     let error = fleet.serve(1, fleet.database(2)).await.unwrap();
     assert!(error.to_string().contains("Database::moved"), "{error}");
     fleet.stop_service(2).await;
-    let _service = fleet.serve(1, fleet.database(2).moved());
+    let why = fleet.refusal(1, fleet.database(2).moved()).await;
+    let _service = fleet.serve(1, fleet.database(2).moved().taken_over_from(tenure(&why)));
     fleet.bypass(2).await.batch_execute(&bump(0)).await.unwrap();
     eventually(async || fleet.read(1, 0).await == 1).await;
 }
@@ -145,7 +146,8 @@ async fn an_unfit_or_strange_database_is_refused_with_advice() {
 async fn work_that_comes_by_a_token_keeps_the_same_rules() {
     let (mut fleet, door) = (Fleet::start(2).await, Door::new());
     fleet.stop_service(1).await;
-    let (socket, database, behind) = (fleet.cluster.socket(0), fleet.database(1), door.clone());
+    let (socket, database, behind) =
+        (fleet.cluster.socket(0), fleet.take_over(0).await, door.clone());
     tokio::spawn(async move { serve_with(&behind, socket, "web", database, obey).await });
     eventually(async || door.is_open()).await;
     for (lines, commits) in [(bump(0), true), (format!("{}\nreject", bump(0)), false)] {
