@@ -23,5 +23,5 @@ On a host of such a fleet that is far behind, a sweep may begin up to 1.5 s late
 In one run of each first reproducer, with a test build, the dials ended in second 12, and the slowest decision took 3.5 s. The second still fails, since [three cycles were late](bug-cycles-in-a-rush.md).
 
 ## An independent check
-In memory, 64 hosts began no slow start over round trips with a p99 of 80 ms, or with slow disks. A round trip that grew for good [held a host down](bug-slow-start-after-a-longer-round-trip.md), and the lull [can make a cycle beside cut links late](bug-cycles-beside-cuts-in-a-lull.md).
+In memory, 64 hosts began no slow start over round trips with a p99 of 80 ms, or with slow disks. A round trip that grew for good [held a host down](bug-slow-start-after-a-longer-round-trip.md), and the lull [could make a cycle beside cut links late](bug-cycles-beside-cuts-in-a-lull.md).
 The dials were checked only by reading, and no real fleet was run.

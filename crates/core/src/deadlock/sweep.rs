@@ -39,6 +39,10 @@ const QUIET_MIN: Duration = Duration::from_millis(100);
 const HOPE_MIN: Duration = Duration::from_millis(750);
 /// How many informants pass on one repeat of a question.
 const DETOURS_MAX: usize = 4;
+/// A lull is there to bound the letters, and a few silent hosts cost few. So a repeat waits for all of it only
+/// if a crowd is awaited, and for its share otherwise. The last few get all their detours.
+const CROWD: u32 = 16;
+const FEW: u32 = 4;
 /// So many hosts deep, it asks all the others, and does not walk a long ring one host at a time.
 const DEPTH_MAX: u32 = 8;
 /// It keeps no more queues and claims than this, which take some hundreds of megabytes.
@@ -223,12 +227,14 @@ impl Sweep {
         }
         self.tick_at = now + SILENCE_MIN / 2;
         // That is sooner than a confirmation repeats. A repeat is one small letter, and every cycle waits for it.
-        let silence = (2 * post.round_trip.usual()).max(SILENCE_MIN).max(post.lull);
-        let is_overdue =
-            |it: &Visit| it.is_awaited() && !it.is_put_off() && now.since(it.asked_at) >= silence;
+        let is_asked = |it: &Visit| it.is_awaited() && !it.is_put_off();
+        let awaited = self.visits.values().filter(|it| is_asked(it)).count() as u32;
+        let lull = post.lull * awaited.min(CROWD) / CROWD;
+        let silence = (2 * post.round_trip.usual()).max(SILENCE_MIN).max(lull);
+        let detours_max = if post.lull.is_zero() || awaited <= FEW { DETOURS_MAX } else { 1 };
+        let is_overdue = |it: &Visit| is_asked(it) && now.since(it.asked_at) >= silence;
         let overdue = self.visits.iter().filter(|(_, visit)| is_overdue(visit));
         for (host, tries) in overdue.map(|(&host, it)| (host, it.tries)).collect::<Vec<_>>() {
-            let detours_max = if post.lull.is_zero() { DETOURS_MAX } else { 1 };
             self.ask(now, host, detours_max.min(tries as usize), post);
             if self.visits[&host].is_stranger {
                 self.ask_through_others(host, post);

@@ -73,9 +73,7 @@ fn detours_make_no_false_victim_and_no_lasting_deadlock() {
     assert!(races.longest_deadlock < PROMISED, "{races:?}");
 }
 
-// Known issue: journal/bug-cycles-beside-cuts-in-a-lull.md
 #[test]
-#[should_panic(expected = "a deadlock stood")]
 fn detours_are_in_time_during_a_lull_too() {
     for seed in [108, 674, 784, 1970] {
         assert!(race_beside_cuts(seed).longest_deadlock < PROMISED, "it is late without a lull");
@@ -83,6 +81,13 @@ fn detours_are_in_time_during_a_lull_too() {
         assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
         assert!(races.longest_deadlock < PROMISED, "a deadlock stood: {races:?}");
     }
+}
+
+#[test]
+fn a_lull_makes_no_race_beside_cuts_late() {
+    let races = SEEDS.map(race::race_beside_cuts_in_a_lull).fold(Races::default(), Races::and);
+    assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
+    assert!(races.longest_deadlock < PROMISED, "{races:?}");
 }
 
 #[test]
