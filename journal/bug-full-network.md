@@ -20,7 +20,7 @@ A rate that only grew was not enough, since the backlog filled the network again
 After such a jam, owners wait to begin or hear `overload` for about ten seconds, and for longer if the usual load leaves the backlog little room. During a slow start a dead host is noticed up to 0.5 s later, and a sweep begins 0.5 s later, or up to 1.5 s while answers are slow.
 A host with long waits on more than eight peers notices the silence of one after up to 2 s, not 1.15, unless younger work needs that peer.
 
-A slow start needs six late peers, so a fleet of six hosts or fewer has none, and [still collapses](bug-small-fleet-on-a-full-network.md). Under leases there are few polls, so the rate may overshoot. While the network loses packets, round trips are far above those that the promises assume.
+Late peers were no sign [in a fleet of six hosts or fewer](bug-small-fleet-on-a-full-network.md). Under leases there are few polls, so the rate may overshoot. While the network loses packets, round trips are far above those that the promises assume.
 
 ## Tests
 `a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time`, `dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return` and `a_crowd_of_idle_waits_costs_few_packets`, on `sim-load` with its new `--packets`,

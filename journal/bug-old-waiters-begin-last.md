@@ -1,18 +1,20 @@
-# On a busy host, a transaction can wait over 5 s to begin while newer ones pass it
+# On a busy host, a transaction could wait over 5 s to begin while newer ones passed it
 
-H16. Open.
+H16. Fixed.
 
 ## How it showed
-When a host lets in fewer transactions than are asked for, one that has waited 100 ms may wait for half of its timeout and then hear `overload`, while later ones begin at once. It holds no lock meanwhile, and no outcome is wrong.
-
+When a host let in fewer transactions than were asked for, one that had waited 100 ms might wait for half of its timeout and then hear `overload`, while later ones began at once.
 On two cores, probes of the audit's `birth_hosts_lost` waited up to 5.8 s to begin, and so counted as late although the locks were free in time.
 
 ## The cause
-While there is a backlog, admission serves the newest first. The backlog is sure of only one place every 50 ms, so a hundred waiters ahead are 5 s.
+While there is a backlog, admission serves the newest first. The backlog was sure of only one place every 50 ms, so a hundred waiters ahead were 5 s.
 
 ## The fix
-None was tried. The order is on purpose: it makes fresh work quick again as soon as a rush ends, and `the_newest_passes_a_backlog_and_yet_the_backlog_does_not_starve` demands it.
-Left to try: refuse a newcomer at once when the wait would be long, and serve the rest in order. That must be measured against the recovery from a rush.
+The backlog's turns grow with the wait of its oldest: one every 50 ms at first, four after 2 s and eight after 3 s. So a hundred waiters ahead are under 3 s. Nobody passes one who has been due for 5 s.
+
+## What it costs
+In `sim-load`, after 4 s at twice the load that 8 hosts carry, the p99 of fresh work in the next five seconds was 23 to 37 ms, against 17 to 27. The backlog was gone a little sooner.
+Where a rush leaves owners with timeouts of over 10 s waiting for 5 s, fresh work now waits behind them.
 
 ## Tests
-`newcomers_keep_nobody_from_beginning_for_five_seconds` is expected to fail.
+`newcomers_keep_nobody_from_beginning_for_five_seconds` and `nobody_passes_one_who_has_waited_for_five_seconds_however_long_the_backlog`.

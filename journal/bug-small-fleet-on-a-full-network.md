@@ -1,18 +1,22 @@
-# A fleet of six hosts or fewer whose network was full stays down under its usual load
+# A fleet of six hosts or fewer whose network was full stayed down under its usual load
 
-H1. Open.
+H1. Fixed.
 
 ## How it showed
-If a small fleet's load takes a third of its network or more, a cut of a few seconds can leave it committing next to nothing for as long as the load lasts. Decisions then took up to 6.6 s.
+If a small fleet's load took a third of its network or more, a cut of a few seconds could leave it committing next to nothing for as long as the load lasted. Decisions then took up to 6.6 s.
 
-That is from `sim-load --hosts 6 --services 2 --hottest-rate 5 --rate 100 --seconds 41 --packets 7000 --fault cut@3s+4s:0-2`. Four hosts stayed down too. Seven, eight and sixteen recovered, and so did six on a network with ten times what their load takes.
+That is from `sim-load --hosts 6 --services 2 --hottest-rate 5 --rate 100 --seconds 41 --packets 7000 --fault cut@3s+4s:0-2`. Three and four hosts stayed down too.
 
 ## The cause
-[A slow start](bug-full-network.md) needs six late peers, and these hosts have five at most. So nothing holds back the retries. A larger fleet with only six hosts alive must fare the same.
+[A slow start](bug-full-network.md) needed six late peers, and these hosts have five at most. Besides, a peer counts as late after a silence, and each of a few peers sends a steady stream of answers, however old they are.
 
 ## The fix
-With five late peers as the rule, the six hosts recovered. Four hosts need a rule of three, and then one busy machine can look like a full network. That has not been measured on real daemons, so the rule is unchanged.
-Left to try: ask for all the peers that answer at all, where those are fewer than six.
+It is the sign in any fleet when the quickest poll of a round takes 200 ms longer than usual. A fleet of 64 hosts or more already had that rule, with 50 ms.
+
+Asking only that all peers be late, where there are fewer than six, was tried first. The six hosts then got to a tenth of their load, and three and four stayed down.
+
+## What it costs
+A small fleet on machines so busy that polls take 200 ms in three rounds of eight now has a slow start too. Its owners then wait to begin for some seconds.
 
 ## Tests
-`a_fleet_of_six_whose_network_was_full_gets_back_to_its_load` is expected to fail.
+`a_fleet_of_six_whose_network_was_full_gets_back_to_its_load` and `so_do_fleets_of_three_and_four_and_one_under_leases`. The six hosts are back at their load 5 s after the cut, and their slowest decision takes 1.3 s.

@@ -80,7 +80,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W16 | [A veto can rest on a mix](bug-veto-rests-on-a-mix.md) | **open** |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
-| H1 | [A fleet of six hosts or fewer whose network was full stays down under its usual load](bug-small-fleet-on-a-full-network.md) | **open** |
+| H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](bug-small-fleet-on-a-full-network.md) | fixed |
 | H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
 | H3 | [A disk that filled once stayed full for ever, although most of it was garbage](bug-full-for-ever.md) | fixed |
@@ -110,8 +110,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H15 | [A move that could not end was never given up](bug-moves-that-cannot-end.md) | fixed |
 | H15 | [Removing a host that had never started blocked every later rolling restart](bug-never-started-host-left-a-group.md) | fixed |
 | H16 | [Whoever took a transaction over was turned away from a convoy](bug-handed-over-turned-away.md) | fixed |
-| H16 | [An owner with no tries to spare is turned away from a busy lock after one short stall](bug-last-tries-turned-away.md) | **open** |
-| H16 | [On a busy host, a transaction can wait over 5 s to begin while newer ones pass it](bug-old-waiters-begin-last.md) | **open** |
+| H16 | [An owner with no tries to spare was turned away from a busy lock after one short stall](bug-last-tries-turned-away.md) | fixed |
+| H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](bug-old-waiters-begin-last.md) | fixed |
 | H16 | [Old retries starved at a key that was merely busy](bug-starved-retries.md) | fixed |
 | H17 | [After a fork, the death of a Python owner or server went unnoticed](bug-python-fork.md) | fixed |
 | H18 | [A large transaction could never commit in the Python store](bug-python-large-transaction.md) | fixed |
@@ -142,7 +142,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
 |  | [A crash loop on a full disk can use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | **open** |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
-|  | [During a slow start, a cycle beside cut links can stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | **open** |
+|  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
 |  | [A dead copy's knock and a takeover together leave a healthy host down](bug-dead-copy-and-a-takeover.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
@@ -192,6 +192,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
+|  | [With one replica, a lightly loaded wide fleet took its idle time for a full network](bug-slow-start-without-guardians.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |

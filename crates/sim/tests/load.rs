@@ -7,6 +7,7 @@ use amalgam_lab::{
     workload::Workload,
 };
 use amalgam_sim::load::{Conditions, Ending, Story, play};
+use amalgam_wire::Reason;
 
 /// The standard mix, with round trips so long that its hottest keys are at their limit.
 #[test]
@@ -144,6 +145,18 @@ fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
     }
 }
 
+#[test]
+fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
+    for fault in ["pause@1s+500ms:3", "pause@1s+300ms:0-7"] {
+        let faults = vec![fault.parse().unwrap()];
+        let workload = Workload { retries: 0, faults, ..Workload::new(16, 6, 2400.0, 3.0, 1) };
+        let conditions = Conditions { tail: Duration::from_millis(8), ..wide(None) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+        let aborts = stories.iter().flat_map(|story| &story.aborts);
+        assert_eq!(aborts.filter(|it| it.1 == Reason::Overload).count(), 0, "{fault}");
+    }
+}
+
 /// Two faults fill for a moment a network that carries the usual load with ease.
 #[test]
 fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
@@ -165,9 +178,7 @@ fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_t
 }
 
 /// The usual load takes under half of this network.
-// Known issue: journal/bug-small-fleet-on-a-full-network.md
 #[test]
-#[should_panic(expected = "it stays down")]
 fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
     let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
     let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, 1) };
@@ -176,6 +187,37 @@ fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
         |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
     let commits = stories.iter().filter(is_late_commit).count();
     assert!(commits >= 540, "it stays down, with {commits} commits in the last 6 s");
+}
+
+#[test]
+fn so_do_fleets_of_three_and_four_and_one_under_leases() {
+    for (hosts, packets, machines_never_freeze) in
+        [(3, 4000, false), (4, 6000, false), (6, 4000, true)]
+    {
+        let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
+        let workload =
+            Workload { hottest_rate: 5.0, faults, ..Workload::new(hosts, 2, 100.0, 36.0, 1) };
+        let conditions = Conditions { machines_never_freeze, ..wide(Some(packets)) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+        let is_late_commit =
+            |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
+        let commits = stories.iter().filter(is_late_commit).count();
+        assert!(commits >= 540, "{hosts} hosts: {commits} commits in the last 6 s");
+        assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5)));
+    }
+}
+
+#[test]
+fn hosts_without_guardians_do_not_take_their_idle_time_for_a_queue() {
+    for hosts in [4, 64] {
+        let workload = Workload {
+            hottest_rate: 5.0,
+            ..Workload::new(hosts, 2, 3.0 * f64::from(hosts), 10.0, 1)
+        };
+        let (_, counters) =
+            play(&workload.trace().collect(), Conditions { replicas: 1, ..wide(None) }, 1);
+        assert_eq!(counters.get("slow_start_rounds"), None, "{hosts} hosts");
+    }
 }
 
 #[test]

@@ -47,6 +47,12 @@ impl Limit {
         self.places.is_none_or(|places| (self.running() as f64) < places as f64 * share)
     }
 
+    /// A crowd is about to be let go. From now on there is a limit, which starts at what is under way.
+    pub fn impose(&mut self) {
+        let places = FEW.max(self.running());
+        self.places = Some(self.places.map_or(places, |old| old.min(places)));
+    }
+
     pub fn note_begin(&mut self, txn: TxnId) {
         self.young[0].insert(txn);
         self.peak = self.peak.max(self.running());

@@ -8,8 +8,11 @@
 //! *backlog*, and gets only spare room and budget, oldest first. A younger retry that finds the budget
 //! spent pauses again instead, or it would wait behind the whole backlog of a rush that is over.
 //! While there is a backlog the newest of the others goes first.
-//! So most owners see the usual latency, and all new ones do as soon as an overload ends. One of the
-//! backlog begins in each epoch in any case, so none starves.
+//! So most owners see the usual latency, and all new ones do as soon as an overload ends. The backlog has
+//! some turns in each epoch in any case, more as its oldest gets older, and in the end all of them.
+//!
+//! When locks begin to thrash, work that cannot be tried again is *held* here, since a lock would have to
+//! turn it away. It then joins the backlog, so that it does not fall upon the locks all at once.
 
 mod limit;
 mod retries;
@@ -28,13 +31,16 @@ use self::{
     slow_start::SlowStart,
 };
 use crate::{
-    SessionId, Time, context::Context, replica::Standing, strain::WIDE_FLEET_HOSTS, txn::Manager,
+    SessionId, Time, contention::Thrashing, context::Context, replica::Standing,
+    strain::WIDE_FLEET_HOSTS, txn::Manager,
 };
 
 /// Whoever has been due for this long is backlog.
 const FRESH: Duration = Duration::from_millis(100);
 /// The backlog begins only while less than this share of the limit is in use.
 const BACKLOG_SHARE: f64 = 0.25;
+/// Nobody passes one who has been due for this long.
+const OVERDUE: Duration = Duration::from_secs(5);
 /// As many may wait to begin as may be under way, and this many in any case.
 const QUEUE_LENGTH_MIN: usize = 256;
 
@@ -45,8 +51,8 @@ pub(crate) struct Admission {
     limit: Limit,
     slow_start: SlowStart,
     retries: Retries,
-    /// None of the backlog has begun in this epoch.
-    is_backlogs_turn: bool,
+    /// How many of the backlog have begun in this epoch.
+    backlog_begun: usize,
     wake_at: Option<Time>,
 }
 
@@ -55,21 +61,14 @@ struct Applicant {
     begin: Begin,
     since: Time,
     pause: Pause,
+    is_held: bool,
 }
 
 impl Admission {
     pub fn new(seed: u64) -> Self {
         let (queue, limit, retries) = (BTreeMap::new(), Limit::default(), Retries::new(seed));
         let slow_start = SlowStart::default();
-        Self {
-            queue,
-            arrivals: 0,
-            limit,
-            slow_start,
-            retries,
-            is_backlogs_turn: false,
-            wake_at: None,
-        }
+        Self { queue, arrivals: 0, limit, slow_start, retries, backlog_begun: 0, wake_at: None }
     }
 
     pub fn handle_begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
@@ -77,7 +76,7 @@ impl Admission {
         if begin.age.is_none() {
             self.slow_start.note_first_try();
         }
-        let applicant = Applicant { session, begin, since: cx.now, pause };
+        let applicant = Applicant { session, begin, since: cx.now, pause, is_held: false };
         let is_full = self.queue.len() >= cx.config.transactions_max.max(QUEUE_LENGTH_MIN);
         if is_full && !self.bump(cx, None, too_busy()) {
             return applicant.refuse(cx, too_busy());
@@ -120,27 +119,42 @@ impl Admission {
     }
 
     /// Begins the next transaction that may.
-    pub fn poll(&mut self, cx: &mut Context, txns: &mut Manager) -> Option<(TxnId, Begin)> {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Manager,
+        thrashing: Thrashing,
+    ) -> Option<(TxnId, Begin)> {
         while txns.roots() < cx.config.transactions_max
             && !cx.is_reopening()
             && let Some(place) = self.next(cx.now)
             && self.slow_start.lets_in(cx.now)
         {
             let applicant = self.queue.remove(&place)?;
-            let Applicant { session, begin, since, pause } = applicant;
+            let Applicant { session, begin, since, pause, is_held } = applicant;
             let is_doomed = pause.lost_host.is_some_and(|host| is_away(cx, host));
             let is_backlog = is_backlog(cx.now, place);
             // One that will fail at once costs little, and must not use up the budget of the others.
             let must_pay = begin.age.is_some() && !is_doomed;
             let is_old = is_old(cx.now, begin);
             let lacks_budget = must_pay && !is_backlog && !self.retries.can_afford(false);
-            if (is_doomed || lacks_budget && !is_old) && cx.now < applicant.pause_ends_by() {
+            if thrashing.holds_back(cx.now)
+                && !begin.can_yield()
+                && cx.now < applicant.hold_ends_by()
+            {
+                cx.out.add("begins_held", (!is_held).into());
+                self.enqueue(cx.now + EPOCH, Applicant { is_held: true, ..applicant });
+            } else if is_held {
+                self.limit.impose();
+                let due = since.min(backlog_time(cx.now));
+                self.enqueue(due, Applicant { is_held: false, ..applicant });
+            } else if (is_doomed || lacks_budget && !is_old) && cx.now < applicant.pause_ends_by() {
                 let due = self.retries.again(cx.now).min(applicant.pause_ends_by());
                 self.enqueue(due, applicant);
             } else if lacks_budget || must_pay && is_old && !is_backlog {
-                self.enqueue(Time(cx.now.0.saturating_sub(FRESH.as_micros() as u64)), applicant);
+                self.enqueue(backlog_time(cx.now), applicant);
             } else if let Some(txn) = txns.begin(cx, session, begin, since) {
-                self.is_backlogs_turn &= !is_backlog;
+                self.backlog_begun += usize::from(is_backlog);
                 self.limit.note_begin(txn);
                 self.slow_start.note_begin(cx.now);
                 // The backlog's turn is free, or it would use up the half that is kept for fresh retries.
@@ -168,7 +182,7 @@ impl Admission {
         // A stall of a moment leaves only a few waiting.
         let is_crowded = self.queue.range(..=(cx.now, u64::MAX)).nth(FEW).is_some();
         if self.limit.tick(cx.now, cx.strain.is_high(), cx.peers.lull(), is_crowded) {
-            self.is_backlogs_turn = true;
+            self.backlog_begun = 0;
             let expired =
                 self.queue.extract_if(.., |_, it| cx.now.since(it.since) >= it.wait_max());
             for (_, applicant) in expired.collect::<Vec<_>>() {
@@ -204,7 +218,7 @@ impl Admission {
         let mut due = self.queue.range(..=(now, u64::MAX)).map(|(&place, _)| place);
         let oldest = due.next().filter(|_| self.limit.has_room(1.0))?;
         let is_fresh = |&place: &(Time, u64)| !is_backlog(now, place);
-        if is_fresh(&oldest) || self.is_backlogs_turn {
+        if is_fresh(&oldest) || self.backlog_begun < backlog_turns(now.since(oldest.0)) {
             return Some(oldest);
         }
         let is_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
@@ -226,6 +240,10 @@ impl Applicant {
         self.since + PAUSE_MAX.min(self.timeout() / 4)
     }
 
+    fn hold_ends_by(&self) -> Time {
+        self.since + self.timeout() / 4
+    }
+
     fn refuse(self, cx: &mut Context, abort: Abort) {
         cx.out.count("begins_refused");
         let (tag, outcome) = (self.begin.tag, Outcome::Aborted.into());
@@ -238,9 +256,23 @@ pub(crate) fn is_old(now: Time, begin: Begin) -> bool {
     begin.age.is_some_and(|age| age == NEVER_BEGUN || now.since(Time(age)) >= PAUSE_MAX)
 }
 
+/// The end of the backlog.
+fn backlog_time(now: Time) -> Time {
+    Time(now.0.saturating_sub(FRESH.as_micros() as u64))
+}
+
 /// In the first moment after a clock's zero, there is no earlier time to put the backlog at.
 fn is_backlog(now: Time, (due, _): (Time, u64)) -> bool {
     now.since(due) >= FRESH || due == Time(0)
+}
+
+/// How many of the backlog go first in an epoch, if its oldest has waited so long: the square of the seconds,
+/// and a few at most. More would slow down the fresh work after a rush.
+fn backlog_turns(waited: Duration) -> usize {
+    match waited < OVERDUE {
+        true => (waited.as_secs_f64().powi(2) as usize).clamp(1, FEW),
+        false => usize::MAX,
+    }
 }
 
 fn is_away(cx: &mut Context, host: HostId) -> bool {

@@ -5,10 +5,13 @@
 //! The [limit](super::limit) cannot end that, since no host of a wide fleet has many under way.
 //!
 //! The *sign* is that many peers answer, but late, round after round. Hosts that are dead or cut off never
-//! answer, and those that return are late only once, so neither holds anybody back. While the sign lasts,
-//! fewer begin than commit. Then the rate grows as in TCP's slow start: quickly until it covers the demand,
-//! and with care beyond that, or the backlog would fill the network again. It falls whenever the polls of
-//! the guardians stand in queues, which they do before anything is lost.
+//! answer, and those that return are late only once, so neither holds anybody back. A host with few peers has
+//! a stream of answers from each, and meets no silence however late they are. So it is the sign too when the
+//! polls of the guardians stand in long queues.
+//!
+//! While the sign lasts, fewer begin than commit. Then the rate grows as in TCP's slow start: quickly until it
+//! covers the demand, and with care beyond that, or the backlog would fill the network again. It falls whenever
+//! polls stand in queues at all, which they do before anything is lost.
 
 use std::{mem, time::Duration};
 
@@ -38,6 +41,8 @@ const CAREFUL_ROUNDS: u32 = 40;
 const QUEUE_TIME: Duration = Duration::from_millis(10);
 /// In a wide fleet this much longer is the sign too, since its hosts can swamp shared processors as well.
 const JAM_TIME: Duration = Duration::from_millis(50);
+/// In any other it takes this much, which a machine that is merely busy seldom adds to every poll.
+const NARROW_JAM_TIME: Duration = Duration::from_millis(200);
 /// The usual time grows by this much in a round at most, so a lasting change becomes usual.
 const AGEING: Duration = Duration::from_micros(250);
 /// Queues that have lasted this long, however little began, are the round trip itself.
@@ -135,7 +140,7 @@ impl SlowStart {
         self.commits.tick(lasted);
         self.demand.tick(lasted);
         let queue_time = self.take_queue_time(now);
-        let is_jammed = is_wide && queue_time > JAM_TIME;
+        let is_jammed = queue_time > if is_wide { JAM_TIME } else { NARROW_JAM_TIME };
         let late_min = LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
         let has_sign = is_jammed || answers.late >= late_min;
         self.signs = self.signs.checked_shl(rounds).unwrap_or(0) | u8::from(has_sign);

@@ -6,12 +6,14 @@
 //! 1. A transaction is a *blocker* once a server has reported a wait for one of its locks. The mark
 //!    rides on its calls and returns, and lock tables serve marked calls first.
 //! 2. If a blocker stays stuck behind somebody who waits too, or behind a silent host, locks are
-//!    *thrashing*. Its host then marks new work, which lock tables keep out of the queues for busy locks.
+//!    [`thrashing`]. Its host then holds new work back, or marks it, so that lock tables keep it out of the
+//!    queues for busy locks.
 //!
 //! Nobody who waits is aborted here. Another host may close a cycle at any moment, so no such abort
 //! could be sure that it does not end a deadlock under another name.
 
 mod marks;
+mod thrashing;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -23,7 +25,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashSet;
 
-pub(crate) use self::marks::MarkTable;
+pub(crate) use self::{marks::MarkTable, thrashing::Thrashing};
 use crate::{
     SessionId, Time, admission,
     context::Context,
@@ -36,8 +38,6 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a blocker may stand still before its waits are probed. A shorter wait is common on busy
 /// machines. One whose owner cannot yield has half as long, but counts only if it blocks a busy lock.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
-/// For so long after a sign of thrashing, new transactions are marked.
-const THRASHING_TIME: Duration = Duration::from_millis(200);
 /// A probe that takes longer has met a silent host, behind which the waits pile up just the same.
 const PROBE_TIME_MAX: Duration = Duration::from_millis(100);
 /// What an owner's way of retrying has earned. These marks only travel away from the root.
@@ -46,7 +46,7 @@ const OF_THE_OWNER: Marks = Marks::CAN_YIELD.union(Marks::THRASHING).union(Marks
 #[derive(Default)]
 pub(crate) struct Contention {
     blockers: BTreeMap<TxnId, Blocker>,
-    thrashing_until: Time,
+    thrashing: Thrashing,
     look_at: Time,
 }
 
@@ -65,7 +65,7 @@ impl Contention {
     pub fn handle_begun(&mut self, cx: &mut Context, txn: TxnId, begin: Begin) {
         let mut marks = Marks::empty();
         marks.set(Marks::CAN_YIELD, begin.can_yield());
-        marks.set(Marks::THRASHING, cx.now < self.thrashing_until);
+        marks.set(Marks::THRASHING, self.thrashing.marks(cx.now, begin.can_yield()));
         marks.set(Marks::RETRY, begin.age.is_some());
         marks.set(Marks::BACKLOG, admission::is_old(cx.now, begin));
         self.add(cx, txn, marks);
@@ -144,9 +144,13 @@ impl Contention {
                 blocker.tell_root(cx, txn);
             } else if blocker.shows_thrashing(cx, txns, detector, txn) {
                 cx.out.count("signs_of_thrashing");
-                self.thrashing_until = cx.now + THRASHING_TIME;
+                self.thrashing.note_sign(cx.now, txn);
             }
         }
+    }
+
+    pub fn thrashing(&self) -> Thrashing {
+        self.thrashing
     }
 
     pub fn wake_at(&self) -> Option<Time> {

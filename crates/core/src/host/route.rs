@@ -327,7 +327,9 @@ impl Host {
                 if txn.birth == self.cx.config.host {
                     self.admission.handle_ended(self.cx.now, txn, age, abort.as_ref());
                 }
-            } else if let Some((txn, begin)) = self.admission.poll(&mut self.cx, &mut self.txns) {
+            } else if let Some((txn, begin)) =
+                self.admission.poll(&mut self.cx, &mut self.txns, self.contention.thrashing())
+            {
                 self.contention.handle_begun(&mut self.cx, txn, begin);
             } else {
                 return any;

@@ -9,7 +9,7 @@ use amalgam_wire::{
         Accusation, Change, Checked, Claim, DetectorMessage, Edge, Letter, Open, Precedence,
         Report, Seek, Standing, Step, ToDetector, change, from_detector::Kind::Check, letter,
     },
-    local::{Begin, HandOver, Notice, TakeOver},
+    local::{Begin, Cancel, HandOver, Notice, TakeOver},
     peer::{Message, Return},
 };
 
@@ -186,7 +186,7 @@ fn a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash() {
         }
         stage.pass_ms(200);
         let server = stage.server(7, "s");
-        let marks = marks_of_new_work(&mut stage, server, false);
+        let marks = marks_of_new_work(&mut stage, server, true);
         assert_eq!(marks.contains(Marks::THRASHING), is_busy && is_chain);
         stage.pass_ms(5000);
         assert_eq!(stage.next(stuck.0), None);
@@ -203,14 +203,12 @@ fn a_blocker_with_tries_to_spare_marks_new_work_once_it_has_long_been_stuck() {
         assert_eq!(stage.next(stuck.0), None);
         for can_yield in [true, false] {
             let marks = marks_of_new_work(&mut stage, server, can_yield);
-            assert_eq!(marks.contains(Marks::THRASHING), is_long);
+            assert_eq!(marks.contains(Marks::THRASHING), is_long && can_yield);
         }
     }
 }
 
-// Known issue: journal/bug-last-tries-turned-away.md
 #[test]
-#[should_panic(expected = "one short chain marks work that cannot be tried again")]
 fn work_without_tries_to_spare_is_marked_only_when_thrashing_lasts() {
     let mut stage = Stage::new(8);
     let ((stuck, ..), server) = (blocker(&mut stage, false, true), stage.server(7, "s"));
@@ -218,6 +216,81 @@ fn work_without_tries_to_spare_is_marked_only_when_thrashing_lasts() {
     stage.pass_ms(200);
     let is_marked = marks_of_new_work(&mut stage, server, false).contains(Marks::THRASHING);
     assert!(!is_marked, "one short chain marks work that cannot be tried again");
+}
+
+/// Blockers of host 0, each of which blocks a busy lock.
+fn blockers(stage: &mut Stage, count: usize, can_yield: bool) -> Vec<Party> {
+    let blocker = |index| {
+        let (party, waiter) = (begin(stage, 0, can_yield), begin(stage, 1, false));
+        let server = stage.server(4, format!("s{index}").leak());
+        stage.call(party.1, &[party.0, server]);
+        Lock { server, claims: 0, is_busy: true }.block(stage, party.1, waiter);
+        party
+    };
+    (0..count).map(blocker).collect()
+}
+
+/// One after the other, 50 ms apart, they get stuck at a lock whose holder waits too.
+fn thrash(stage: &mut Stage, blockers: &[Party]) {
+    let (holder, idler) = (begin(stage, 2, false), begin(stage, 3, false));
+    let mut lock = Lock::held_by(stage, 5, holder);
+    let mut last = Lock::held_by(stage, 6, idler);
+    last.block(stage, idler.1, holder);
+    for &party in blockers {
+        lock.block(stage, holder.1, party);
+        stage.pass_ms(50);
+        [&lock, &last].into_iter().for_each(|lock| lock.confirm(stage));
+    }
+}
+
+#[test]
+fn work_without_tries_to_spare_waits_out_a_stall_and_then_begins_unmarked_and_few_at_a_time() {
+    let mut stage = Stage::new(8);
+    let (stuck, server) = (blockers(&mut stage, 3, false), stage.server(7, "s"));
+    thrash(&mut stage, &stuck);
+    stage.pass_ms(50);
+    let owner = stage.owner(0);
+    for tag in 0..50 {
+        stage.ask(owner, Begin { tag, timeout_ms: 10_000, age: None, can_yield: None });
+    }
+    assert!(marks_of_new_work(&mut stage, server, true).contains(Marks::THRASHING));
+    stuck.into_iter().for_each(|(owner, txn)| stage.ask(owner, Cancel { txn }));
+    assert_eq!(stage.next(owner), None);
+    let mut tags = Vec::new();
+    for _ in 0..200 {
+        stage.pass_ms(10);
+        let begun = Vec::from_iter(std::iter::from_fn(|| stage.next(owner)));
+        assert!(begun.len() <= 16, "{} began at once", begun.len());
+        for notice in begun {
+            let Notice::Begun(begun) = notice else { panic!("{notice:?}") };
+            stage.send_call(owner, None, begun.txn, server);
+            assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::empty());
+            tags.push(begun.tag);
+        }
+    }
+    assert_eq!(tags.len(), 50);
+}
+
+#[test]
+fn work_without_tries_to_spare_is_marked_and_no_longer_held_once_thrashing_has_lasted() {
+    for can_yield in [false, true] {
+        let mut stage = Stage::new(8);
+        let (stuck, server) = (blockers(&mut stage, 50, can_yield), stage.server(7, "s"));
+        thrash(&mut stage, &stuck);
+        assert!(marks_of_new_work(&mut stage, server, false).contains(Marks::THRASHING));
+    }
+}
+
+#[test]
+fn thrashing_takes_only_a_quarter_of_an_owners_time() {
+    let mut stage = Stage::new(8);
+    let stuck = blockers(&mut stage, 10, false);
+    thrash(&mut stage, &stuck);
+    let owner = stage.owner(0);
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 400, age: None, can_yield: None });
+    assert_eq!(stage.next(owner), None);
+    stage.pass_ms(150);
+    hears!(stage, owner, Begun);
 }
 
 #[test]

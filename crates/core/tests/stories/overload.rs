@@ -394,9 +394,7 @@ fn hosts_that_are_far_behind_still_get_over_a_lost_birth_host_in_five_seconds() 
 }
 
 /// In order of arrival, the last of the crowd would begin after 1.5 s.
-// Known issue: journal/bug-old-waiters-begin-last.md
 #[test]
-#[should_panic(expected = "still wait after 5 s")]
 fn newcomers_keep_nobody_from_beginning_for_five_seconds() {
     let mut stage = Stage::with(4, |config| config.transactions_max = 1);
     let (owner, newcomer) = (stage.owner(0), stage.owner(0));
@@ -418,6 +416,23 @@ fn newcomers_keep_nobody_from_beginning_for_five_seconds() {
         stage.pass_ms(10);
     }
     assert!(waiting == 0, "{waiting} still wait after 5 s");
+}
+
+#[test]
+fn nobody_passes_one_who_has_waited_for_five_seconds_however_long_the_backlog() {
+    let mut stage = Stage::with(4, |config| config.transactions_max = 1);
+    let (owner, newcomer) = (stage.owner(0), stage.owner(0));
+    let mut txn = stage.begin(owner);
+    let begin = |tag| Begin { tag, timeout_ms: 60_000, age: None, can_yield: None };
+    (0..200).for_each(|tag| stage.ask(owner, begin(tag)));
+    stage.pass_ms(5000);
+    stage.ask(newcomer, begin(0));
+    for tag in 0..200 {
+        stage.ask(owner, Cancel { txn });
+        let begun = hears!(stage, owner, Begun);
+        assert_eq!(begun.tag, tag);
+        txn = begun.txn;
+    }
 }
 
 /// For so long, each message to or from host 0 takes `one_way_ms`, and a transaction that reads is due

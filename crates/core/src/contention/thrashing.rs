@@ -1,0 +1,45 @@
+//! What a host does with new work after signs of lock thrashing.
+//!
+//! Work that can yield loses little by being turned away from a lock, so one sign is enough to mark it.
+//! Any other would be lost. It pays no heed to a single chain, and otherwise waits to begin, which is
+//! all that the queues need to drain after a stall. Only if the signs outlast that is it marked too.
+
+use std::time::Duration;
+
+use amalgam_wire::TxnId;
+
+use crate::Time;
+
+/// Locks count as thrashing for so long after a sign.
+const SIGN_TIME: Duration = Duration::from_millis(200);
+/// Thrashing that has lasted this long is no passing stall, and those who need no busy lock must get on.
+const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// The latest run of signs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Thrashing {
+    since: Time,
+    until: Time,
+    /// The one that gave all of its signs, if one did.
+    only_blocker: Option<TxnId>,
+}
+
+impl Thrashing {
+    pub(super) fn note_sign(&mut self, now: Time, blocker: TxnId) {
+        if now >= self.until {
+            (self.since, self.only_blocker) = (now, Some(blocker));
+        }
+        self.only_blocker.take_if(|only| *only != blocker);
+        self.until = now + SIGN_TIME;
+    }
+
+    /// Whether a transaction that begins now is marked.
+    pub(super) fn marks(self, now: Time, can_yield: bool) -> bool {
+        now < self.until && (can_yield || self.only_blocker.is_none())
+    }
+
+    /// Whether work that cannot yield had better wait to begin.
+    pub fn holds_back(self, now: Time) -> bool {
+        self.marks(now, false) && now.since(self.since) < HOLD_TIME_MAX
+    }
+}
