@@ -98,7 +98,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
 | H10 | [A cycle through a row's second sharer was not seen](bug-postgres-second-sharer.md) | fixed |
-| H10 | [A cycle through a row's sharer is not seen while its writer still waits for the table](bug-postgres-sharer-behind-a-scan.md) | **open** |
+| H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](bug-postgres-sharer-behind-a-scan.md) | fixed |
 | H10 | [A cycle through a row's second sharer is not seen if no key names the row](bug-postgres-sharer-without-a-key.md) | **open** |
 | H11 | [After a cut from its database, an aborted transaction kept its rows](bug-postgres-cut-keeps-rows.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](bug-letters-behind-bulk.md) | fixed |
@@ -169,7 +169,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
 |  | [A database that goes back to before its last service came is taken as it is by another service](bug-postgres-restored-to-before-any-service.md) | **open** |
-|  | [Rows that many want in PostgreSQL can thrash for as long as the load lasts](bug-postgres-rows-thrash.md) | **open** |
+|  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](bug-postgres-rows-thrash.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |

@@ -5,7 +5,7 @@
 //! to show that no trigger, policy or function reads anything behind it. To miss one costs only time.
 
 use bytes::BytesMut;
-use tokio_postgres::types::{IsNull, Type};
+use tokio_postgres::types::{IsNull, ToSql, Type};
 
 use crate::{
     connection::{Connection, Parameters, Trouble},
@@ -61,6 +61,8 @@ pub struct Shape {
     table: String,
     /// The columns that the condition fixes, and their values.
     values: Vec<(String, Token)>,
+    /// Its condition says no more than that, and it is not to give up at a lock.
+    is_bare: bool,
     /// The names that may be those of functions.
     calls: Vec<String>,
 }
@@ -111,8 +113,9 @@ impl Shape {
         if has_any(rest, &["or", "between", "case"]) {
             return None;
         }
-        let mut values = Vec::new();
+        let (mut values, mut terms) = (Vec::new(), 0);
         while !rest.is_empty() {
+            terms += 1;
             let term;
             (term, rest) = cut(rest, "and").unwrap_or((rest, &[]));
             if let [column, Sign('='), value @ (Literal(_) | Parameter(_))] = term {
@@ -124,7 +127,8 @@ impl Shape {
             [name, Sign('(')] | [Sign('.'), name] => name.name().map(str::to_owned),
             _ => None,
         });
-        Some(Self { verb, table, values, calls: calls.collect() })
+        let is_bare = values.len() == terms && !tokens.iter().any(|it| it.is("nowait"));
+        Some(Self { verb, table, values, is_bare, calls: calls.collect() })
     }
 
     /// The row that a statement locks of its own accord, before any other. That may also be in
@@ -140,12 +144,20 @@ impl Shape {
         else {
             return None;
         };
-        Self::of(select).filter(|it| it.verb == Verb::Select { is_exclusive: Some(true) })
+        let shape =
+            Self::of(select).filter(|it| it.verb == Verb::Select { is_exclusive: Some(true) });
+        // The outer statement may find that it need not run this one.
+        shape.map(|shape| Self { is_bare: false, ..shape })
     }
 
     /// Whether others may lock its row too.
     pub fn shares(&self) -> bool {
         matches!(self.verb, Verb::Select { is_exclusive: None | Some(false) })
+    }
+
+    /// Whether it is sure to wait for the row with this key, if there is one.
+    pub fn is_sure_of(&self, key: &Key) -> bool {
+        self.is_bare && self.values.len() == key.columns.len()
     }
 
     /// Asks the catalog afresh each time, since a table may get a trigger or lose its key. The names
@@ -203,18 +215,22 @@ impl Shape {
             .and_then(|row| Some(Key { table: row.get(0), columns: row.get::<_, Option<_>>(1)? })))
     }
 
-    /// Statements for which this is the same are about the same row.
-    pub fn row(&self, key: &Key, types: &[Type], parameters: Parameters<'_>) -> Option<String> {
+    /// Statements for which this is the same are about the same row. Without the parameters' types it
+    /// guesses those, and may then give a name that nobody else has.
+    pub fn row(
+        &self,
+        key: &Key,
+        types: Option<&[Type]>,
+        parameters: Parameters<'_>,
+    ) -> Option<String> {
         let value = |column: &String| match &self.values.iter().find(|it| it.0 == *column)?.1 {
             Literal(text) => Some(text.clone()),
             Parameter(number) => {
                 let (index, mut bytes) = (number.checked_sub(1)?, BytesMut::new());
-                let kind = types.get(index)?;
-                let IsNull::No = parameters.get(index)?.to_sql_checked(kind, &mut bytes).ok()?
-                else {
-                    return None;
-                };
-                Some(match *kind {
+                let value = *parameters.get(index)?;
+                let kind = types.map_or_else(|| likely_type(value), |it| it.get(index).cloned())?;
+                let IsNull::No = value.to_sql_checked(&kind, &mut bytes).ok()? else { return None };
+                Some(match kind {
                     Type::INT2 => i16::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
                     Type::INT4 => i32::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
                     Type::INT8 => i64::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
@@ -227,6 +243,12 @@ impl Shape {
         let values: Vec<_> = key.columns.iter().map(value).collect::<Option<_>>()?;
         (!values.is_empty()).then(|| format!("{} {:?} {values:?}", key.table, key.columns))
     }
+}
+
+/// What PostgreSQL is likely to take this for. Its own types have low numbers.
+fn likely_type(value: &(dyn ToSql + Sync)) -> Option<Type> {
+    let mut all = [Type::TEXT].into_iter().chain((0..5000).filter_map(Type::from_oid));
+    all.find(|it| value.to_sql_checked(it, &mut BytesMut::new()).is_ok())
 }
 
 fn word(word: &str) -> Token {
@@ -273,6 +295,17 @@ mod tests {
     fn fixed_columns(text: &str) -> Option<String> {
         let shape = Shape::of(&crate::tokens::split(text)?.0)?;
         Some(Vec::from_iter(shape.values.into_iter().map(|(column, _)| column)).join(" "))
+    }
+
+    #[test]
+    fn a_row_has_the_same_name_before_its_statement_is_parsed() {
+        let tokens = crate::tokens::split("DELETE FROM t WHERE a = $1 AND b = $2 AND c = $3");
+        let shape = Shape::of(&tokens.unwrap().0).unwrap();
+        let key = Key { table: "t".into(), columns: ["a", "b", "c"].map(String::from).into() };
+        let parameters: Parameters = &[&7_i64, &"tea", &vec![1_u8]];
+        let parsed = shape.row(&key, Some(&[Type::INT8, Type::VARCHAR, Type::BYTEA]), parameters);
+        assert!(parsed.is_some() && shape.is_sure_of(&key));
+        assert_eq!(shape.row(&key, None, parameters), parsed);
     }
 
     #[test]

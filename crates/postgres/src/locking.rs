@@ -10,14 +10,14 @@
 //! statement waits for all that has been voted for, and runs once more.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap},
     pin::pin,
     sync::Mutex,
 };
 
-use amalgam::{Caller, Reason};
+use amalgam::{Caller, Reason, locks::Mode};
 use futures::TryStreamExt;
-use tokio_postgres::{Row, error::SqlState};
+use tokio_postgres::{Row, error::SqlState, types::Type};
 
 use crate::{
     adapter::Adapter,
@@ -58,21 +58,29 @@ pub struct Done {
 /// A part's rows, as far as keys name them. PostgreSQL does not say who shares a row.
 #[derive(Default)]
 pub struct Rows {
-    shared: Mutex<HashSet<String>>,
-    wanted: Mutex<Option<String>>,
+    held: Mutex<HashMap<String, Mode>>,
+    wanted: Mutex<Option<Wanted>>,
+}
+
+/// The row that the running statement locks.
+#[derive(Clone)]
+pub struct Wanted {
+    pub row: String,
+    pub mode: Mode,
+    /// If that row is there, the statement will wait for it, whatever its other columns hold.
+    pub is_sure: bool,
 }
 
 impl Rows {
     pub fn shares(&self, row: &str) -> bool {
-        lock(&self.shared).contains(row)
+        lock(&self.held).get(row) == Some(&Mode::Shared)
     }
 
     pub fn let_go(&self) {
-        lock(&self.shared).clear();
+        lock(&self.held).clear();
     }
 
-    /// The row that the running statement must have to itself.
-    pub fn wanted(&self) -> Option<String> {
+    pub fn wanted(&self) -> Option<Wanted> {
         lock(&self.wanted).clone()
     }
 }
@@ -96,6 +104,7 @@ impl Query<'_> {
 /// Runs statements for one part.
 pub struct Locking<'a> {
     pub adapter: &'a Adapter,
+    /// The call in hand, which has the latest marks.
     pub txn: &'a Caller,
     pub connection: &'a Connection,
     pub rows: &'a Rows,
@@ -221,21 +230,40 @@ impl Locking<'_> {
         (done, unlocked.into_iter().collect())
     }
 
-    /// Runs a statement that locks this row, and notes that for the detector.
+    /// Runs a statement that locks this row, unless its queue is too long, and notes that for the detector.
     async fn run_on_row(
         &self,
         query: Query<'_>,
         shape: &Shape,
         key: &Key,
     ) -> Result<Done, Trouble> {
-        let statement = self.connection.statement(query.text).await?;
-        let row = shape.row(key, statement.params(), query.parameters);
-        *lock(&self.rows.wanted) = row.clone().filter(|_| !shape.shares());
-        let done = query.run(self.connection).await;
+        let mode = if shape.shares() { Mode::Shared } else { Mode::Exclusive };
+        let want = |types: Option<&[Type]>| {
+            let row = shape.row(key, types, query.parameters);
+            let is_sure = shape.is_sure_of(key);
+            *lock(&self.rows.wanted) = row.clone().map(|row| Wanted { row, mode, is_sure });
+            row
+        };
+        let done = async {
+            // Parsing already waits for the table, and only then are the true types known.
+            want(None);
+            let statement = self.connection.statement(query.text).await?;
+            let Some(row) = want(Some(statement.params())) else {
+                return query.run(self.connection).await;
+            };
+            let is_new = !lock(&self.rows.held).contains_key(&row);
+            let arrival = self.adapter.watch.waits().arrive(self.txn, row.as_bytes(), mode, is_new);
+            let arrival = arrival.map_err(|it| Trouble::Refused(it.reason(), it.detail))?;
+            let done = query.run(self.connection).await?;
+            if done.count > 0 {
+                arrival.granted();
+                let held = &mut *lock(&self.rows.held);
+                held.entry(row).and_modify(|held| *held = mode.max(*held)).or_insert(mode);
+            }
+            Ok(done)
+        };
+        let done = done.await;
         *lock(&self.rows.wanted) = None;
-        if shape.shares() && done.as_ref().is_ok_and(|it| it.count > 0) {
-            lock(&self.rows.shared).extend(row);
-        }
         done
     }
 

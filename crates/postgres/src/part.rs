@@ -160,7 +160,7 @@ impl Part {
                 Some(loan) => loan,
                 none => none.insert(self.begin(adapter).await?),
             };
-            let locking = self.locking(adapter, connection);
+            let locking = Locking { txn: call, ..self.locking(adapter, connection) };
             let done = match locks_reads {
                 true => locking.run(query).await?,
                 false => locking.run_unlocked(query).await?,

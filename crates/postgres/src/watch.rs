@@ -19,7 +19,7 @@ use std::{
 
 use amalgam::{
     TxnId,
-    locks::Blockers,
+    locks::{Blockers, Mode},
     server::{Waiting, Waits},
 };
 use tokio::{
@@ -31,6 +31,7 @@ use crate::{
     adapter::Adapter,
     connection::{Backend, Trouble},
     lock,
+    locking::Wanted,
     names::txn_of,
     part::{Activity, Part},
 };
@@ -97,6 +98,13 @@ struct Awaited {
 
 type Sighted = (Arc<Part>, Stance);
 
+struct Blocked {
+    waiter: Sighted,
+    /// The row, if a key names it, and otherwise PostgreSQL's lock.
+    key: String,
+    blockers: Vec<TxnId>,
+}
+
 impl Watch {
     pub fn new(waits: Waits) -> Self {
         Self { waits, work_began: Notify::new(), looks_begun: 0.into(), reported: Mutex::default() }
@@ -149,16 +157,15 @@ impl Reported {
         self.locks.is_empty() && self.queued.is_empty()
     }
 
-    fn show_locks(&mut self, waits: &Waits, blocked: Vec<(Sighted, Vec<TxnId>)>) {
+    fn show_locks(&mut self, waits: &Waits, blocked: Vec<Blocked>) {
         let mut former = std::mem::take(&mut self.locks);
-        for ((part, stance), blockers) in blocked {
-            let Some(Awaited { lock, .. }) = &stance.awaited else { continue };
+        for Blocked { waiter: (part, stance), key, blockers } in blocked {
             let waiting = match former.remove(&stance) {
                 Some(waiting) => {
                     waiting.update(Blockers::All(blockers));
                     waiting
                 }
-                None => waits.observe(&part.txn, lock, Blockers::All(blockers)),
+                None => waits.observe(&part.txn, key, Blockers::All(blockers)),
             };
             self.locks.insert(stance, waiting);
         }
@@ -198,7 +205,7 @@ fn age(activity: &Activity) -> Option<Duration> {
 ///
 /// `pg_blocking_pids` says neither which wait it speaks of, nor whose transaction a pid was running.
 /// So it is asked between two readings of those, and believed only where they agree.
-async fn find_blocked(adapter: &Adapter) -> Result<Vec<(Sighted, Vec<TxnId>)>, Trouble> {
+async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
     let before = read_stances(adapter).await?;
     let waiters = before.iter().filter(|(_, (_, stance))| stance.awaited.is_some());
     let waiters: Vec<i32> = waiters.map(|(&pid, _)| pid).collect();
@@ -218,19 +225,21 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<(Sighted, Vec<TxnId>)>, T
         let waiter =
             before.get(&pid).filter(|it| after.get(&pid).is_some_and(|now| now.1 == it.1))?;
         let mut blockers = Vec::from_iter(row.get::<_, Vec<i32>>(1).iter().filter_map(part_at));
-        // PostgreSQL waits for those who share a row one after the other, and names only the first.
         let lock = &waiter.1.awaited.as_ref()?.lock;
         let is_for_row = lock.starts_with("transactionid") || lock.starts_with("tuple");
-        if let Some(row) = waiter.0.rows.wanted().filter(|_| is_for_row)
-            && waiter.0.activity() == waiter.1.activity
+        let wanted = waiter.0.rows.wanted().filter(|_| waiter.0.activity() == waiter.1.activity);
+        // PostgreSQL names only the holders of the table, and then the row's sharers one after the other.
+        if let Some(Wanted { row, mode: Mode::Exclusive, is_sure }) = &wanted
+            && (is_for_row || *is_sure)
         {
             let others = before.keys().filter(|&&it| it != pid).filter_map(part_at);
-            blockers.extend(others.filter(|part| part.rows.shares(&row)));
+            blockers.extend(others.filter(|part| part.rows.shares(row)));
         }
+        let key = wanted.filter(|_| is_for_row).map_or_else(|| lock.clone(), |it| it.row);
         let prepared = row.get::<_, Vec<&str>>(2).into_iter();
         let prepared = prepared.filter(|gid| adapter.promises.contains(gid)).filter_map(txn_of);
         let blockers = Vec::from_iter(blockers.iter().map(|part| part.txn.id()).chain(prepared));
-        (!blockers.is_empty()).then(|| (waiter.clone(), blockers))
+        (!blockers.is_empty()).then(|| Blocked { waiter: waiter.clone(), key, blockers })
     });
     Ok(blocked.collect())
 }

@@ -436,9 +436,7 @@ async fn a_cycle_through_the_backend_of_an_aborted_transaction_is_no_deadlock() 
     assert_eq!(ended.unwrap_err().reason(), Some(Reason::Conflict));
 }
 
-// Known issue: journal/bug-postgres-sharer-behind-a-scan.md
 #[tokio::test]
-#[should_panic(expected = "behind a scan: Some(Timeout)")]
 async fn a_cycle_through_a_rows_sharer_is_broken_while_its_writer_waits_for_the_table() {
     let fleet = Fleet::start(4).await;
     let (bystander, sharer) = (fleet.begin().await, fleet.begin().await);
@@ -450,9 +448,28 @@ async fn a_cycle_through_a_rows_sharer_is_broken_while_its_writer_waits_for_the_
     assert_broken("behind a scan", first_abort(tea(&sharer), row).await);
 }
 
-// Known issue: journal/bug-postgres-rows-thrash.md
+/// The row does not meet the rest of its condition, so it will never wait for the sharer.
 #[tokio::test]
-#[should_panic(expected = "all eight joined the row's queue")]
+async fn a_writer_that_may_not_want_the_row_makes_no_victim_there() {
+    let fleet = Fleet::start(4).await;
+    let (bystander, sharer, writer) =
+        (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+    sql(&bystander, 1, "SELECT sum(n) FROM cells").await.unwrap();
+    sql(&sharer, 1, &get(0)).await.unwrap();
+    tea(&writer).await.unwrap();
+    let write = async {
+        sql(&writer, 1, &format!("{} AND n > 5", bump(0))).await?;
+        writer.commit().await
+    };
+    let leave = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sleep(Duration::from_millis(700)).await;
+        bystander.commit().await
+    };
+    tokio::try_join!(write, leave, tea(&sharer)).unwrap();
+}
+
+#[tokio::test]
 async fn tries_that_can_yield_are_turned_away_from_a_long_queue_for_a_row() {
     let (fleet, row) = (Fleet::start(16).await, &*bump(0));
     let holder = fleet.begin().await;
@@ -464,4 +481,24 @@ async fn tries_that_can_yield_are_turned_away_from_a_long_queue_for_a_row() {
         Some(ended) = updates.next() => assert_eq!(ended.unwrap_err().reason(), Some(Reason::Overload)),
         () = fleet.wait_until_blocked(1, 8) => panic!("all eight joined the row's queue"),
     }
+}
+
+#[tokio::test]
+async fn one_that_already_shares_that_row_is_not_turned_away() {
+    let (fleet, row) = (Fleet::start(16).await, &*bump(0));
+    let sharer = fleet.hosts[0].with_yielding(true).begin().await.unwrap();
+    sql(&sharer, 1, &get(0)).await.unwrap();
+    let others = join_all((0..4).map(async |_| {
+        let txn = fleet.begin().await;
+        sql(&txn, 1, row).await?;
+        txn.commit().await
+    }));
+    let upgrade = async {
+        fleet.wait_until_blocked(1, 4).await;
+        sql(&sharer, 1, row).await?;
+        sharer.commit().await
+    };
+    let (others, upgraded) = tokio::join!(others, upgrade);
+    others.into_iter().chain([upgraded]).for_each(Result::unwrap);
+    assert_eq!(fleet.read(1, 0).await, 5);
 }

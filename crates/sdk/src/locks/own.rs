@@ -1,6 +1,9 @@
 //! Waits that a server manages itself.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    time::Duration,
+};
 
 use amalgam_wire::{
     TxnId,
@@ -11,7 +14,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{REPORT_AFTER, Reporter, reports::Reports};
+use super::{Marks, Mode, REPORT_AFTER, Reporter, demand::Demand, reports::Reports};
 
 const TABLE: u32 = 1;
 
@@ -41,8 +44,20 @@ pub struct OwnWaits {
     young: BTreeMap<WaitId, Duration>,
     /// Each wait by the id of its claim.
     claims: BTreeMap<u64, WaitId>,
+    crowds: HashMap<Bytes, Crowd>,
+    demand: Demand,
     reports: Reports,
     last_id: u64,
+}
+
+/// Those who have asked for one lock of the server's own, and have no answer yet.
+#[derive(Debug, Default)]
+struct Crowd {
+    writers: usize,
+    /// How many of them are old retries.
+    backlog: usize,
+    /// There has been more than one, so the lock is being handed on.
+    is_queue: bool,
 }
 
 /// To the detector, a queue of its own with one waiter.
@@ -55,6 +70,7 @@ struct OwnWait {
     holders: BTreeMap<TxnId, u64>,
     /// The detector has asked about it, as it does before it aborts a victim.
     is_suspect: bool,
+    is_busy: bool,
 }
 
 impl Default for OwnWaits {
@@ -67,8 +83,44 @@ impl OwnWaits {
     /// With no waits. It can share a connection with a [`super::LockTable`].
     pub fn new() -> Self {
         let reports = Reports::new(TABLE);
-        let (waits, young, claims) = Default::default();
-        Self { waits, young, claims, reports, last_id: 0 }
+        let (waits, young, claims, crowds, demand) = Default::default();
+        Self { waits, young, claims, crowds, demand, reports, last_id: 0 }
+    }
+
+    /// Whether a transaction that does not have the lock `key` should be aborted as overload instead of
+    /// asking for it. The rule is that of [`super::LockTable::turns_away`], and the queue is those
+    /// who have [arrived](Self::arrive).
+    pub fn turns_away(&mut self, now: Duration, key: &[u8], marks: Marks) -> bool {
+        self.demand.tidy(now);
+        let Some(crowd) = self.crowds.get(key) else { return false };
+        self.demand.turns_away(now, key, crowd.writers, crowd.backlog > 0, marks)
+    }
+
+    /// Notes a request for the lock `key`. Readers are not counted, since they share a turn.
+    pub fn arrive(&mut self, key: &Bytes, mode: Mode, marks: Marks) {
+        if mode == Mode::Exclusive {
+            let crowd = self.crowds.entry(key.clone()).or_default();
+            crowd.writers += 1;
+            crowd.backlog += usize::from(marks.contains(Marks::BACKLOG));
+            crowd.is_queue |= crowd.writers > 1;
+        }
+    }
+
+    /// Notes that such a request is over, and whether it got the lock.
+    pub fn depart(&mut self, key: &Bytes, mode: Mode, marks: Marks, is_granted: bool) {
+        if let (Mode::Exclusive, Entry::Occupied(mut entry)) =
+            (mode, self.crowds.entry(key.clone()))
+        {
+            let crowd = entry.get_mut();
+            crowd.writers -= 1;
+            crowd.backlog -= usize::from(marks.contains(Marks::BACKLOG));
+            if is_granted && crowd.is_queue {
+                self.demand.note_handover(key);
+            }
+            if crowd.writers == 0 {
+                entry.remove();
+            }
+        }
     }
 
     /// Notes that `txn` has begun to wait. `age` came with its call, and `key` is for people.
@@ -91,8 +143,9 @@ impl OwnWaits {
             turn: None,
             is_busy: None,
         };
-        let holders = BTreeMap::new();
-        self.waits.insert(id, OwnWait { key, pool: false, claim, holders, is_suspect: false });
+        let (holders, is_busy) = (BTreeMap::new(), self.demand.is_busy(&key));
+        let wait = OwnWait { key, pool: false, claim, holders, is_suspect: false, is_busy };
+        self.waits.insert(id, wait);
         self.claims.insert(claim.id, id);
         self.young.insert(id, now + REPORT_AFTER);
         self.update(id, blockers);
@@ -159,10 +212,10 @@ impl OwnWait {
     fn report(&self, WaitId(queue): WaitId, reports: &mut Reports) {
         reports.open(queue, &self.key, self.pool);
         for (&txn, &id) in &self.holders {
-            let standing = Standing::Holding.into();
+            let (standing, is_busy) = (Standing::Holding.into(), self.is_busy.then_some(true));
             reports.change(
                 queue,
-                Claim { id, txn, age: 0, exclusive: false, standing, turn: None, is_busy: None },
+                Claim { id, txn, age: 0, exclusive: false, standing, turn: None, is_busy },
             );
         }
         reports.change(queue, self.claim);

@@ -414,3 +414,21 @@ fn many_waits_of_one_transaction_are_made_granted_and_withdrawn_without_a_walk()
     assert_eq!(release(&mut table, 1).len(), keys.len() / 2);
     is_in_time();
 }
+
+/// Its host sees thrashing only behind a busy lock, and only there are such owners kept out.
+#[test]
+fn a_servers_own_lock_that_changes_hands_is_busy_and_takes_no_new_work_in_thrashing() {
+    let (mut waits, plain) = (OwnWaits::new(), Marks::empty());
+    (0..3).for_each(|_| waits.arrive(&KEY, Exclusive, plain));
+    assert!(!waits.turns_away(START, &KEY, Marks::THRASHING), "a convoy is left alone");
+    waits.depart(&KEY, Exclusive, plain, true);
+    assert!(waits.turns_away(START, &KEY, Marks::THRASHING));
+    assert!(!waits.turns_away(START, &KEY, plain));
+    waits.begin(START, txn(2), 2, KEY, Blockers::All(vec![txn(1)]));
+    let changes = changes(&mut waits);
+    assert!(matches!(changes[1], change::Kind::Put(holder) if holder.is_busy()), "{changes:?}");
+
+    (0..2).for_each(|_| waits.depart(&KEY, Exclusive, plain, false));
+    (0..9).for_each(|_| waits.arrive(&KEY, Shared, plain));
+    assert!(!waits.turns_away(START, &KEY, Marks::THRASHING | Marks::CAN_YIELD));
+}

@@ -20,7 +20,7 @@ use bytes::Bytes;
 pub use self::{
     door::Door,
     log::{Log, Scan},
-    waits::{Waiting, Waits},
+    waits::{Arrival, Waiting, Waits},
 };
 pub(crate) use self::{
     door::Visitors,

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam_wire::{Abort, Reason, TxnId, deadlock::FromDetector};
+use amalgam_wire::{Abort, Marks, Reason, TxnId, deadlock::FromDetector};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::{sync::oneshot, time::Instant};
@@ -70,6 +70,16 @@ pub struct Waiting {
     id: Option<WaitId>,
 }
 
+/// A request for a lock of the server's own. It is over when this is dropped.
+#[must_use = "the request is over when this is dropped"]
+pub struct Arrival {
+    waits: Waits,
+    key: Bytes,
+    mode: Mode,
+    marks: Marks,
+    is_granted: bool,
+}
+
 impl Waits {
     pub(super) fn new(link: Link, clock: Instant) -> Self {
         Self { link, clock, tables: Arc::default() }
@@ -99,6 +109,24 @@ impl Waits {
         Waiting { waits: self.clone(), txn: txn.id(), id }
     }
 
+    /// Counts a request for a lock that is kept elsewhere, so that its queue is kept short. If the
+    /// transaction `is_new` to that lock, it may be turned away as overload. Give its wait the same `key`.
+    pub fn arrive(
+        &self,
+        txn: &Caller,
+        key: &[u8],
+        mode: Mode,
+        is_new: bool,
+    ) -> Result<Arrival, Abort> {
+        let (now, key, marks) = (self.clock.elapsed(), Bytes::copy_from_slice(key), txn.marks);
+        let own = &mut lock(&self.tables).own;
+        if is_new && own.turns_away(now, &key, marks) {
+            return Err(too_long());
+        }
+        own.arrive(&key, mode, marks);
+        Ok(Arrival { waits: self.clone(), key, mode, marks, is_granted: false })
+    }
+
     /// Takes an exclusive lock on `key` from a [`LockTable`], until [`Self::unlock`]. Put it in front of
     /// a lock of your own that is much wanted, and its queue is served in our order and kept short.
     ///
@@ -122,7 +150,7 @@ impl Waits {
                 return Err(call_is_over());
             }
             if locks.turns_away(now, txn, &key, Mode::Exclusive, caller.marks) {
-                return Err(Abort::new(Reason::Overload, "a lock's queue is too long").into());
+                return Err(too_long().into());
             }
             let rank = Rank { age: caller.age(), marks: caller.marks };
             let Acquired::Waiting(ticket) = locks.acquire(now, txn, rank, key, Mode::Exclusive)
@@ -212,6 +240,23 @@ impl Tables {
                 in_hand.remove();
             }
         }
+    }
+}
+
+fn too_long() -> Abort {
+    Abort::new(Reason::Overload, "a lock's queue is too long")
+}
+
+impl Arrival {
+    /// It has got the lock.
+    pub fn granted(mut self) {
+        self.is_granted = true;
+    }
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        lock(&self.waits.tables).own.depart(&self.key, self.mode, self.marks, self.is_granted);
     }
 }
 
