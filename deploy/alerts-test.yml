@@ -175,19 +175,6 @@ tests:
           - exp_labels: { severity: warning, instance: a, server: hoarder }
             exp_annotations: { summary: hoarder at a does not checkpoint. }
 
-  - name: old disks
-    interval: 1m
-    input_series:
-      - { series: 'amalgam_majorities_behind_total{instance="survivor"}', values: 0 0 1 1 }
-      - { series: 'amalgam_majorities_behind_total{instance="restored"}', values: 0 0 0 0 }
-    alert_rule_test:
-      - alertname: AmalgamMajorityWasBehind
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: { severity: critical, instance: survivor }
-            exp_annotations:
-              summary: survivor has seen most of a group start without a commit. Later ones may be lost.
-
   - name: copies aside
     interval: 1m
     input_series:

@@ -73,12 +73,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps a copy of a log aside that holds more than its group does."
 
-      - alert: AmalgamMajorityWasBehind
-        expr: amalgam_majorities_behind_total > 0
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $labels.instance }} has seen most of a group start without a commit. Later ones may be lost."
-
       - alert: AmalgamStuckInDoubt
         expr: amalgam_longest_doubt_seconds > 5
         labels: { severity: critical }

@@ -1,22 +1,22 @@
-# Three disks were restored across reboots, and the fourth replica saw it and said nothing
+# Three disks were restored across reboots, and the group opened although the fourth replica could see it
 
-New. Fixed.
+G5. Fixed.
 
 ## How it showed
-The fourth replica is as a rule far ahead of any backup. The three pulled its log and opened, and nobody learnt that the commits which it had just missed were gone.
+The fourth replica is as a rule far ahead of any backup. The three pulled its log and opened, without the commits that it had just missed. At first nobody was told. Then there was an alert, but the group still opened.
 
 ## The cause
-A knock did not say whether its sender had proof, and no replica compared the knocks with what it knew to be committed.
+The gate took any log for sound once everybody had been heard. A committed entry is on a majority, so three replicas that lack one include two bad disks, and nothing but a word rules out a third.
 
 ## The fix
-A replica that finds a majority at the gate, all without proof and all short of its committed entries, names them in its log and raises `AmalgamMajorityWasBehind`.
-That only ends the silence. [The loss](bug-three-bad-disks-across-reboots.md) remains.
+A replica without proof that finds at the gate that it lacks a committed entry is *behind*. It writes that down, so that no pull or reboot hides it, and says so until it passes.
+Nobody passes by hearing everybody while a majority is behind or lost. They name the hosts, and wait for `fleet vouch --no-disk-was-restored --on N` about one that was merely away, or for the last resort.
+Without a bad disk at most a minority can be behind, since such a replica acknowledges nothing. [What the fourth cannot see](bug-three-bad-disks-across-reboots.md) remains.
 
 ## What it costs
-Knocks gained an optional field. Two bad disks beside a laggard that has rebooted raise the alert too, although nothing is lost.
+Two bad disks beside a laggard that has rebooted now wait for the operator, although nothing is lost. With three replicas so does one. A laggard that reboots writes its promises twice more. Answers at the gate and promises gained optional fields.
 
 ## Tests
-`a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm`. On real processes the fourth now names the three, and a plain power loss raises nothing.
-
-## An independent check
-The test fails if knocks are ignored. `disks_that_are_replaced_in_turn_raise_no_alarm_and_nor_does_a_power_loss` was added for the other side, and passes. By reading, disks that are replaced in turn in an idle group can raise a false alert if their news of having caught up is lost.
+`a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of`, and on real processes `a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_resort`.
+`two_old_disks_beside_a_laggard_without_proof_wait_for_a_word_about_it` replaces the test of the alert. It demands the wait where that demanded the alert, and as before that nothing is lost.
+The simulator's judge excuses the new wait only in a group that has had a bad disk or a new member.

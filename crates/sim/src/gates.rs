@@ -13,6 +13,8 @@ struct Member {
     host: HostId,
     has_passed: bool,
     is_lost: bool,
+    /// It was found to lack a commit, in a group that has had a bad disk.
+    is_behind: bool,
     /// It vouches, although it may be at the gate.
     is_proven: bool,
     /// It has had proof since its start, and so needs only a majority.
@@ -30,7 +32,7 @@ impl World {
             members.iter().position(|it| !it.has_passed && self.may_pass(it, &members))
         {
             let passed = Member { has_passed: true, is_proven: true, ..members[at] };
-            members[at] = Member { is_lost: false, ..passed };
+            members[at] = Member { is_lost: false, is_behind: false, ..passed };
         }
         members.iter().filter(|it| !it.has_passed).map(|it| it.host).collect()
     }
@@ -56,8 +58,13 @@ impl World {
         let is_outranked = may_meet_rival
             && report.as_ref().is_some_and(|it| it.has_rival)
             && replicas.is_some_and(|it| it.standing() != Standing::Open);
+        let has_bad_disk = |&it: &HostId| self.machine_of(it).soundness != Soundness::Sound;
+        let is_behind = report.as_ref().is_some_and(|it| it.is_behind)
+            && !is_intact
+            && (may_be_new || self.members(ward).iter().any(has_bad_disk));
         Member {
             host,
+            is_behind,
             is_outranked,
             has_passed,
             is_lost,
@@ -80,11 +87,14 @@ impl World {
         let needed = gate_quorum(group.len()).min(group.len() - 1);
         let is_vouched_for = vouchers >= if member.is_intact { group.len() / 2 } else { needed };
         let rests_on_one_disk = member.is_lost && shown == needed && vouchers < needed;
+        let is_in_doubt = |it: &&Member| it.is_behind || it.is_lost || self.is_removed(it.host);
+        let is_majority_behind = group.iter().any(|it| it.is_behind)
+            && group.iter().filter(is_in_doubt).count() > group.len() / 2;
         let knows_its_epoch =
             member.is_proven || vouchers > group.len() / 2 || self.reaches_most(member.host, group);
         knows_its_epoch
             && (is_vouched_for && !member.is_replacement
-                || hears_all && shown >= needed && !rests_on_one_disk)
+                || hears_all && shown >= needed && !rests_on_one_disk && !is_majority_behind)
     }
 
     /// Whether enough of the fleet is in reach to tell a host that its group has other members by now.

@@ -14,7 +14,7 @@ use amalgam_lab::{
 use amalgam_wire::HostId;
 use anyhow::{Context, ensure};
 
-use crate::fixture::*;
+use crate::{fixture::*, fleet::fleet};
 
 fn wait_until_it_says(cluster: &Fixture, host: HostId, words: &str) {
     eventually(|| {
@@ -190,4 +190,26 @@ fn of_two_copies_of_a_host_one_stays_down() {
         Ok(())
     });
     winner.kill().and_then(|()| winner.wait()).unwrap();
+}
+
+#[test]
+fn a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_resort() {
+    for restored in [&[0, 1][..], &[0, 1, 2]] {
+        let cluster = Fixture::rigged(4);
+        let (directory, backups) = (cluster.directory(), snapshot(&cluster, restored));
+        let laggard = (restored.len() == 2).then(|| cluster.apply(Fault::PowerLoss, &[2]).unwrap());
+        cluster.deposit(0, &[0]);
+        // A majority needs host 3 now, and the second commit tells it of the first.
+        let paused = laggard.is_none().then(|| cluster.apply(Fault::Pause, &[2]).unwrap());
+        (0..2).for_each(|_| _ = cluster.deposit(0, &[0]));
+        paused.into_iter().for_each(|it| cluster.heal(it).unwrap());
+        cluster.heal(cluster.apply(Fault::Rollback(backups), restored).unwrap()).unwrap();
+        laggard.into_iter().for_each(|it| cluster.heal(it).unwrap());
+        wait_until_it_says(&cluster, 0, "on host 0 and host 1 and host 2 did");
+        match restored.len() {
+            2 => _ = fleet(directory, "vouch --no-disk-was-restored --on 2"),
+            _ => _ = fleet(directory, "refound 0 --accept-data-loss"),
+        }
+        assert_eq!(cluster.balance(0), 3);
+    }
 }

@@ -24,6 +24,8 @@ pub struct Report {
     pub caught_up: bool,
     /// It is at the gate, and must be heard by all, since another copy of its host may run.
     pub is_replacement: bool,
+    /// It is at the gate without proof, and has been found to lack a committed entry.
+    pub is_behind: bool,
     /// It has heard of another copy of its host, and waits for the host's own group to rule that out.
     pub has_rival: bool,
     /// Its ledger names records that it has yet to fetch.
@@ -51,6 +53,7 @@ impl Replicas {
             is_apprentice: group.is_apprentice(),
             caught_up: group.is_caught_up(&self.shared.disk),
             is_replacement: group.is_replacement(),
+            is_behind: group.is_behind(),
             has_rival: group.rival_heard_at().is_some(),
             lacks_records: group.store.lacks_records(),
             records_lacking: group.store.records_lacking(),

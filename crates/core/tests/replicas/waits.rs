@@ -166,7 +166,7 @@ fn a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted() {
 }
 
 #[test]
-fn a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm() {
+fn two_old_disks_beside_a_laggard_without_proof_wait_for_a_word_about_it() {
     for has_proof in [false, true] {
         let mut world = open(0, 4);
         let backups = commit_without_host_3(&mut world);
@@ -177,27 +177,59 @@ fn a_replica_that_is_ahead_of_three_disks_without_proof_raises_an_alarm() {
         world.start(2);
         world.start(3);
         (0..2).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+        if !has_proof {
+            world.assert_waits(0, &["waits for an operator", "host 0 and host 1 and host 3"]);
+            world.assure([3], NO_DISK_WAS_RESTORED);
+        }
         assert_nothing_lost(&mut world);
-        assert_eq!(world.count("majorities_behind") > 0, !has_proof);
+    }
+}
+
+/// Neither their pulls hide that, nor reboots, in whatever order they come.
+#[test]
+fn a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of() {
+    for seed in 0..24 {
+        let mut world = open(seed, 4);
+        let mut backups = Vec::from_iter((0..3).map(|host| world.process(host).storage.clone()));
+        world.force(5);
+        world.force(5);
+        world.pass(ms(2000));
+        commit_without_host_3(&mut world);
+        if let Some(backup) = backups.get_mut(seed as usize % 4) {
+            *backup = MemoryStorage::new();
+        }
+        for host in (0..3).map(|step| (seed as HostId + step) % 3) {
+            world.start_from(host, backups[host as usize].clone());
+            world.pass(ms(seed / 12 * 1000));
+            for host in [host, 3].into_iter().filter(|_| seed % 8 >= 4) {
+                world.kill(world.runs[host as usize]);
+                world.start(host);
+            }
+        }
+        (0..3).for_each(|host| world.assert_waits(host, &["waits for an operator", "refound"]));
     }
 }
 
 #[test]
-fn disks_that_are_replaced_in_turn_raise_no_alarm_and_nor_does_a_power_loss() {
-    for (seed, replicas) in (0..5).flat_map(|seed| [(seed, 3), (seed, 4)]) {
+fn disks_that_are_replaced_in_turn_ask_for_no_operator_and_nor_does_a_power_loss() {
+    for (seed, replicas) in (0..10).flat_map(|seed| [(seed, 3), (seed, 4)]) {
         let mut world = open(seed, replicas);
         world.force(100);
+        if seed >= 5 {
+            world.weather.withholds = Some(|_, _, body| matches!(body, Body::CaughtUp(_)));
+        }
         for host in 1..replicas {
             world.kill(world.runs[host as usize]);
             world.start_from(host, MemoryStorage::new());
             world.pass(ms(2000));
         }
         world.start_force(5);
-        world.pass(ms(seed));
+        world.pass(ms(seed % 5));
         world.black_out(1);
         world.start(1);
         world.reopen().unwrap();
-        assert_eq!(world.count("majorities_behind"), 0);
+        world.pass(ms(2000));
+        assert!((0..replicas).all(|host| world.process(host).replicas.is_caught_up()));
     }
 }
 

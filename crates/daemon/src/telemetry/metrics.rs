@@ -13,7 +13,7 @@ use prometheus_client::{
 use super::logs;
 
 /// Counters whose names will stay: ours, the metric's, and its help. The others are `events`.
-const COUNTERS: [(&str, &str, &str); 9] = [
+const COUNTERS: [(&str, &str, &str); 8] = [
     ("commits", "commits", "Transactions born here that committed"),
     ("refusals", "refusals", "Transactions and calls that this host turned away"),
     ("forces", "forces", "Requests to put this host's records on a majority of its replicas"),
@@ -21,7 +21,6 @@ const COUNTERS: [(&str, &str, &str); 9] = [
     ("log_bytes", "log_written_bytes", "Written to the shared log"),
     ("packets", "packets", "Writes to the links to other hosts"),
     ("takeovers", "takeovers", "Times that this host closed the term of a host that it guards"),
-    ("majorities_behind", "majorities_behind", "Times that most of a group lacked a commit"),
     ("deadlocks", "deadlocks", "Cycles of waits whose victim was born here"),
 ];
 const REASONS: [&str; 7] =

@@ -100,7 +100,7 @@ pub(super) enum Command {
         days: u32,
     },
     /// End the waits of replicas that cannot rule out a lost commit. If your word is false, commits may be lost
-    #[group(required = true)]
+    #[group(required = true, args = ["no_disk_was_restored", "old_machines_are_off"])]
     Vouch {
         /// No host that runs now was started from a backup, a snapshot or a disk that lost synced writes, unless it has caught up since
         #[arg(long)]
@@ -108,6 +108,9 @@ pub(super) enum Command {
         /// Every machine whose host was moved to another is off, and will not run that host again
         #[arg(long)]
         old_machines_are_off: bool,
+        /// Your word is only about this host. May be repeated [default: all]
+        #[arg(long, value_name = "HOST")]
+        on: Vec<HostId>,
     },
     /// Give logs that have half of their replicas a majority again, or refuse if a commit might be lost
     Reopen {

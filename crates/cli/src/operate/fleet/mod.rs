@@ -135,8 +135,8 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             done(format!("Moved {moved}. The hosts guard each other in copysets."))
         }
         Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
-        Command::Vouch { no_disk_was_restored, old_machines_are_off } => {
-            vouch(fleet, Assurance { no_disk_was_restored, old_machines_are_off })
+        Command::Vouch { no_disk_was_restored, old_machines_are_off, on } => {
+            vouch(fleet, Assurance { no_disk_was_restored, old_machines_are_off }, &on)
         }
         Command::Reopen { hosts, no_disk_was_restored } => {
             reopen(fleet, hosts, no_disk_was_restored)?
@@ -147,8 +147,8 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
     })
 }
 
-fn vouch(fleet: &Fleet, word: Assurance) -> Effect {
-    let (told, missed) = fleet.vouch(word);
+fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Effect {
+    let (told, missed) = fleet.vouch(word, on);
     let mut message = match told[..] {
         [] => "No replica was waiting for that word.".to_owned(),
         _ => format!("The replicas that waited on hosts {} have your word.", list(&told)),

@@ -18,6 +18,10 @@
 //! So many disks may be lost that one more would make a majority. A single old disk would then go
 //! unnoticed although everybody is heard, so the lost ones are rebuilt only from current replicas.
 //!
+//! The same goes for disks that are *behind*: they have no proof, and were found to lack a committed entry.
+//! That entry was on a majority, so only a minority can have missed it. If a majority is behind or lost,
+//! one more bad disk among those could have taken the last commits along, and the operator must rule that out.
+//!
 //! All that holds within one epoch. That the epoch has not ended may take a [census](super::census).
 //!
 //! A *replacement* must hear everybody in any case. Its old copy may be current in its own eyes, and
@@ -86,6 +90,9 @@ enum Occasion {
 pub struct Gate {
     occasion: Occasion,
     answers: Vec<Option<Answer>>,
+    /// The seats that have said that they were behind, and the latest committed entry that it has heard of.
+    were_behind: Vec<bool>,
+    applied: Option<Position>,
     /// None while all the others are known to be current.
     knock_at: Option<Time>,
     knocks: u32,
@@ -102,6 +109,8 @@ impl Gate {
         Self {
             occasion: Occasion::Start,
             answers: vec![None; seats],
+            were_behind: vec![false; seats],
+            applied: None,
             knock_at: Some(Time::default()),
             knocks: 0,
             waited: Duration::ZERO,
@@ -178,6 +187,11 @@ impl Gate {
         matches!(self.answers[seat], Some(Answer::Current(_)))
     }
 
+    fn is_behind(&self, seat: Seat) -> bool {
+        let lacks_commit = |last| self.were_behind[seat] || Some(last) < self.applied;
+        matches!(self.answers[seat], Some(Answer::MayBeOld(last)) if lacks_commit(last))
+    }
+
     fn last_of(&self, seat: Seat) -> Option<Position> {
         self.answers[seat]?.last()
     }
@@ -208,8 +222,7 @@ impl Group {
             {
                 tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
             }
-            let may_be_old = (!self.is_current).then_some(true);
-            let knock = Knock { whereabouts: self.whereabouts(turn), may_be_old };
+            let knock = Knock { whereabouts: self.whereabouts(turn) };
             asked.into_iter().for_each(|seat| self.send(seat, knock, turn));
         }
         self.try_gate(turn);
@@ -227,6 +240,8 @@ impl Group {
             may_be_old: (self.gate.is_some() && !self.is_current).then_some(true),
             whereabouts: self.whereabouts(turn),
             your_machine: self.machine_in(to),
+            applied: self.applied_in_epoch(),
+            was_behind: self.store.promises.was_behind,
         };
         self.send(to, holding, turn);
     }
@@ -245,6 +260,7 @@ impl Group {
             return;
         }
         self.note_forerunner(&holding, turn.now);
+        self.note_who_is_behind(from, &holding, turn);
         let answer = match holding.last {
             last if last.index < self.roster().after.index => Answer::Empty,
             last if holding.may_be_old() => Answer::MayBeOld(last),
@@ -254,6 +270,29 @@ impl Group {
         if self.gate.is_none() && holding.last > self.node.last() {
             self.start_pull(from, turn);
         }
+    }
+
+    /// Newcomers lack what earlier epochs committed, which says nothing of their disks.
+    fn applied_in_epoch(&self) -> Option<Position> {
+        Some(self.store.applied).filter(|applied| applied.index > self.roster().after.index)
+    }
+
+    /// Its own lag goes to the disk, or a pull and a restart would hide it.
+    fn note_who_is_behind(&mut self, from: Seat, holding: &Holding, turn: &mut Turn) {
+        let applied = holding.applied.max(self.applied_in_epoch());
+        let Some(gate) = &mut self.gate else { return };
+        (gate.were_behind[from], gate.applied) = (holding.was_behind(), gate.applied.max(applied));
+        let promises = &mut self.store.promises;
+        let is_known = self.is_current || promises.rebuilding || promises.was_behind();
+        if Some(self.node.last()) < applied && !is_known {
+            promises.was_behind = Some(true);
+            self.write_promises(turn);
+        }
+    }
+
+    /// It is at the gate without proof, and has been found to lack a committed entry.
+    pub fn is_behind(&self) -> bool {
+        self.store.promises.was_behind() && !self.is_current
     }
 
     pub(super) fn note_answer(&mut self, from: Seat, answer: Answer) {
@@ -291,7 +330,7 @@ impl Group {
     /// Whether nothing but the operator's word can end its wait.
     pub fn awaits_operator(&self, directory: &Directory) -> bool {
         self.stalled_gate().is_some_and(|gate| {
-            self.silent(gate, directory).is_empty() && self.rests_on_one_disk(gate, directory)
+            self.silent(gate, directory).is_empty() && self.needs_word(gate, directory)
         })
     }
 
@@ -313,7 +352,16 @@ impl Group {
         let hosts = |is_meant| in_words(self.hosts_that_said(gate, is_meant));
         let (silent, empty) = (hosts(|it| it.is_none()), hosts(|it| it == Some(Answer::Empty)));
         let unproven = hosts(|it| matches!(it, Some(Answer::MayBeOld(_))));
-        if self.awaits_operator(directory) {
+        if self.awaits_operator(directory) && !self.rests_on_one_disk(gate, directory) {
+            let behind = self.seats_behind(gate).map(|seat| self.roster().members[seat]);
+            return Some(format!(
+                "it waits for an operator, since most copies are lost or lacked a commit, as those on \
+                 {} did, and later commits may have been only there. If one of those hosts was merely \
+                 away and its disk was not restored, {VOUCH} with `--on` that host. Otherwise see \
+                 `amalgam fleet refound`",
+                in_words(behind.collect())?
+            ));
+        } else if self.awaits_operator(directory) {
             return Some(format!(
                 "it waits for an operator, since so many copies are lost that a commit may be only \
                  on {}, and that may be old. If no disk was restored, {VOUCH}",
@@ -422,7 +470,7 @@ impl Group {
     fn awaits_the_rest(&self, gate: &Gate, turn: &Turn) -> bool {
         let is_any_silent = !self.silent(gate, turn.directory).is_empty();
         let may_give_up = turn.directory.disks_are_never_restored && !self.knows_of_bad_disk();
-        if is_any_silent && !may_give_up || self.rests_on_one_disk(gate, turn.directory) {
+        if is_any_silent && !may_give_up || self.needs_word(gate, turn.directory) {
             true
         } else if self.is_founder() {
             // A guardian that has not heard the founder counts as a lost disk, and a new host should
@@ -445,6 +493,25 @@ impl Group {
     fn hosts_that_said(&self, gate: &Gate, is_meant: fn(Option<Answer>) -> bool) -> Vec<HostId> {
         let seats = self.others().filter(|&seat| is_meant(gate.answers[seat]));
         seats.map(|seat| self.roster().members[seat]).collect()
+    }
+
+    fn needs_word(&self, gate: &Gate, directory: &Directory) -> bool {
+        self.rests_on_one_disk(gate, directory) || self.is_majority_behind(gate, directory)
+    }
+
+    fn seats_behind(&self, gate: &Gate) -> impl Iterator<Item = Seat> {
+        let is_behind = move |&seat: &Seat| match seat == self.seat {
+            true => self.is_behind() && !self.store.promises.rebuilding,
+            false => gate.is_behind(seat),
+        };
+        (0..self.seats()).filter(is_behind)
+    }
+
+    /// Or lost, as all are that it has not heard and need not hear.
+    fn is_majority_behind(&self, gate: &Gate, directory: &Directory) -> bool {
+        let lost = self.seats() - gate.logs_shown() - usize::from(!self.store.promises.rebuilding);
+        let behind = self.seats_behind(gate).count();
+        behind > 0 && behind + lost >= self.majority() && !directory.disks_are_never_restored
     }
 
     /// Whether a commit may be on only one of the logs that it has heard of, and that one be old. For
@@ -477,7 +544,8 @@ impl Group {
         self.node.spend_vote();
         let was_rebuilding = std::mem::take(&mut self.store.promises.rebuilding);
         self.store.promises.amnesic |= was_rebuilding && self.store.has_handover();
-        if std::mem::take(&mut self.store.promises.founding) || was_rebuilding {
+        let was_behind = self.store.promises.was_behind.take().is_some();
+        if std::mem::take(&mut self.store.promises.founding) || was_rebuilding || was_behind {
             self.write_promises(turn);
         }
         turn.out.add("rebuilds", was_rebuilding.into());

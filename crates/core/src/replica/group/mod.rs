@@ -83,8 +83,6 @@ pub struct Group {
     pub is_set_back: bool,
     /// By seat, where the others last said that their logs end.
     ends: Vec<Option<Point>>,
-    /// The seats that wait at the gate without proof, and the committed index that each was found to lack.
-    behind: Vec<(Seat, u64)>,
     /// It does nothing: it is set aside, or the host is about to stop.
     pub is_halted: bool,
     /// The frame from which on that is true of its disk too.
@@ -144,7 +142,6 @@ impl Group {
             is_overruled: false,
             is_set_back: false,
             ends: vec![None; members.len()],
-            behind: Vec::new(),
             is_halted: store.promises.aside.is_some(),
             current_with: None,
             is_replacement: false,

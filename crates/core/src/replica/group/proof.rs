@@ -83,28 +83,6 @@ impl Group {
         self.is_replacement
     }
 
-    /// Raises an alarm if a majority, none of it with proof, lacks what is committed here. Some of those
-    /// disks are bad. If all are, they may have been the only ones with a later commit, and nobody can tell.
-    pub(super) fn note_if_behind(&mut self, from: Seat, may_be_old: bool, turn: &mut Turn) {
-        let committed = self.node.committed();
-        let lacks_it = self.ends[from].is_some_and(|end| end.position.index < committed);
-        self.behind.retain(|&(seat, index)| index == committed && (may_be_old || seat != from));
-        let is_news = may_be_old && lacks_it && !self.behind.contains(&(from, committed));
-        if !is_news || committed <= self.roster().after.index {
-            return;
-        }
-        self.behind.push((from, committed));
-        if self.behind.len() == self.majority() {
-            let hosts = Vec::from_iter(self.behind.iter().map(|it| self.roster().members[it.0]));
-            tracing::warn!(
-                group = self.store.group,
-                "hosts {hosts:?} all lack what is committed here. If every one of their disks was \
-                 restored or lost, so are the group's last commits"
-            );
-            turn.out.count("majorities_behind");
-        }
-    }
-
     /// Its log is as `init` made it. It has a forerunner only if that log is used twice.
     pub fn is_unused(&self) -> bool {
         self.node.last().index == 0 && !self.knows_of_bad_disk()

@@ -65,7 +65,6 @@ impl Group {
             Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}
             Body::Knock(knock) => {
                 self.note_whereabouts(from, knock.whereabouts, turn);
-                self.note_if_behind(from, knock.may_be_old(), turn);
                 self.tell_holding(from, turn);
             }
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
@@ -90,7 +89,6 @@ impl Group {
             Body::Probe(_) => self.handle_probe(from, turn),
             Body::InCharge(_) => self.election.note_in_charge(turn.now),
             Body::CaughtUp(_) => {
-                self.behind.retain(|&(seat, _)| seat != from);
                 self.welcome(from, turn);
                 self.election.note_voter_ready(turn.now, self.seat);
             }
