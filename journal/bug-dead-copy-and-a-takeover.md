@@ -1,20 +1,18 @@
-# A dead copy's knock and a takeover together leave a healthy host down
+# A dead copy's knock and a takeover together left a healthy host down
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-A second copy of a host starts and dies at the gate, and a guardian takes over before the healthy copy has heard of that, say because it is paused. The healthy copy then exits with 3, and the packaged unit leaves the host down until somebody starts it.
-
-A story in memory shows it. Nothing is lost, and the guardians decide its transactions.
+A second copy of a host started and died at the gate, and a guardian took over before the healthy copy had heard of that, say because it was paused. The healthy copy then exited with 3, and the packaged unit left the host down.
 
 ## The cause
-It came with [the fix for two copies that took turns](bug-two-copies-take-turns.md). A higher incarnation in a later term is taken for a successor that has led, but the term may be a guardian's. No message says whose it was.
+It came with [the fix for two copies that took turns](bug-two-copies-take-turns.md). A higher incarnation in a later term was taken for a successor that had led, but the term may be a guardian's.
 
 ## The fix
-None was built. To exit with 1 here would bring that bug back, which stops a host again and again.
+Only a copy that has passed the gate counts as a successor. Each replica keeps the ward's last such incarnation with its promises, and sends it with the incarnations. A successor passes before it raises the term, so whoever knows that term knows this too.
 
-Left to try: each replica notes on its disk the last incarnation that it has followed as the ward, and sends that with the incarnations. Only a copy that hears of such a one stays down.
-A replica that missed the successor's term would say no, so the copy must hear a majority before it starts over.
+## What it costs
+An optional field in promises and messages, which is left out except while a ward is at the gate.
 
 ## Tests
-`a_dead_copy_and_a_takeover_leave_no_host_down_for_good` is expected to fail. `a_dead_copy_leaves_no_host_down_for_good` is the same story without the takeover.
+`a_dead_copy_and_a_takeover_leave_no_host_down_for_good`, and for the other side `an_old_copy_stays_down_although_its_successor_and_the_guardians_have_rebooted`.

@@ -317,11 +317,32 @@ fn a_dead_copy_leaves_no_host_down_for_good() {
     assert!(!stays_down_after_a_dead_copy(false));
 }
 
-// Known issue: journal/bug-dead-copy-and-a-takeover.md
 #[test]
-#[should_panic(expected = "the only copy has stopped for good")]
 fn a_dead_copy_and_a_takeover_leave_no_host_down_for_good() {
     assert!(!stays_down_after_a_dead_copy(true), "the only copy has stopped for good");
+}
+
+/// The last that its guardians have heard is the knock of the successor's next run.
+#[test]
+fn an_old_copy_stays_down_although_its_successor_and_the_guardians_have_rebooted() {
+    let mut world = open(0, 4);
+    let old = world.runs[0];
+    world.pause(old, ms(20_000));
+    world.start_from(0, MemoryStorage::new());
+    world.weather.passes_by = Some(old);
+    world.reopen().unwrap();
+    world.pass(ms(1000));
+    world.kill(world.runs[0]);
+    world.haunt(0, 1);
+    world.weather.passes_by = Some(old);
+    for host in 1..4 {
+        world.kill(world.runs[host as usize]);
+        world.start(host);
+    }
+    world.pass(ms(1000));
+    world.weather.passes_by = None;
+    world.pass(ms(30_000));
+    assert!(world.superseded.contains(&old));
 }
 
 /// The old copy finds its majority, and is paused. Its successor cannot open without hearing of the bid.

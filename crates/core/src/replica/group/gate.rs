@@ -37,7 +37,7 @@ use amalgam_wire::{
 use super::{Group, backoff};
 use crate::{
     State, Time,
-    replica::{Seat, Turn, directory::Directory},
+    replica::{Seat, Turn, WARD, directory::Directory},
 };
 
 /// Where no disk is ever restored, a replica that has enough answers knocks for the rest this long. It
@@ -540,6 +540,7 @@ impl Group {
 
     fn pass_gate(&mut self, turn: &mut Turn) {
         (self.gate, self.pull, self.outbid_in) = (None, None, None);
+        self.store.promises.ward_in_service.take_if(|_| self.seat == WARD);
         // Every answer has raised the term to its own, and an earlier run may have voted in it.
         self.node.spend_vote();
         let was_rebuilding = std::mem::take(&mut self.store.promises.rebuilding);

@@ -19,6 +19,9 @@
 //! A start that finds its [marker](crate::replica::marker) *resumes*: it keeps its forerunner's count,
 //! and only raises the random bits. So an old copy that restarts still ranks below its successor. If it
 //! hears of one in a later term it stops for good, and otherwise it starts over, as a replacement.
+//!
+//! A later term may also be a guardian's. So only a copy that has passed the gate counts as a successor,
+//! and every message says which of the ward's last did. Whoever knows of a successor's term knows that too.
 
 use std::time::Duration;
 
@@ -29,7 +32,7 @@ use super::{Gate, Group, RETRY, gate::SILENCE_TIMEOUT, post::Word};
 use crate::{
     Fatal, Time,
     replica::{
-        Seat, Turn,
+        Seat, Turn, WARD,
         consensus::{NUMBER_MAX, Role},
     },
 };
@@ -83,6 +86,7 @@ impl Group {
         from: Seat,
         term: u64,
         told: &[u64],
+        in_service: u64,
         body: &Body,
         turn: &mut Turn,
     ) -> bool {
@@ -95,7 +99,7 @@ impl Group {
             }
             return false;
         }
-        self.learn(told, turn);
+        self.learn(told, in_service, turn);
         let own = self.store.promises.incarnations[self.seat];
         if told[self.seat] > own {
             let (higher, count) = (told[self.seat], start_above(told[self.seat], turn.now));
@@ -106,13 +110,15 @@ impl Group {
                     self.return_to_gate(count, turn);
                 }
                 Some(_)
-                    if self.is_own() && self.is_resuming() && !self.is_successor(higher, term) =>
+                    if self.is_own()
+                        && self.is_resuming()
+                        && !self.is_successor(in_service, term) =>
                 {
                     turn.out.count("resumptions_given_up");
                     self.note_other_copy(turn);
                     self.start_over(count, turn);
                 }
-                Some(_) => self.note_rival(from, term, higher, turn),
+                Some(_) => self.note_rival(from, term, higher, in_service, turn),
             }
             return false;
         }
@@ -192,9 +198,9 @@ impl Group {
 
     /// A higher incarnation with this run's own count has resumed from its marker, on this very machine.
     /// So the machine was set back, and there is no other to leave the host to.
-    fn is_successor(&self, higher: u64, term: u64) -> bool {
+    fn is_successor(&self, in_service: u64, term: u64) -> bool {
         let own = self.store.promises.incarnations[self.seat];
-        term > self.node.term() && count_of(higher) > count_of(own)
+        term > self.node.term() && count_of(in_service) > count_of(own)
     }
 
     /// A run that it does not know of has held its seat, and may have made promises there.
@@ -220,7 +226,14 @@ impl Group {
         self.settle(turn);
     }
 
-    fn note_rival(&mut self, from: Seat, term: u64, incarnation: u64, turn: &mut Turn) {
+    fn note_rival(
+        &mut self,
+        from: Seat,
+        term: u64,
+        incarnation: u64,
+        in_service: u64,
+        turn: &mut Turn,
+    ) {
         let tick_at = self.is_own().then_some(turn.now + RETRY);
         let rival = self.rival.get_or_insert(Rival {
             incarnation,
@@ -237,7 +250,7 @@ impl Group {
             || term > self.node.term()
             || self.gate.is_some();
         if self.is_own() && is_replaced {
-            self.is_superseded |= self.is_successor(incarnation, term);
+            self.is_superseded |= self.is_successor(in_service, term);
             self.stop_as_replaced(turn);
         }
     }
@@ -255,13 +268,25 @@ impl Group {
     }
 
     fn take_incarnation(&mut self, incarnation: u64, gate: Gate, turn: &mut Turn) {
+        let in_service = self.ward_in_service();
         self.store.promises.incarnations[self.seat] = incarnation;
+        self.note_in_service(in_service);
         self.write_promises(turn);
         (self.gate, self.pull, self.census) = (Some(gate), None, Default::default());
     }
 
-    fn learn(&mut self, told: &[u64], turn: &mut Turn) {
-        let mut has_learnt = false;
+    fn ward_in_service(&self) -> u64 {
+        self.store.promises.ward_in_service.unwrap_or(self.store.promises.incarnations[WARD])
+    }
+
+    /// It reaches the disk with the next term at the latest, and matters only then.
+    fn note_in_service(&mut self, incarnation: u64) {
+        let promises = &mut self.store.promises;
+        promises.ward_in_service = Some(incarnation).filter(|&it| it < promises.incarnations[WARD]);
+    }
+
+    fn learn(&mut self, told: &[u64], in_service: u64, turn: &mut Turn) {
+        let (in_service, mut has_learnt) = (in_service.max(self.ward_in_service()), false);
         for seat in self.others() {
             if told[seat] > self.store.promises.incarnations[seat] {
                 self.store.promises.incarnations[seat] = told[seat];
@@ -269,6 +294,7 @@ impl Group {
                 has_learnt = true;
             }
         }
+        self.note_in_service(in_service);
         if has_learnt {
             self.write_promises(turn);
         }

@@ -15,7 +15,9 @@ use crate::{
 impl Group {
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
         let epoch = message.epoch();
-        let GroupMessage { term, incarnations, end, body: Some(body), .. } = message else {
+        let GroupMessage { term, incarnations, end, ward_in_service, body: Some(body), .. } =
+            message
+        else {
             return;
         };
         if self.is_halted
@@ -29,7 +31,8 @@ impl Group {
         if self.is_apprentice() {
             return self.handle_as_apprentice(from, term, body, turn);
         }
-        if self.admit(from, term, &incarnations, &body, turn)
+        let in_service = ward_in_service.unwrap_or(incarnations[WARD]);
+        if self.admit(from, term, &incarnations, in_service, &body, turn)
             && end.is_none_or(|end| self.note_end(from, end, turn))
         {
             self.note_present(from);
