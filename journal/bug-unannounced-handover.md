@@ -1,15 +1,20 @@
-# A ward that is lost just as it replaces a dead guardian leaves its transactions undecided
+# A ward that was lost just as it replaced a dead guardian left its transactions undecided
 
-H21. Open.
+H21. Fixed.
 
 ## How it showed
-If a ward dies between committing the move of a dead guardian's seat and announcing it, three of the new four replicas run and decide nothing. That lasts until the ward or the dead guardian is back, or an operator reopens the log.
+A ward died between committing the move of a dead guardian's seat and announcing it. Three of the new four replicas ran, and decided nothing until the ward or the dead guardian was back.
 
 ## The cause
-The two guardians that stay cannot tell this from a handover that was never committed, in which they are two of four.
+The two guardians that stayed could not tell this from a handover that the ward had not stored yet, in which they were two of four.
 
 ## The fix
-No fix has been tried. [Two were weighed](changing-members.md#a-roster-that-nobody-else-knows), and either would end the wait only for a loss within that one message's delay.
+A leader stores a handover before it sends it. A follower that misses its leader tells the others that it holds one, and one that lacks it copies it, as before any election. Followers that hold it in its own term, and with the leader make a majority, know that it is committed.
+Every later leader needs the vote of one of them. They do not do this once a member that stays has restarted, since its disk may be old. So a restart within the two seconds that it takes leaves them waiting as before.
+
+## What it costs
+A move waits for two fsyncs in a row where they were side by side. The peers' protocol has one more message. The model of handovers does not have this rule.
 
 ## Tests
-`a_handover_that_was_never_announced_delays_no_decision` is expected to fail.
+`a_handover_that_was_never_announced_delays_no_decision`, `a_handover_that_only_one_of_those_who_stay_has_stored_is_completed_too` and `a_handover_leaves_its_leader_only_once_it_is_durable_there`.
+`a_roster_that_only_a_lost_ward_knows_counts_once_anybody_else_has_heard_of_it` demanded the wait. It now loses the new message, and demands the same.

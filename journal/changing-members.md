@@ -101,6 +101,8 @@ An apprentice could show that it is the current copy before it says "ready". We 
 later leaves the same stall.
 
 ### A roster that nobody else knows
+The first option below [has been built since](bug-unannounced-handover.md).
+
 In seed 70137922 a removed guardian was being replaced. The ward committed the handover, and was cut off in the 124 µs before it could say so.
 The two guardians that stay and the newcomer were three of the new four, so the judge demanded a decision in 5 s. We hold that it was wrong to.
 Those three see exactly the same if the ward lost power before its own copy of the handover was durable. Then nothing is committed, the

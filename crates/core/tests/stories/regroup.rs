@@ -352,20 +352,56 @@ fn lose_the_ward_as_it_hands_over() -> (Stage, Process, Roster) {
     (stage, middle, roster)
 }
 
-// Known issue: journal/bug-unannounced-handover.md
 #[test]
-#[should_panic(expected = "three of the new four run, and nothing is decided")]
 fn a_handover_that_was_never_announced_delays_no_decision() {
     let (mut stage, middle, _) = lose_the_ward_as_it_hands_over();
     stage.pass_ms(5000);
     assert!(stage.next(middle).is_some(), "three of the new four run, and nothing is decided");
 }
 
-/// Seed 70137922. Hosts 2 and 3 see the same whether or not the ward has stored the handover too. If
-/// it has not, they are two of the old four, so they must wait although host 6 would make three of the new.
+/// Or hosts 2 and 3 would count a copy that the ward's power loss has taken.
+#[test]
+fn a_handover_leaves_its_leader_only_once_it_is_durable_there() {
+    let mut stage = Stage::new(8);
+    stage.lose(|_, to, it| {
+        to == 0 && matches!(it, Message::Replica(GroupMessage { body: Some(Body::Ready(_)), .. }))
+    });
+    move_guardian(&mut stage, 1, 6);
+    let holds =
+        |stage: &mut Stage, host| stage.host(host).replicas().state(0).unwrap().handover.is_some();
+    stage.hang_disk(0, |stage| {
+        stage.deliver_lost();
+        stage.pass_ms(100);
+        assert_eq!([0, 1, 2, 3].map(|host| holds(stage, host)), [true, false, false, false]);
+    });
+    stage.pass_ms(100);
+    assert_eq!(members(&mut stage, 0), [0, 6, 2, 3]);
+}
+
+/// Host 1 helps to commit it, and host 3 has to copy it from host 2.
+#[test]
+fn a_handover_that_only_one_of_those_who_stay_has_stored_is_completed_too() {
+    let mut stage = Stage::new(8);
+    stage.lose(|from, to, message| match message {
+        Message::Replica(it) if it.group == 0 => it.epoch() == 1 || (from, to) == (0, 3),
+        _ => false,
+    });
+    move_guardian(&mut stage, 1, 6);
+    assert_eq!([0, 2, 3].map(|host| stage.host(host).replicas().epoch(0)), [1, 0, 0]);
+    [0, 1].into_iter().for_each(|host| stage.crash(host));
+    stage.heal();
+    stage.pass_ms(4000);
+    assert_eq!(members(&mut stage, 3), [0, 6, 2, 3]);
+}
+
+/// Seed 70137922. Hosts 2 and 3 do not hear from each other that they have the handover, and one
+/// follower alone cannot tell that it is committed.
 #[test]
 fn a_roster_that_only_a_lost_ward_knows_counts_once_anybody_else_has_heard_of_it() {
     let (mut stage, middle, roster) = lose_the_ward_as_it_hands_over();
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::HasHandover(_)), .. }))
+    });
     stage.pass_ms(10_000);
     assert_eq!(stage.next(middle), None);
 

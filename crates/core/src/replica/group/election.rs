@@ -292,6 +292,7 @@ impl Group {
             election.attempts = election.attempts.saturating_add(1);
             (election.campaign_at, election.began_at) = (now + wait, now);
             election.is_refused = false;
+            self.tell_of_handover(turn);
             self.node.campaign();
             self.settle(turn);
         }

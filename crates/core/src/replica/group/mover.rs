@@ -6,14 +6,18 @@
 //! this epoch that can ever be applied. Then a majority of the new members holds the whole log, and
 //! the leaver may drop its own.
 //!
+//! The leader may be lost before it says that the handover is committed, and with a dead leaver nobody
+//! can be elected. So it stores that entry before it sends it. Followers that hold it in its own term,
+//! and are one short of a majority, then know that it is committed.
+//!
 //! Nobody would notice a dead guardian of an idle group, so the leader polls a few times in each
 //! period of grace.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     HostId, Lsn,
-    replica::{Body, Invite, Position, Ready, Roster},
+    replica::{Body, HasHandover, Invite, Position, Ready, Roster},
 };
 use rand::Rng;
 
@@ -49,6 +53,8 @@ pub struct Mover {
     look_at: Option<Time>,
     /// Those that have failed to take a seat, and are tried last.
     passed_over: Vec<HostId>,
+    /// The other followers that have said that they hold the handover at this position.
+    holders: BTreeSet<(Position, Seat)>,
 }
 
 pub struct Move {
@@ -337,6 +343,50 @@ impl Group {
         roster.tickets[seat] = ticket;
         turn.out.count(if self.seat == WARD { "moves" } else { "moves_without_ward" });
         self.propose(vec![handover::encode(&roster)], turn);
+    }
+
+    pub(super) fn tell_of_handover(&mut self, turn: &mut Turn) {
+        if self.has_leaders_handover() {
+            self.others().for_each(|seat| self.send(seat, HasHandover {}, turn));
+            self.complete_handover(turn);
+        }
+    }
+
+    pub(super) fn handle_has_handover(&mut self, from: Seat, turn: &mut Turn) {
+        let last = self.node.last();
+        if !self.has_leaders_handover() || self.ends[from] != Some(self.node.end()) {
+            return;
+        }
+        if self.mover.holders.insert((last, from)) {
+            self.send(from, HasHandover {}, turn);
+        }
+        self.complete_handover(turn);
+    }
+
+    fn complete_handover(&mut self, turn: &mut Turn) {
+        let last = self.node.last();
+        self.mover.holders.retain(|&(position, _)| position == last);
+        let own = usize::from(turn.disk.is_durable(self.store.written));
+        if 1 + own + self.mover.holders.len() >= self.majority() {
+            self.node.commit_through(last);
+            turn.out.count("handovers_completed_by_followers");
+        }
+    }
+
+    /// Whether its log ends with a handover that another replica has proposed as the leader of this term.
+    /// A restart since then would hide who that was, and that run might have forgotten it.
+    fn has_leaders_handover(&self) -> bool {
+        let (last, term) = (self.node.last(), self.node.term());
+        let is_last = |next: &Roster| next.after.index + 1 == last.index && last.term == term;
+        self.wrote_in != Some(term)
+            && self.store.handover().filter(is_last).is_some_and(|next| {
+                let mut known = next.incarnations.iter().zip(&self.store.promises.incarnations);
+                // Only a move has a ticket. It leaves out the leaver's incarnation, so that one takes no part.
+                next.ticket != 0
+                    && next.incarnations.len() == self.seats()
+                    && known.all(|(&then, &now)| then == now || then == 0)
+                    && next.incarnations[self.seat] != 0
+            })
     }
 
     /// The same members, after all of this log.

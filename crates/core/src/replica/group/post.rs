@@ -111,6 +111,12 @@ impl Group {
             Body::Appended(Appended { hint: None, .. })
             | Body::Ready(Ready { last: Some(_), .. })
             | Body::Ballot(Ballot { trial: false, granted: true }) => self.store.written,
+            // Whoever has a handover may count on its leader's copy.
+            Body::Append(_) | Body::Pulled(_) | Body::HasHandover(_)
+                if self.store.has_handover() =>
+            {
+                self.store.written
+            }
             // A candidate asks for votes while its own is being written, but leads only afterwards.
             Body::Append(_) => self.post.term_frame,
             Body::Holding(_) | Body::Pulled(_) => self.post.promises_frame,

@@ -89,6 +89,7 @@ impl Group {
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),
             Body::Polled(polled) => self.handle_polled(from, polled, turn),
+            Body::HasHandover(_) => self.handle_has_handover(from, turn),
             Body::Probe(_) => self.handle_probe(from, turn),
             Body::InCharge(_) => self.election.note_in_charge(turn.now),
             Body::CaughtUp(_) => {
