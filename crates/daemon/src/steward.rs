@@ -85,10 +85,15 @@ impl Steward {
         }
         for mail in std::mem::take(&mut parts.links.mail) {
             match mail {
-                Mail::Decrees(peer, decrees) => match self.learn(decrees, parts) {
-                    Ok(()) => self.quarantine.note_shown_by(peer),
-                    Err(error) => tracing::warn!(peer, "cannot take changes to the map: {error:#}"),
-                },
+                Mail::Decrees(peer, decrees) => {
+                    match (decrees.has_more(), self.learn(decrees, parts)) {
+                        (false, Ok(())) => self.quarantine.note_shown_by(peer),
+                        (true, Ok(())) => parts.links.ask_for_decrees(peer),
+                        (_, Err(error)) => {
+                            tracing::warn!(peer, "cannot take changes to the map: {error:#}")
+                        }
+                    }
+                }
                 Mail::Order(id, order) if parts.links.may_give_orders(id) => {
                     let answer = self.answer(order, parts);
                     parts.links.answer(id, &answer);

@@ -3,6 +3,7 @@
 
 mod abort;
 mod bounds;
+mod decrees;
 pub mod frame;
 mod histogram;
 mod id;

@@ -26,6 +26,9 @@ use crate::{
 /// The file is this line, a CRC-32C of the rest, and a `Decrees`.
 const FORMAT: &[u8] = b"amalgam changes 1\n";
 
+/// Half of a frame, since an answer also has the names of all decrees.
+const PAGE_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
     name: u64,
@@ -96,10 +99,10 @@ impl Cluster {
         held.names.iter().all(|name| own.contains(name))
     }
 
+    /// The first page of those that somebody lacks.
     pub(crate) fn beyond(&self, held: &Held) -> Decrees {
         let held: FxHashSet<_> = held.names.iter().collect();
-        let rest = self.decrees.iter().filter(|entry| !held.contains(&entry.name));
-        Decrees { signed: rest.map(|entry| entry.signed.clone()).collect() }
+        page(self.decrees.iter().filter(|entry| !held.contains(&entry.name)))
     }
 
     /// The decrees up to the one that shut this certificate out. The rest is not its business.
@@ -110,7 +113,15 @@ impl Cluster {
             _ => false,
         });
         let entries = self.decrees.iter().take(last.map_or(0, |last| last + 1));
-        Decrees { signed: entries.map(|entry| entry.signed.clone()).collect() }
+        let all = page(entries.clone());
+        if !all.has_more() {
+            return all;
+        }
+        // It cannot ask for more, so it gets only what it needs to believe the last.
+        let is_needed = |&(at, entry): &(usize, &Entry)| {
+            Some(at) == last || matches!(entry.decree, Decree::Trust(_) | Decree::Admit(_))
+        };
+        page(entries.enumerate().filter(is_needed).map(|(_, entry)| entry))
     }
 
     pub(crate) fn authorities(&self, first: &Der) -> Authorities {
@@ -157,8 +168,8 @@ impl Cluster {
     }
 
     pub(crate) fn save(&self, cluster_file: &Path) -> Result<()> {
-        let body = self.beyond(&Held::default()).encode_to_vec();
-        durably::write(&changes_file(cluster_file), &seal(&body), durably::PUBLIC)
+        let body = Decrees::from(Vec::from_iter(self.decrees.iter().map(|it| it.signed.clone())));
+        durably::write(&changes_file(cluster_file), &seal(&body.encode_to_vec()), durably::PUBLIC)
     }
 
     /// The file may be another cluster's, or a forger's, so its decrees are checked like a peer's.
@@ -223,6 +234,24 @@ impl Cluster {
         self.hosts = hosts;
         Ok(())
     }
+}
+
+/// An authority is retired only with the last page, or what it has signed on a later one would be refused.
+fn page<'a>(entries: impl Iterator<Item = &'a Entry>) -> Decrees {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    for entry in entries {
+        if !matches!(entry.decree, Decree::Retire(_)) {
+            let is_first = bytes == 0;
+            bytes += entry.signed.encoded_len();
+            if bytes > PAGE_BYTES && !is_first {
+                taken.retain(|it: &&Entry| !matches!(it.decree, Decree::Retire(_)));
+                let signed = taken.iter().map(|it| it.signed.clone()).collect();
+                return Decrees { signed, has_more: Some(true) };
+            }
+        }
+        taken.push(entry);
+    }
+    Vec::from_iter(taken.iter().map(|it| it.signed.clone())).into()
 }
 
 const UNKNOWN: &str = "a change names a host that is not in the map";

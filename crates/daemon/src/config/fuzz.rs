@@ -65,11 +65,11 @@ fn forged_decrees() {
         let (authority, certificate) = Authority::found().unwrap();
         let first = Der::from_pem_slice(certificate.as_bytes()).unwrap();
         let samples = samples(&authority);
-        let sound = Decrees { signed: samples.clone() };
+        let sound = Decrees::from(samples.clone());
         let map = founders().with(sound, &first).unwrap().expect("they are new");
         for _ in 0..INPUTS {
             let (signed, at) = spoil_one(rng, &samples);
-            let forged = Decrees { signed: vec![signed[at].clone()] };
+            let forged = Decrees::from(vec![signed[at].clone()]);
             assert!(!matches!(map.with(forged, &first), Ok(Some(_))));
         }
         INPUTS
@@ -89,7 +89,7 @@ fn the_file_of_changes() {
         for _ in 0..INPUTS {
             let (mut signed, at) = spoil_one(rng, &samples);
             signed[at] = authority.sign_encoded(signed[at].decree.to_vec()).unwrap();
-            let body = Decrees { signed }.encode_to_vec();
+            let body = Decrees::from(signed).encode_to_vec();
             let mut bytes = super::decrees::seal(&body);
             if rng.random_ratio(1, 5) {
                 bytes = mutate::bytes(rng, &bytes, &body);
@@ -115,7 +115,7 @@ fn nobody_becomes_the_authority_by_writing_to_the_file() {
         (Authority::found().unwrap(), Authority::found().unwrap());
     let first = || Ok(Der::from_pem_slice(certificate.as_bytes())?);
     let load = |signed| {
-        fs::write(&path, super::decrees::seal(&Decrees { signed }.encode_to_vec())).unwrap();
+        fs::write(&path, super::decrees::seal(&Decrees::from(signed).encode_to_vec())).unwrap();
         founders().load_changes(&cluster_file, first)
     };
     let mut signed = samples(&authority);

@@ -81,6 +81,10 @@ pub fn ask(
     let plain = Order { held: cluster.held(), epochs, is_mending, ..Order::default() };
     let mut answer = exchange(plain.clone())?;
     let mut decrees = cluster.beyond(&answer.held);
+    while decrees.has_more() {
+        answer = exchange(Order { decrees, ..plain.clone() })?;
+        decrees = cluster.beyond(&answer.held);
+    }
     decrees.signed.extend(order.decrees.signed);
     if !decrees.signed.is_empty() || order.action.is_some() {
         answer = exchange(Order { decrees, action: order.action, ..plain })?;

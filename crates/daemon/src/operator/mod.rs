@@ -180,7 +180,7 @@ impl Fleet {
     fn decree(&mut self, decree: impl Into<Decree>) -> Result<()> {
         self.ensure_answers()?;
         let signed = vec![self.authority.sign(decree)?];
-        self.adopt(self.cluster.with(Decrees { signed }, &self.first_authority)?)?;
+        self.adopt(self.cluster.with(Decrees::from(signed), &self.first_authority)?)?;
         self.canvass()?;
         self.ensure_answers().context("the change is kept, and the next command delivers it")
     }

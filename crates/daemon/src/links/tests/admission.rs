@@ -19,7 +19,7 @@ fn decreed(
     let signer = certificate::read(&layout.authority()).unwrap();
     let authority = Authority::load(&layout.authority_key(), &config.cluster, &signer).unwrap();
     let signed = vec![authority.sign(decree).unwrap()];
-    config.cluster.with(Decrees { signed }, &certificate::read(&config.tls.authority).unwrap())
+    config.cluster.with(Decrees::from(signed), &certificate::read(&config.tls.authority).unwrap())
 }
 
 fn removal(host: HostId) -> Decree {
@@ -188,9 +188,7 @@ fn a_strangers_long_chain_is_refused_unread_whoever_dials() {
     }
 }
 
-// Known issue: journal/bug-decrees-outgrow-a-frame.md
 #[test]
-#[should_panic(expected = "the decrees fit no frame")]
 fn a_host_can_be_told_the_map_however_often_it_has_changed() {
     let directory = tempfile::tempdir().unwrap();
     let mut config = cluster(directory.path(), 2).remove(0);
@@ -202,4 +200,29 @@ fn a_host_can_be_told_the_map_however_often_it_has_changed() {
     }
     let news = crate::links::gossip::message(config.cluster.beyond(&Default::default()));
     assert!(news.write(&mut bytes::BytesMut::new()).is_ok(), "the decrees fit no frame");
+}
+
+#[test]
+fn pages_of_decrees_add_up_to_the_map_and_a_removed_host_is_still_told_why() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = cluster(directory.path(), 2).remove(0);
+    let (mut empty, mut removed) = (config.cluster.clone(), config.cluster.clone());
+    let bulk = |serial| {
+        Revoke { hosts: vec![Revocation { host: 0, serial, address: None }; 500_000] }.into()
+    };
+    for decree in [bulk(1), bulk(2), bulk(3), removal(1)] {
+        config.cluster = decreed(directory.path(), &config, decree).unwrap().unwrap();
+    }
+    let authority = certificate::read(&config.tls.authority).unwrap();
+    for has_more in [true, true, false] {
+        let page = config.cluster.beyond(&empty.held());
+        assert_eq!(page.has_more(), has_more);
+        empty = empty.with(page, &authority).unwrap().unwrap();
+    }
+    assert_eq!(empty.digest(), config.cluster.digest());
+
+    let why = config.cluster.until_shut_out(1, 0);
+    assert!(!why.has_more());
+    removed = removed.with(why, &authority).unwrap().unwrap();
+    assert_eq!(removed.present().count(), 1);
 }
