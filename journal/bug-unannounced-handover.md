@@ -9,7 +9,7 @@ A ward died between committing the move of a dead guardian's seat and announcing
 The two guardians that stayed could not tell this from a handover that the ward had not stored yet, in which they were two of four.
 
 ## The fix
-A leader stores a handover before it sends it. A follower that misses its leader tells the others that it holds one, and one that lacks it copies it, as before any election. Followers that hold it in its own term, and with the leader make a majority, know that it is committed.
+A leader stores a handover before it sends it. A follower that misses its leader tells the others that it holds one, and one that lacks it copies it. Followers that hold it in its own term, and with the leader make a majority, know that it is committed.
 Every later leader needs the vote of one of them. They do not do this once a member that stays has restarted, since its disk may be old. So a restart within the two seconds that it takes leaves them waiting as before.
 
 ## What it costs

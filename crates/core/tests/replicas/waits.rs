@@ -332,9 +332,8 @@ fn an_old_copy_stays_down_although_its_successor_and_the_guardians_have_rebooted
     world.weather.passes_by = Some(old);
     world.reopen().unwrap();
     world.pass(ms(1000));
-    world.kill(world.runs[0]);
     world.haunt(0, 1);
-    world.weather.passes_by = Some(old);
+    world.kill(world.runs[0]);
     for host in 1..4 {
         world.kill(world.runs[host as usize]);
         world.start(host);

@@ -354,6 +354,9 @@ impl Group {
 
     pub(super) fn handle_has_handover(&mut self, from: Seat, turn: &mut Turn) {
         let last = self.node.last();
+        if self.ends[from].is_some_and(|end| end.position > last) {
+            return self.start_pull(from, turn);
+        }
         if !self.has_leaders_handover() || self.ends[from] != Some(self.node.end()) {
             return;
         }
