@@ -368,12 +368,14 @@ fn the_cleaner_does_not_keep_a_disk_full_that_has_room_again() {
     world.weather.slow_disks.insert(0, ms(10));
     world.turn(run, |it, _| it.storage.set_capacity(Some(it.storage.used_bytes())));
     while !is_short(&world) {
-        world.force(0);
+        // The force that finds the disk full may have to wait for room.
+        world.start_force(0);
+        world.pass_until(ms(5000), |it| is_short(it) || !it.process(0).ward.is_waiting()).unwrap();
     }
     take_many_turns(&mut world);
     world.turn(run, |it, _| it.storage.set_capacity(None));
     take_many_turns(&mut world);
-    assert!(!is_short(&world));
+    assert!(!is_short(&world) && !world.process(0).ward.is_waiting());
 }
 
 #[test]
