@@ -6,6 +6,9 @@
 //! *milestone*. While some host does not answer, nothing is forgotten, which costs a bit for each
 //! id.
 //!
+//! A removed host is not asked, and may run on in doubt. So all others must agree after they have heard of
+//! its removal, since from then on they do not talk to it.
+//!
 //! The clocks of two runs cannot be compared, so a milestone's age is measured in *running time*: each
 //! milestone says how much had been added up, and the next run goes on from the last. Time that no
 //! milestone has recorded is lost, which only puts the forgetting off.
@@ -62,14 +65,19 @@ struct Canvass {
     awaited: BTreeSet<HostId>,
     /// Hosts from this one on were added later.
     hosts: u32,
+    /// Those that have agreed knew of so many.
+    shut_outs: u32,
 }
 
 impl Canvass {
     fn new(below: Stamp, now: Time) -> Self {
-        Self { below, next_host: 0, ask_at: now, awaited: BTreeSet::new(), hosts: 0 }
+        Self { below, next_host: 0, ask_at: now, awaited: BTreeSet::new(), hosts: 0, shut_outs: 0 }
     }
 
     fn follow(&mut self, map: &Placement) {
+        if std::mem::replace(&mut self.shut_outs, map.shut_outs()) < map.shut_outs() {
+            self.hosts = 0;
+        }
         self.awaited.extend(std::mem::replace(&mut self.hosts, map.hosts())..map.hosts());
         self.awaited.retain(|&host| map.state(host) != Some(State::Removed));
     }
@@ -156,7 +164,9 @@ impl Forgetter {
         let birth = estate.unwrap_or(from);
         let is_old = |txn: TxnId| txn.birth == birth && txn.stamp() < below;
         if cx.trust.has_begun() && !table.iter().any(|branch| is_old(branch.txn())) {
-            let answer = NoDoubts { below, estate, hosts: cx.config.placement.hosts() };
+            let map = &cx.config.placement;
+            let shut_outs = Some(map.shut_outs()).filter(|&count| count > 0);
+            let answer = NoDoubts { below, estate, hosts: map.hosts(), shut_outs };
             self.forces.push(cx.replicas.force(), (from, answer));
         }
     }
@@ -177,6 +187,7 @@ impl Forgetter {
         if let Some(canvass) = self.canvasses.get_mut(&answer.estate)
             && canvass.below == answer.below
             && answer.hosts <= cx.config.placement.hosts()
+            && answer.shut_outs() >= canvass.shut_outs
             && canvass.awaited.remove(&from)
             && canvass.awaited.is_empty()
         {

@@ -54,7 +54,7 @@ fn end_the_wait(stage: &mut Stage, host: HostId, group: HostId, awaited: &str) {
 }
 
 /// It has committed, but host 5 is cut off and has not heard.
-fn leave_in_doubt(stage: &mut Stage) -> (TxnId, Process) {
+pub fn leave_in_doubt(stage: &mut Stage) -> (TxnId, Process) {
     let (owner, txn, [middle, leaf]) = asked_to_vote(stage);
     stage.lose(|_, to, message| to == 5 && !matches!(message, Message::Replica(_)));
     stage.vote(middle, Vote::Recoverable);

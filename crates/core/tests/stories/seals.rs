@@ -1,13 +1,15 @@
 //! Host 7 has missed that some keys were shut out, and believes what they tell it.
 
-use amalgam_core::{Input, Seal};
+use std::time::Duration;
+
+use amalgam_core::{Input, Placement, Seal, State};
 use amalgam_wire::{
     HostId, Outcome,
     peer::Message,
     replica::{Append, Entry, GroupMessage, Position, Roster},
 };
 
-use crate::{old_epochs::commit, stage::Stage};
+use crate::{old_epochs::commit, regroup::leave_in_doubt, stage::Stage};
 
 const OTHERS: [HostId; 7] = [0, 1, 2, 3, 4, 5, 6];
 
@@ -127,4 +129,26 @@ fn true_rosters_from_before_and_after_a_seal_reach_a_host_that_missed_it() {
     assert!(stage.status(7).caught_up());
     assert_eq!(stage.host(7).replicas().ledger(0).unwrap().outcome(txn), Outcome::Committed);
     assert_eq!(stage.host(7).replicas().copies_aside(), []);
+}
+
+/// Nobody waits for its doubts. Only host 3 has not heard of the removal, and still talks to it.
+#[test]
+fn a_removed_host_that_runs_on_is_never_told_that_its_commit_is_forgotten() {
+    let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));
+    let (txn, leaf) = leave_in_doubt(&mut stage);
+    stage.lose(|from, to, _| from == 5 || to == 5);
+    stage.pass_ms(5000);
+    let mut sites = stage.config(0).placement.sites().to_vec();
+    sites[5].state = State::Removed;
+    let map = Placement::of(sites).with_seals(1, Vec::new());
+    stage.give_map(map.clone(), &[0, 1, 2, 4, 6, 7]);
+    stage.pass_ms(15_000);
+
+    stage.lose(|from, to, _| from == 5 && to != 3 || to == 5 && from != 3);
+    stage.pass_ms(5000);
+    assert!(stage.ended(leaf), "it has aborted its part of a commit");
+    stage.crash(5);
+    stage.give_map(map, &[3]);
+    stage.pass_ms(15_000);
+    assert_eq!(stage.outcome(0, txn), Outcome::Forgotten);
 }
