@@ -153,6 +153,8 @@ pub struct Config {
     /// A restart point is set after so many segments, or more if the ledgers are large. A start reads
     /// about that much of the log before the host votes, and the rest afterwards.
     pub restart_segments: u64,
+    /// From one reading of all live records to the next.
+    pub scrub_interval: Duration,
     /// The least time from the start of one fsync to the start of the next, since each costs as
     /// much CPU as a packet. While fsyncs meet a queue, the log waits up to nine times as long.
     pub force_pace: Duration,
@@ -193,6 +195,7 @@ impl Config {
             machine: 0,
             segment_bytes: 4 << 20,
             restart_segments: 8,
+            scrub_interval: Duration::from_secs(6 * 3600),
             force_pace: Duration::from_micros(250),
             checkpoint_bytes: 256 << 10,
             patience: Duration::from_secs(1),

@@ -16,7 +16,7 @@ use rustls::time_provider::DefaultTimeProvider;
 use crate::{
     HostConfig,
     certificate::{Der, Holder, WARNING_DAYS},
-    disk::wreck,
+    disk::{self, wreck},
     durably::{self, PUBLIC, SECRET},
     links::{Credentials, Links, Mail},
     poller::Turn,
@@ -32,7 +32,7 @@ pub struct Steward {
     config: HostConfig,
     first_authority: Der,
     quarantine: Quarantine,
-    /// When to look at the certificate's expiry.
+    /// When to look at the certificate's expiry, and to let go of the log's cached pages.
     look_at: Time,
 }
 
@@ -77,6 +77,9 @@ impl Steward {
 
     pub fn serve(&mut self, parts: &mut Parts) {
         if self.look_at <= parts.turn.now {
+            if self.look_at > Time(0) {
+                disk::forget_cached_pages(self.config.log.clone());
+            }
             self.look_at = parts.turn.now + DAY;
             let days = parts.links.credentials.facts.days_left();
             if days < WARNING_DAYS {

@@ -64,6 +64,7 @@ pub enum Reader {
     Caller { token: u64 },
     Puller { group: HostId, seat: Seat, id: u64 },
     Cleaner,
+    Scrubber,
 }
 
 struct Reading {

@@ -3,7 +3,7 @@
 //! A record's way: the host writes it as the `ward`, and the `writer` gathers it into a batch. The
 //! host's own `group` replicates that as one entry of its `consensus` log. Each replica's `store`
 //! writes the entry to its `disk` and, once it is committed, applies it to the ledger. An `event`
-//! then tells the host. The `cleaner` wins back space.
+//! then tells the host. The `cleaner` wins back space, and the `scrubber` looks for damage.
 //!
 //! The `directory` says who is in which group, and `rosters` makes and drops replicas to match. What
 //! a void replica held is set `aside`.
@@ -23,6 +23,7 @@ mod operator;
 mod parts;
 pub mod reopening;
 mod rosters;
+mod scrubber;
 mod store;
 mod turn;
 mod ward;
@@ -40,6 +41,7 @@ use self::{
     cleaner::Cleaner,
     disk::{Disk, Done, Reader},
     group::Group,
+    scrubber::Scrubber,
     store::Indexer,
     turn::{Shared, Turn},
     ward::Read,
@@ -79,6 +81,7 @@ pub struct Replicas {
     /// The host's reads that have run into a gap.
     stalled_reads: Vec<Read>,
     cleaner: Cleaner,
+    scrubber: Scrubber,
     /// After a start from a restart point, until all of the log has been read.
     indexer: Option<Indexer>,
     shared: Shared,
@@ -132,6 +135,7 @@ impl Replicas {
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             stalled_reads: Vec::new(),
             cleaner: Cleaner::new(config),
+            scrubber: Scrubber::new(config, now),
             refounded: Vec::new(),
             checked_with: None,
             was_behind: false,
@@ -264,6 +268,7 @@ impl Replicas {
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
         self.cleaner.flush(&mut self.groups, turn);
+        self.scrubber.flush(&self.groups, turn);
         self.shared.disk.flush(now, out);
         self.drain_disk(now, out);
     }
@@ -282,7 +287,7 @@ impl Replicas {
     /// When [`Self::flush`] should be called even if all is idle, to look for dead guardians, or
     /// to put the log to rest.
     pub fn look_at(&self) -> Option<Time> {
-        let log = [self.cleaner.look_at(), self.shared.disk.log.mark_at()];
+        let log = [self.cleaner.look_at(), self.scrubber.look_at(), self.shared.disk.log.mark_at()];
         self.groups.iter().map(Group::look_at).chain(log).flatten().min()
     }
 
@@ -348,6 +353,7 @@ impl Replicas {
                         group.send_fetched(seat, id, records, turn);
                     }
                 }
+                Done::Read(Reader::Scrubber, Ok(_)) => self.scrubber.handle_read(turn.now),
                 Done::Read(Reader::Cleaner, Ok(records)) => {
                     self.cleaner.handle_read(records, &mut self.groups, turn);
                 }

@@ -83,6 +83,25 @@ fn assert_recovers(world: &mut World, records: Lsn) {
 }
 
 #[test]
+fn a_record_that_rots_on_one_running_host_after_another_is_mended_each_time() {
+    let mut world = after_power_loss(200, 3000);
+    assert_recovers(&mut world, 200);
+    world.has_flipped_bits = true;
+    for host in 0..4 {
+        world.turn(world.runs[host], |it, _| {
+            places(&mut it.storage, 150)
+                .into_iter()
+                .for_each(|(file, at)| FLIP(&mut it.storage, file, at));
+        });
+        world.pass(world.config(0).scrub_interval);
+        idle(&mut world, 20_000);
+    }
+    (0..4).for_each(|host| world.kill(world.runs[host]));
+    assert_recovers(&mut world, 200);
+    assert_eq!(["stops_for_damage", "rebuilds"].map(|it| world.count(it)), [4, 0]);
+}
+
+#[test]
 fn rotten_bits_in_different_records_on_all_four_hosts_lose_nothing() {
     // Below the restart point and beyond it, in a log that has none, and in the very last records.
     for (records, lsns) in [(200, [3, 50, 120, 190]), (8, [0, 1, 2, 3]), (8, [7, 6, 5, 4])] {

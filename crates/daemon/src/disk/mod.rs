@@ -30,6 +30,18 @@ use mio::Waker;
 use self::ring::Ring;
 use crate::poller::Poller;
 
+/// Or the scrubber would check the kernel's memory, and not the disk.
+pub(crate) fn forget_cached_pages(directory: std::path::PathBuf) {
+    use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
+    let forget = move || {
+        let numbers = files::list(&directory).into_iter().flatten();
+        for file in numbers.flat_map(|(number, _)| File::open(files::path(&directory, number))) {
+            _ = posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED);
+        }
+    };
+    _ = std::thread::Builder::new().spawn(forget);
+}
+
 /// Keeps other daemons out of a log directory, until the result is dropped or the process dies.
 pub(crate) fn lock(directory: &Path) -> Result<File> {
     let name = directory.display();
