@@ -732,3 +732,32 @@ fn a_replacement_must_also_be_heard_in_a_group_that_it_learns_of_late() {
         assert!(stage.host(8).replicas().is_caught_up());
     });
 }
+
+// Known issue: journal/bug-dead-ward-and-dead-guardian.md
+#[test]
+#[should_panic(expected = "the group has no majority for good")]
+fn a_group_outlives_a_ward_and_a_guardian_that_die_long_after_each_other() {
+    let mut stage = Stage::with(8, |config| config.grace = Duration::from_secs(10));
+    for host in [0, 3] {
+        stage.crash(host);
+        stage.pass_ms(60_000);
+    }
+    let alive = members(&mut stage, 1).into_iter().filter(|&host| stage.is_up(host));
+    assert!(alive.count() >= 3, "the group has no majority for good");
+}
+
+// Known issue: journal/bug-newcomer-without-its-copy.md
+#[test]
+#[should_panic(expected = "the ward stays closed")]
+fn a_move_to_a_newcomer_that_loses_its_copy_costs_no_more_than_that_disk() {
+    let mut stage = Stage::new(8);
+    with_records(&mut stage);
+    stage.crash(3);
+    seat_a_sleeper(&mut stage);
+    stage.crash(2);
+    [6, 2].into_iter().for_each(|host| stage.swap_disk(host, MemoryStorage::new()));
+    stage.pass_ms(30_000);
+    stage.vouch();
+    stage.pass_ms(30_000);
+    assert!(stage.status(0).open, "the ward stays closed");
+}

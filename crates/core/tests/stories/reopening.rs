@@ -434,3 +434,39 @@ fn a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_wh
     assert_eq!([0, 1, 6, 7].map(|host| stage.outcome(host, txn)), [Outcome::Committed; 4]);
     assert!(stage.host(0).replicas().copies_aside().iter().any(|copy| copy.excess.is_some()));
 }
+
+/// Host 2 is the one survivor that had the commit, and its machine goes back to a snapshot with its memory.
+fn reopen_with_a_survivor_that_was_set_back() -> (Stage, TxnId) {
+    let (mut stage, snapshot) = (Stage::new(8), Stage::new(8));
+    stage.lose(|from, to, _| (from, to) == (0, 1));
+    let txn = commit(&mut stage);
+    stage.pass_ms(3000);
+    [0, 3].into_iter().for_each(|host| stage.crash(host));
+    stage.set_back(2, snapshot);
+    stage.heal();
+    if Reopening::begin(&states(&mut stage, &[1, 2]), false).is_ok() {
+        let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+        stage.publish(roster, &[1, 2, 4, 5, 6, 7]);
+    }
+    stage.pass_ms(1000);
+    (stage, txn)
+}
+
+// Known issue: journal/bug-reopening-from-a-set-back-survivor.md
+#[test]
+#[should_panic(expected = "the reopening has lost a commit")]
+fn a_reopening_that_asks_for_no_word_loses_no_commit() {
+    let (mut stage, txn) = reopen_with_a_survivor_that_was_set_back();
+    assert_ne!(stage.outcome(4, txn), Outcome::Aborted, "the reopening has lost a commit");
+}
+
+#[test]
+fn what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return() {
+    let (mut stage, _) = reopen_with_a_survivor_that_was_set_back();
+    for host in [0, 3] {
+        stage.restart(host);
+        stage.pass_ms(3000);
+        let copies = stage.host(host).replicas().copies_aside();
+        assert!(copies.iter().any(|copy| copy.group == 0 && copy.excess.is_some()));
+    }
+}

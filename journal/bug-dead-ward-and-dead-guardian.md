@@ -1,0 +1,16 @@
+# A group whose ward is dead replaces no guardian that dies later
+
+New. Open.
+
+## How it showed
+A ward dies and is neither replaced nor removed. If one of its guardians then dies too, however much later, that log has no majority until one is back or an operator reopens it. Nothing is lost, and no promise covers two replicas of four.
+
+## The cause
+A ward keeps its seat until it is removed, so its group has no replica to spare, and a move needs a majority.
+
+## The fix
+None was built. Two guardians cannot tell this from a cut between them and the other two. They could reopen the group by themselves, since any two of three guardians overlap, but that would void the log of a ward that is only cut off, and it
+[loses commits beside a machine that was set back](bug-reopening-from-a-set-back-survivor.md). Left to try: lend a dead ward's seat to another host after the grace, and give it back.
+
+## Tests
+`a_group_outlives_a_ward_and_a_guardian_that_die_long_after_each_other` is expected to fail.
