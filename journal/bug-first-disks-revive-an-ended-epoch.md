@@ -18,3 +18,6 @@ In a new cluster no group opens before most of the fleet is up, or an operator v
 
 ## Tests
 `former_members_that_start_again_as_init_made_them_revive_nothing`.
+
+## An independent check
+The test fails without the fix. The exception that remained had the same flaw: [backups from just after a reopening](bug-backups-revive-a-reopened-epoch.md) revived that epoch, which is fixed.

@@ -131,7 +131,7 @@ impl Replicas {
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
             indexer: disk.log.is_reading_back().then(|| Indexer::new(config, &stores)),
-            groups: stores.into_iter().map(|store| Group::new(store, &disk, now)).collect(),
+            groups: stores.into_iter().map(|store| Group::recovered(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             stalled_reads: Vec::new(),
             cleaner: Cleaner::new(config),

@@ -470,3 +470,29 @@ fn what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return()
         assert!(copies.iter().any(|copy| copy.group == 0 && copy.excess.is_some()));
     }
 }
+
+/// A group whose ward is down logs nothing after its reopening, so backups of that time are all alike.
+#[test]
+fn former_members_that_are_restored_to_just_after_a_reopening_revive_nothing() {
+    let mut stage = Stage::new(8);
+    commit_and_lose_0_and_3(&mut stage);
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.publish(roster, &[1, 2, 4, 5, 6, 7]);
+    stage.pass_ms(60_000);
+    let backups = [1, 2, 6].map(|host| (host, stage.backup(host)));
+    [0, 3].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    for (from, to) in [(1, 3), (2, 4), (6, 7)] {
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+        stage.pass_ms(1000);
+    }
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 3, 4, 7]);
+
+    stage.lose(|from, to, _| [1, 2, 6].contains(&from) != [1, 2, 6].contains(&to));
+    backups.iter().for_each(|&(host, _)| stage.crash(host));
+    backups.into_iter().for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.pass_ms(10_000);
+    let states = states(&mut stage, &[1, 2, 6]);
+    assert!(states.values().all(|it| it.at_gate), "they have revived an epoch that has ended");
+}

@@ -443,13 +443,14 @@ impl Group {
 
     /// Where nothing has been logged since the group was founded anew, everybody may be new, and an
     /// operator is at work. A first epoch has no such excuse: former members look just the same when
-    /// they start again from the disks that `init` made.
+    /// they start again from the disks that `init` made. Nor has a log that a start has found in that state.
     fn pass_unless_ended(&mut self, turn: &mut Turn) {
         let is_current = |&seat: &Seat| self.gate.as_ref().is_some_and(|it| it.is_current(seat));
         let (roster, current) = (self.roster(), self.others().filter(is_current).count());
         let is_new = roster.founded > 0
             && roster.epoch == roster.founded
-            && self.node.last() == roster.after;
+            && self.node.last() == roster.after
+            && (!self.is_recovered || self.store.promises.rebuilding);
         let is_sure = self.is_current || current >= self.majority() || is_new || self.seats() == 1;
         if is_sure || self.take_census(turn) {
             self.census.ask_at = None;

@@ -72,6 +72,8 @@ pub struct Group {
     /// Until it has passed.
     gate: Option<Gate>,
     census: Census,
+    /// It was in this epoch when the host started, which may have been from a backup.
+    is_recovered: bool,
     /// The last frame that it had written when it passed.
     passed_with: Option<Location>,
     /// This run has been past the gate of an epoch that had not ended, or has its marker's or the
@@ -137,6 +139,7 @@ impl Group {
             post: Post::default(),
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
             census: Census::default(),
+            is_recovered: false,
             passed_with: None,
             is_current: false,
             is_overruled: false,
@@ -164,6 +167,10 @@ impl Group {
             invited_at: now,
             store,
         }
+    }
+
+    pub fn recovered(store: Store, disk: &Disk, now: Time) -> Self {
+        Self { is_recovered: true, ..Self::new(store, disk, now) }
     }
 
     /// The term in which this replica leads and has applied an entry of its own.
