@@ -46,8 +46,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | G3 | [A machine that was set back to a snapshot with its memory lost commits for good](bug-set-back-machine-overwrites-commits.md) | fixed |
 | G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](bug-old-copy-beside-a-bad-disk.md) | fixed |
 | G4 | [`fleet replace` succeeded while a member that could go on with the old machine lacked its decree](bug-replace-beside-a-member-that-is-away.md) | fixed |
-| G5 | [Three bad disks of four, two of them restored across a reboot, lose a commit unnoticed](bug-three-bad-disks-across-reboots.md) | **open** |
+| G5 | [Three bad disks of four lose a commit unnoticed if the fourth replica knows of no commit that they all lack](bug-three-bad-disks-across-reboots.md) | **open** |
 | G5 | [With an old disk and two empty ones, a group opened without a word and showed a mix](bug-three-bad-disks.md) | fixed |
+| G5 | [Three disks were restored across reboots, and the group opened although the fourth replica could see it](bug-three-old-disks-in-silence.md) | fixed |
 | G6 | [A replaced host whose clock had stood still answered from before an acknowledged commit](bug-frozen-clock.md) | fixed |
 | G7 | [Under the packaged unit, two copies of a host pushed each other out for ever](bug-two-copies-take-turns.md) | fixed |
 | G8 | [With three replicas, a dead host and a restarted daemon left a majority that decided nothing](bug-three-replicas-stall.md) | fixed |
@@ -127,13 +128,14 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H20 | [A Python `Host` that nobody held kept its connection for ever](bug-python-host-leaks-connection.md) | fixed |
 | H20 | [A task that waited for a lock of the Rust store was never woken when its transaction aborted](bug-store-task-never-woken.md) | fixed |
 | H20 | [The unit stopped restarting a daemon that had failed for five seconds](bug-unit-gives-up.md) | fixed |
-| H21 | [A host that lacks over 8 MiB of changes to the map can never be told them](bug-decrees-outgrow-a-frame.md) | **open** |
+| H21 | [A host that lacked over 8 MiB of changes to the map could never be told them](bug-decrees-outgrow-a-frame.md) | fixed |
 | H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](bug-holder-without-a-branch-has-no-detour.md) | fixed |
 | H21 | [A log that is mostly garbage is read whole before its host votes](bug-overgrown-log-delays-a-vote.md) | **open** |
 | H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
-| H21 | [A ward that is lost just as it replaces a dead guardian leaves its transactions undecided](bug-unannounced-handover.md) | **open** |
+| H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](bug-unannounced-handover.md) | fixed |
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
+|  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
 |  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](bug-checkpoint-waits-for-a-late-writer.md) | fixed |
 |  | [The cleaner reused damaged segments whose records no replica had](bug-cleaner-erased-unmended-damage.md) | fixed |
@@ -143,11 +145,14 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A crash loop on a full disk can use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | **open** |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
-|  | [A dead copy's knock and a takeover together leave a healthy host down](bug-dead-copy-and-a-takeover.md) | **open** |
+|  | [A record could rot on one running host after another, until no copy was left](bug-damage-gathers-unnoticed.md) | fixed |
+|  | [A dead copy's knock and a takeover together left a healthy host down](bug-dead-copy-and-a-takeover.md) | fixed |
+|  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
 |  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
+|  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](bug-false-alert-of-old-disks.md) | fixed |
 |  | [A damaged disk that has much to fetch can fill up before it is cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | **open** |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
@@ -157,6 +162,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
 |  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](bug-marker-directory-taken.md) | fixed |
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
+|  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
@@ -185,6 +191,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
 |  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](bug-removal-forgot-smaller-fleets.md) | fixed |
+|  | [A removed host that ran on could be told that its commit was forgotten, and abort its part](bug-removed-host-aborts-its-part.md) | fixed |
+|  | [A reopening loses a commit if a survivor's machine was set back with its memory](bug-reopening-from-a-set-back-survivor.md) | **open** |
 |  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
@@ -198,7 +206,6 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
-|  | [Three disks were restored across reboots, and the fourth replica saw it and said nothing](bug-three-old-disks-in-silence.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
 

@@ -15,6 +15,7 @@ use crate::{
 
 /// One thing that happened outside.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most are of the large kind")]
 pub enum Input {
     /// A local process asks. Its first request makes the session known.
     Request(SessionId, Request),
