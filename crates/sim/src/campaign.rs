@@ -85,6 +85,8 @@ pub const RARE_PATHS: &[&str] = &[
     "sim_answers_forgotten",
     "sim_clocks_stopped",
     "sim_commits_unknown",
+    "sim_crowds",
+    "sim_harassments",
     "sim_disks_spoilt_while_rebuilding",
     "sim_disks_spoilt_in_pairs",
     "sim_words_asked_for",

@@ -4,8 +4,8 @@
 //! in their servers, on a network, disks and clocks that exist only in memory. The seed draws the
 //! cluster's size and settings, its workload and its faults (`mix`), and every later choice, so it
 //! replays exactly. `world` moves the machines, `actors` are the processes on them, `faults` harms
-//! them, `truth` knows what really happened and judges it, and `progress` judges what should have
-//! happened by now. Start at `run.rs`.
+//! them, `truth` knows what really happened and judges it, and `progress` and `health` judge
+//! what should have happened by now. Start at `run.rs`.
 
 mod actors;
 mod campaign;
@@ -14,6 +14,7 @@ pub mod deadlock;
 mod dice;
 mod faults;
 mod gates;
+mod health;
 pub mod load;
 mod mix;
 mod progress;

@@ -6,12 +6,13 @@ use amalgam_core::{Host, Time, replica::Standing};
 use amalgam_wire::{HostId, TxnId};
 
 use crate::{
+    actors::Role,
     dice::ms,
     truth::require,
-    world::{Process, Soundness, World},
+    world::{Process, ProcessId, Soundness, World},
 };
 
-const DECISION_TIME_MAX: Duration = ms(5000);
+pub const DECISION_TIME_MAX: Duration = ms(5000);
 pub const LOOK_INTERVAL: Duration = ms(100);
 
 /// How many sound replicas of a group it takes to meet every majority.
@@ -32,7 +33,10 @@ impl World {
                 (self.cleanings() != cleanings).then(|| "a log is still being cleaned".into());
             let Some(unrest) = self.unrest().or(cleans) else { return };
             if self.now() >= limit || self.truth.violation().is_some() {
-                return require!(self.truth, self.may_stall(), Rest, "after {within:?}, {unrest}");
+                let unrest =
+                    if self.is_any_excused() { self.unrest_beside_ruins() } else { Some(unrest) };
+                let Some(unrest) = unrest else { return };
+                return require!(self.truth, false, Rest, "after {within:?}, {unrest}");
             }
         }
     }
@@ -40,7 +44,7 @@ impl World {
     /// Runs until no replica of a living host's group holds redo for another.
     pub fn expect_release(&mut self, within: Duration) {
         let limit = self.now() + within;
-        while let Some((host, group)) = self.holder_of_redo().filter(|_| !self.may_stall()) {
+        while let Some((host, group)) = self.holder_of_redo().filter(|_| !self.is_any_excused()) {
             if self.now() >= limit || self.truth.violation().is_some() {
                 return require!(
                     self.truth,
@@ -104,6 +108,26 @@ impl World {
             .or_else(|| self.fleet_unrest())
     }
 
+    /// A group that never opens keeps its transactions' locks, and the stores that trusted it may stay
+    /// closed. But every other host must open, and its owners must hear how their transactions ended.
+    fn unrest_beside_ruins(&self) -> Option<String> {
+        self.hosts().filter(|&host| !self.is_excused(host)).find_map(|host| {
+            let machine = self.machine_of(host);
+            let Some(daemon) = &machine.daemon else { return Some(format!("host {host} is down")) };
+            let status = daemon.host.status();
+            if !status.open {
+                return Some(format!("host {host} is not open: {}", status.standing));
+            }
+            machine.processes.iter().find_map(|&id| {
+                let Process { role: Role::Owner, actor, .. } = &self.processes[id] else {
+                    return None;
+                };
+                let actor = actor.as_ref().filter(|it| it.is_in_transaction())?;
+                Some(format!("owner#{id} on host {host} {}", actor.unfinished()?))
+            })
+        })
+    }
+
     /// A disk may hold a few times what its servers' records take, but no more however old it is.
     fn disk_bytes_max(&self, daemon: &Host) -> u64 {
         let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
@@ -124,39 +148,53 @@ impl World {
             + 16 * u64::from(self.mix.config.segment_bytes)
     }
 
+    /// Once no fault strikes anywhere, the time also counts that replicas spend at their gates.
     pub fn judge_timeliness(&self) {
         let (now, steady_since) = (self.now(), self.nemesis.struck_at);
-        for (id, process) in
-            self.processes.iter().enumerate().filter(|(_, it)| it.paused_until <= now)
-        {
-            let host = self.machines[process.machine].host;
-            for (txn, since) in process.actor.iter().flat_map(|actor| actor.awaited()) {
-                let birth_is_lost = !self.reaches_root(host, txn);
-                let released = self.truth.released_at(txn).or(birth_is_lost.then_some(Time(0)));
-                let is_late = released.is_some_and(|released| {
-                    now.since(released.max(since).max(steady_since)) > DECISION_TIME_MAX
-                });
-                let is_owed = || {
-                    !self.is_excused(host)
-                        && !self.is_excused(txn.birth)
-                        && self.reaches_majority(host, txn.birth)
-                };
-                require!(
-                    self.truth,
-                    !(is_late && is_owed()),
-                    DecidedInTime,
-                    "{}#{id} on host {host} still waits for the end of {txn}",
-                    process.role.name()
-                );
-            }
+        for (id, host, txn, since) in self.awaited_ends() {
+            let is_late = self.released_at(host, txn).is_some_and(|released| {
+                now.since(released.max(since).max(steady_since)) > DECISION_TIME_MAX
+            });
+            require!(
+                self.truth,
+                !(is_late && self.is_owed_the_end(host, txn)),
+                DecidedInTime,
+                "{}#{id} on host {host} still waits for the end of {txn}",
+                self.processes[id].role.name()
+            );
         }
         // No cut excuses a cycle. One that stops a member's own calls must abort that member.
         let is_sound = |host| self.is_awake(host) && !self.is_excused(host);
-        let is_paused = |process: usize| {
+        self.truth.judge_cycles(|process, waiter, _| {
             let Process { machine, paused_until, .. } = self.processes[process];
-            paused_until > now && !self.current.contains(&machine)
-        };
-        self.truth.judge_cycles(steady_since, is_sound, is_paused);
+            // A server that is paused on an old copy cannot hear that its waits have ended.
+            let is_deaf = paused_until > now && !self.current.contains(&machine);
+            let is_owed = is_sound(self.machines[machine].host) && is_sound(waiter.birth);
+            (is_owed && !is_deaf).then_some(steady_since)
+        });
+    }
+
+    /// Who waits on which host for the end of which transaction, and since when.
+    pub fn awaited_ends(&self) -> Vec<(ProcessId, HostId, TxnId, Time)> {
+        let awake =
+            self.processes.iter().enumerate().filter(|(_, it)| it.paused_until <= self.now());
+        let ends = awake.flat_map(|(id, process)| {
+            let host = self.machines[process.machine].host;
+            let awaited = process.actor.iter().flat_map(|actor| actor.awaited());
+            awaited.map(move |(txn, since)| (id, host, txn, since))
+        });
+        ends.collect()
+    }
+
+    /// Since when the transaction's end has been up to the hosts alone. A lost birth host has no time.
+    pub fn released_at(&self, host: HostId, txn: TxnId) -> Option<Time> {
+        self.truth.released_at(txn).or_else(|| (!self.reaches_root(host, txn)).then_some(Time(0)))
+    }
+
+    pub fn is_owed_the_end(&self, host: HostId, txn: TxnId) -> bool {
+        !self.is_excused(host)
+            && !self.is_excused(txn.birth)
+            && self.reaches_majority(host, txn.birth)
     }
 
     /// A roster that only lost hosts know is not yet in force: to the others, its handover may never have

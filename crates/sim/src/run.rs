@@ -1,7 +1,8 @@
 //! The seasons of one run.
 //!
 //! 0. **Prologue.** In some runs a machine is *set back* to a snapshot with its memory.
-//! 1. **Storm.** Owners work while faults of every kind come and go. Only safety is judged.
+//! 1. **Storm.** Owners work while faults of every kind come and go. Time is owed only to those whom
+//!    they spare, as in every season (see [`crate::health`]).
 //! 2. **Siege.** The storm's faults are mended, and a few new ones strike and stay. Whoever has a
 //!    majority in reach is owed its decisions, and the end of its deadlocks, in time.
 //! 3. **Peace.** All is mended, and everything must come to rest. In a few runs a *rush* follows:
@@ -15,6 +16,7 @@
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
 //! 6. **Ambush.** In some, they are aimed at implicit votes that stand. At last no ledger may hold redo.
+//! 7. **Harassment.** In some, faults keep striking beside one majority, and work has its price.
 
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ use amalgam_wire::HostId;
 use crate::{
     actors::{Errand, Job, LONG_DEADLINE, Role},
     dice::{Dice, Permille, ms},
+    health::GRUDGE,
     mix::Mix,
     progress::LOOK_INTERVAL,
     truth::{Violation, require},
@@ -35,8 +38,6 @@ const SIEGE_WORK: Duration = ms(400);
 const SIEGE: Duration = ms(6000);
 /// What a host may take to commit again, once nothing is in its way.
 const RECOVERY_TIME_MAX: Duration = ms(5000);
-/// After everybody is back, hosts may for this long still believe that somebody is not.
-const GRUDGE: Duration = ms(1000);
 const SEEDS_PER_SET_BACK: u64 = 12;
 const RUSHES: Permille = 40;
 const LAST_RESORTS: Permille = 150;
@@ -48,6 +49,7 @@ const RESTORES: Permille = 150;
 const STRAGGLERS: Permille = 150;
 const MIRAGES: Permille = 400;
 const AMBUSHES: Permille = 400;
+const HARASSMENTS: Permille = 150;
 /// A birth host asks a quiet one about its redo within two looks, which are 4 s apart.
 const RELEASE_TIME_MAX: Duration = ms(15_000);
 const CROWD: u32 = 32;
@@ -96,6 +98,7 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
     world.mirage();
     world.ambush();
     world.expect_release(RELEASE_TIME_MAX);
+    world.harassment();
     world.truth.judge_history(audit);
     let (begun, commits) = (world.truth.begun().len(), world.truth.commits());
     world.count("sim_transactions", begun as u64);
@@ -221,6 +224,15 @@ impl World {
             self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
             self.audit_ambush(voter);
             self.expect_rest(RECOVERY_TIME_MAX);
+        }
+    }
+
+    fn harassment(&mut self) {
+        if !self.may_stall() && self.dice.chance(HARASSMENTS) {
+            self.announce("harassment");
+            self.truth.healthy_since = None;
+            self.stage_harassment();
+            self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         }
     }
 

@@ -97,6 +97,7 @@ impl Courier {
 
     pub fn give_up(&mut self, timer: u64, cx: &mut Context) {
         if let Some(parcel) = self.parcels.get_mut(&(timer - BY_TOKEN)) {
+            parcel.recall.iter().for_each(|recall| cx.truth.mishandle_token(recall.txn));
             parcel.recall(None, cx);
         }
     }

@@ -84,6 +84,10 @@ pub trait Actor {
     fn awaited(&self) -> Vec<(TxnId, Time)> {
         Vec::new()
     }
+    /// Whether it owns a transaction, or has asked for one.
+    fn is_in_transaction(&self) -> bool {
+        false
+    }
     /// What keeps it from being at rest, if anything.
     fn unfinished(&self) -> Option<String> {
         None

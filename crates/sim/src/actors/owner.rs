@@ -163,6 +163,9 @@ impl Owner {
             (None, Some(baton)) => cx.truth.redeem(&baton.token),
             (None, None) => {
                 cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
+                if can_yield(self.insistent, current.tag) {
+                    cx.truth.allow_to_yield(begun.txn);
+                }
             }
         }
         if let Ending::Cancel(delay) | Ending::Die(delay) = current.script.ending {
@@ -362,6 +365,10 @@ impl Actor for Owner {
     fn awaited(&self) -> Vec<(TxnId, Time)> {
         let asked = self.current.as_ref().and_then(|it| it.begun.zip(it.commit_asked_at));
         asked.map(|(begun, at)| (begun.txn, at)).into_iter().collect()
+    }
+
+    fn is_in_transaction(&self) -> bool {
+        self.current.is_some()
     }
 
     fn unfinished(&self) -> Option<String> {

@@ -8,7 +8,7 @@ use amalgam::{
     store::{Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
-    Abort, TxnId,
+    Abort, Reason, TxnId,
     local::{Notice, Request},
 };
 use bytes::Bytes;
@@ -93,7 +93,13 @@ impl Store {
         match self.machine.execute(clock(cx), txn, &operation) {
             Step::Done(value) => Ok(value),
             Step::Wait(hurdle) => Err(Setback::Wait(hurdle)),
-            Step::Aborted(abort) => Err(Setback::Aborted(abort)),
+            Step::Aborted(abort) => {
+                if abort.reason() == Reason::Overload {
+                    let (Operation::Read(key, _) | Operation::Write(key, _)) = &operation;
+                    cx.truth.turn_away(txn, cx.process, key, &self.machine.locks().waits());
+                }
+                Err(Setback::Aborted(abort))
+            }
         }
     }
 

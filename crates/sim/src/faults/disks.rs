@@ -6,14 +6,17 @@ use amalgam_core::{Time, log::MemoryStorage};
 use amalgam_wire::{HostId, replica::Marker};
 
 use super::{Action, Kind};
-use crate::world::{Event, Machine, MachineId, Soundness, World, trace};
+use crate::{
+    progress::gate_quorum,
+    world::{Event, Machine, MachineId, Soundness, World, trace},
+};
 
 impl World {
     pub(super) fn fill_disk(&mut self, id: MachineId, until: Time) {
         let machine = &mut self.machines[id];
         machine.disk.set_capacity(Some(machine.disk.used_bytes()));
         machine.disk_harmed = true;
-        self.truth.crowded = true;
+        self.health.note_full_disk(machine.host, until);
         self.agenda.at(until, Event::Fault(Action::MendDisk(id)));
     }
 
@@ -56,6 +59,9 @@ impl World {
             return trace!(self, id, "FAULT withheld");
         }
         self.nemesis.is_reckless |= !bearable;
+        if !bearable {
+            self.note_ruins(host);
+        }
         self.count("sim_disks_spoilt_in_pairs", is_paired.into());
         let mut partners = self.unsound_partners(host).into_iter();
         let is_beside_copy = is_paired && partners.any(|it| self.has_other_copy(it));
@@ -86,6 +92,19 @@ impl World {
             1 if may_revert => (machine.marker, machine.was_reverted) = (old_marker, true),
             _ => {}
         }
+    }
+
+    /// This host is about to lose its disk beside others. A gate needs enough that are left.
+    fn note_ruins(&mut self, host: HostId) {
+        let lost = [self.unsound_partners(host), vec![host]].concat();
+        let is_ruined = |&ward: &HostId| {
+            let members = self.members(ward);
+            let left = members.iter().filter(|&&it| !lost.contains(&it) && !self.is_removed(it));
+            // Where guardians move, the members of this moment may not be those that count.
+            self.mix.weather.changes_fleet || left.count() < gate_quorum(members.len())
+        };
+        let ruined = Vec::from_iter((0..self.mix.hosts()).filter(is_ruined));
+        self.nemesis.ruined.extend(ruined);
     }
 
     pub fn wipe(&mut self, id: MachineId) {

@@ -91,6 +91,10 @@ impl World {
         if self.now() < *until && hosts.contains(&self.machines[id].host) {
             return;
         }
+        let host = self.machines[id].host;
+        if self.mix.config.placement.state(host) != Some(State::Active) {
+            self.health.note_closed(host, self.now());
+        }
         self.machines[id].map = self.mix.config.placement.clone();
         self.tell_daemon(id, Input::Map(self.mix.config.placement.clone()));
     }
@@ -141,6 +145,7 @@ impl World {
         }
         self.nemesis.fleet.rosters.insert((group, epoch), roster.clone());
         // Who is in reach of a majority has changed.
+        self.health.note_move(group, self.now());
         self.nemesis.struck_at = self.now();
     }
 

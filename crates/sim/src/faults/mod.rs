@@ -4,6 +4,7 @@ mod aim;
 mod ambush;
 mod disks;
 mod fleet;
+mod harassment;
 mod mirage;
 mod reopening;
 mod restore;
@@ -116,8 +117,10 @@ pub enum Action {
 pub struct Nemesis {
     /// When a fault last struck.
     pub struck_at: Time,
-    /// Some group has had two wiped disks at once, and owes safety alone.
+    /// Some group has had two wiped disks at once.
     is_reckless: bool,
+    /// The groups that were so left with too few disks. They owe safety alone.
+    ruined: BTreeSet<HostId>,
     /// The hosts with two copies that both keep starting, each pushing the other out.
     pub contested: BTreeSet<HostId>,
     /// The end of the season.
@@ -186,14 +189,19 @@ impl World {
         self.strike(kind, id);
     }
 
-    /// Whether some group may never open again, and so keep others from coming to rest.
+    /// Whether some group has lost disks beyond what it is sure to bear, so that no more faults are staged.
     pub fn may_stall(&self) -> bool {
         self.nemesis.is_reckless || self.nemesis.fleet.has_crippled()
     }
 
     /// Whether this host's group owes safety alone.
     pub fn is_excused(&self, ward: HostId) -> bool {
-        self.nemesis.is_reckless || self.nemesis.fleet.is_crippled(ward)
+        self.nemesis.ruined.contains(&ward) || self.nemesis.fleet.is_crippled(ward)
+    }
+
+    /// Whether some group may never open again. Others may then wait for it, with their locks.
+    pub fn is_any_excused(&self) -> bool {
+        !self.nemesis.ruined.is_empty() || self.nemesis.fleet.has_crippled()
     }
 
     pub fn disarm(&mut self) {
@@ -265,7 +273,10 @@ impl World {
                 let ahead = ms(self.dice.spread(1, 200_000_000));
                 self.leap_clock(id, ahead);
             }
-            Kind::SlowDisk => self.machines[id].slowness = (self.dice.span(ms(5), ms(1000)), until),
+            Kind::SlowDisk => {
+                self.note_illness(id, until);
+                self.machines[id].slowness = (self.dice.span(ms(5), ms(1000)), until);
+            }
             Kind::FullDisk => self.fill_disk(id, until),
             Kind::FailDisk => self.fail_disk(id, until),
             Kind::FlipBit | Kind::Wipe | Kind::Rollback | Kind::Replace => {
@@ -291,6 +302,7 @@ impl World {
     }
 
     fn stop_daemon(&mut self, id: MachineId, until: Time) {
+        self.health.note_closed(self.machines[id].host, until);
         self.command(id, |host, _| host.set_intake(Intake::Nothing));
         if let Some(daemon) = &mut self.machines[id].daemon {
             daemon.is_stopping |= self.dice.chance(700);
@@ -327,6 +339,7 @@ impl World {
     pub fn pause_daemon(&mut self, id: MachineId, until: Time) {
         if let Some(daemon) = &mut self.machines[id].daemon {
             daemon.paused_until = until.max(daemon.paused_until);
+            self.note_illness(id, until);
         }
     }
 

@@ -104,6 +104,7 @@ impl World {
             Next::Order(hosts, order) => {
                 for id in Vec::from_iter(hosts.iter().map(|&host| self.current[host as usize])) {
                     if self.dice.chance(900) {
+                        self.health.note_move(order.group, self.now());
                         trace!(self, id, "is ordered {order:?}");
                         self.command(id, |host, now| host.handle_reopening(now, order.clone()));
                     }

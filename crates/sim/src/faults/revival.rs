@@ -36,7 +36,8 @@ impl World {
 
         self.swap_disk(restored, disk, self.now() + ms(200));
         self.machines[restored].map = map;
-        self.network.cuts.clear();
+        let now = self.now();
+        self.network.cuts.iter_mut().for_each(|cut| cut.until = cut.until.min(now));
         let until = until.min(self.now() + self.dice.span(ms(500), ms(3000)));
         self.set_apart(&[&missing[..], &survivors[..1]].concat(), until);
         self.count("sim_revivals_tried", 1);

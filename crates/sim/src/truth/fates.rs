@@ -1,6 +1,6 @@
 //! How each transaction ended. All who hear of it must agree.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_core::Time;
 use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
@@ -23,6 +23,13 @@ pub enum Hearer {
     Asker(HostId),
 }
 
+/// An abort whose reason is true only if something was wrong with the transaction's hosts.
+pub struct Complaint {
+    pub txn: TxnId,
+    pub abort: Abort,
+    pub begun_at: Time,
+}
+
 /// One try of a transaction.
 #[derive(Debug, Default)]
 pub struct Attempt {
@@ -36,6 +43,10 @@ pub struct Attempt {
     pub(super) calls: Vec<(JobId, Instant, Time)>,
     /// The accesses that its owner has seen.
     pub(super) shown: Vec<AccessId>,
+    /// Its birth host and those that it has called. These three also hold for its heirs.
+    pub(super) hosts: BTreeSet<HostId>,
+    pub(super) can_yield: bool,
+    has_mishandled_token: bool,
     begun_at: Time,
     pub(super) timeout: Duration,
     /// It was born on an old copy of a host, in a term that may have closed long before.
@@ -65,8 +76,8 @@ impl Attempt {
 impl Truth {
     /// An owner that asked at `begun_at` has been given an id.
     pub fn begin(&mut self, txn: TxnId, begun_at: Time, timeout: Duration, stillborn: bool) {
-        let attempt =
-            Attempt { begun: self.tick(), begun_at, timeout, stillborn, ..Attempt::default() };
+        let (begun, hosts) = (self.tick(), [txn.birth].into());
+        let attempt = Attempt { begun, hosts, begun_at, timeout, stillborn, ..Attempt::default() };
         let earlier = self.attempts.insert(txn, attempt);
         require!(self, earlier.is_none(), Atomicity, "the id {txn} was issued twice");
         self.begun.push(txn);
@@ -80,6 +91,23 @@ impl Truth {
     /// Every transaction so far, oldest first.
     pub fn begun(&self) -> &[TxnId] {
         &self.begun
+    }
+
+    pub fn hosts_of(&self, txn: TxnId) -> &BTreeSet<HostId> {
+        &self.attempts[&self.founder(txn)].hosts
+    }
+
+    pub fn allow_to_yield(&mut self, txn: TxnId) {
+        self.attempt(txn).can_yield = true;
+    }
+
+    /// The application has lost, delayed, misdirected or given up a request with a token.
+    pub fn mishandle_token(&mut self, txn: TxnId) {
+        self.attempt(self.founder(txn)).has_mishandled_token = true;
+    }
+
+    pub fn take_complaint(&mut self) -> Option<Complaint> {
+        self.complaints.pop()
     }
 
     pub fn commits(&self) -> usize {
@@ -149,7 +177,8 @@ impl Truth {
             Reason::Vetoed => attempt.objections.contains(&Reason::Vetoed),
             // Only a server may give this reason, and none of the simulator's does.
             Reason::Conflict => false,
-            Reason::Overload => self.crowded || attempt.objections.contains(&Reason::Overload),
+            // This and a failure are held against the health of its hosts, below.
+            Reason::Overload => true,
             Reason::Failure => may_have_missed_a_host,
             Reason::Timeout => {
                 self.may_have_passed(attempt.begun_at, attempt.timeout)
@@ -159,6 +188,19 @@ impl Truth {
             }
         };
         require!(self, honest, Reasons, "{txn} was {abort}, with no such cause: {attempt:?}");
+        let founder = &self.attempts[&self.founder(txn)];
+        let blames_hosts = match abort.reason() {
+            Reason::Overload => !self.crowded && !attempt.objections.contains(&Reason::Overload),
+            Reason::Failure => !founder.has_mishandled_token,
+            _ => false,
+        };
+        if blames_hosts {
+            self.complaints.push(Complaint {
+                txn,
+                abort: abort.clone(),
+                begun_at: founder.begun_at,
+            });
+        }
     }
 
     pub fn answer(&mut self, txn: TxnId, outcome: Outcome, asker: HostId) {

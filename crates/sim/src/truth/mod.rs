@@ -33,7 +33,7 @@ use amalgam_wire::{HostId, TxnId};
 
 pub use self::{
     cells::{AccessId, Cell, Currency, StoreId},
-    fates::{Attempt, Hearer},
+    fates::{Attempt, Complaint, Hearer},
     old_copies::HostCopy,
 };
 
@@ -105,7 +105,7 @@ pub struct Truth {
     pub has_leases: bool,
     /// How long hosts must remember outcomes.
     pub retention: Duration,
-    /// Whether some host has been short of room, for transactions or on its disk.
+    /// Whether the hosts have room for only a few transactions.
     pub crowded: bool,
     instant: Instant,
     /// Only the first, since the rest may follow from it.
@@ -115,6 +115,7 @@ pub struct Truth {
     begun: Vec<TxnId>,
     /// The term of each host's transactions, in each healthy time.
     healthy_terms: BTreeMap<(Time, HostId), u64>,
+    complaints: Vec<Complaint>,
     redeemed: BTreeSet<String>,
     cells: cells::Cells,
     services: BTreeMap<HostId, old_copies::Services>,

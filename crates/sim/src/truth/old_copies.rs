@@ -29,6 +29,7 @@ impl Truth {
     /// An owner or a server calls, or asks for a token to call with.
     pub fn call(&mut self, txn: TxnId, job: JobId, host: HostId) {
         let (instant, now) = (self.tick(), self.now);
+        self.attempt(self.founder(txn)).hosts.insert(host);
         let broke_at = self.clock_broke_at.get(&host).filter(|_| self.has_leases);
         if broke_at.is_none_or(|&at| now.since(at) > LEASE_AT_MOST) {
             self.attempt(txn).calls.push((job, instant, now));

@@ -17,6 +17,8 @@ use super::{Instant, Truth};
 use crate::{dice::ms, world::ProcessId};
 
 const CYCLE_LIFE_MAX: Duration = ms(3000);
+/// A lock counts as busy for this long at most, after it has gone to a waiter.
+const BUSY_MAX: Duration = ms(8000);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Edge {
@@ -33,6 +35,8 @@ pub struct Waits {
     standing: BTreeMap<ProcessId, BTreeMap<Edge, (Instant, Time)>>,
     ended: BTreeMap<Edge, Vec<Range<Instant>>>,
     victims: BTreeSet<TxnId>,
+    /// When a wait for each lock last ended.
+    moved_at: BTreeMap<(ProcessId, Bytes), Time>,
 }
 
 impl Waits {
@@ -60,8 +64,20 @@ impl Truth {
             }
         }
         for (edge, (since, _)) in before {
+            self.waits.moved_at.insert((process, edge.key.clone()), self.now);
             self.waits.ended.entry(edge).or_default().push(since..instant);
         }
+    }
+
+    /// A lock table that has these waits turns a request away. Others must be waiting for that lock, and
+    /// unless the owner has tries to spare, it must be a busy one.
+    pub fn turn_away(&self, txn: TxnId, process: ProcessId, key: &Bytes, waits: &[Blocked]) {
+        let has_queue = waits.iter().any(|wait| wait.key == key && wait.waiter != txn);
+        require!(self, has_queue, Reasons, "{txn} was turned away from a lock without a queue");
+        let moved_at = self.waits.moved_at.get(&(process, key.clone()));
+        let is_busy = moved_at.is_some_and(|&at| self.now.since(at) <= BUSY_MAX);
+        let can_yield = self.attempts[&self.founder(txn)].can_yield;
+        require!(self, can_yield || is_busy, Reasons, "{txn} was turned away from a convoy");
     }
 
     /// There must have been one instant at which every wait of the cycle stood, and none of its
@@ -85,21 +101,17 @@ impl Truth {
         require!(self, !whole.is_empty(), Victims, "{victim} died for no real cycle: {cycle:?}");
     }
 
-    /// No cycle may have stood for too long among the hosts that have been `sound` since `since`.
-    /// A server that is `paused` on an old copy cannot hear that its waits have ended.
-    pub fn judge_cycles(
-        &self,
-        since: Time,
-        sound: impl Fn(HostId) -> bool,
-        paused: impl Fn(ProcessId) -> bool,
-    ) {
-        let tables = self.waits.standing.iter().filter(|(process, _)| !paused(**process));
-        let old = tables.flat_map(|(_, edges)| edges).filter(|(edge, (_, stands_since))| {
-            self.now.since(since.max(*stands_since)) > CYCLE_LIFE_MAX
-                && sound(edge.host)
-                && sound(edge.waiter.birth)
+    /// No cycle may have stood for too long. For a table, a waiter and its blocker, `counts_from` says
+    /// since when nothing has excused that wait, unless something still does.
+    pub fn judge_cycles(&self, counts_from: impl Fn(ProcessId, TxnId, TxnId) -> Option<Time>) {
+        let is_old = |since| self.now.since(since) > CYCLE_LIFE_MAX;
+        let edges = self.waits.standing.iter().flat_map(|(&process, edges)| {
+            let old = edges.iter().filter(|(_, (_, stands_since))| is_old(*stands_since));
+            old.map(move |(edge, _)| (process, edge.waiter, edge.blocker))
         });
-        let edges = old.map(|(edge, _)| (edge.waiter, edge.blocker));
+        let edges = edges.filter_map(|(process, waiter, blocker)| {
+            counts_from(process, waiter, blocker).is_some_and(is_old).then_some((waiter, blocker))
+        });
         let graph = DiGraphMap::<TxnId, (), FxBuildHasher>::from_edges(edges);
         if let Some(knot) = tarjan_scc(&graph).into_iter().find(|knot| knot.len() > 1) {
             require!(self, false, BrokenInTime, "{knot:?} still wait for each other");

@@ -73,6 +73,7 @@ impl World {
         (machine.daemon, machine.disk) = (Some(daemon), snapshot.disk);
         machine.was_set_back = true;
         trace!(self, id, "FAULT is set back");
+        self.note_illness(id, self.now());
         self.schedule_turn(id, self.now());
     }
 
@@ -207,8 +208,9 @@ impl World {
             ) => self.judge_roster(it),
             Output::Message(
                 _,
-                Message::Replica(GroupMessage { body: Some(Body::Ready(it)), .. }),
+                Message::Replica(GroupMessage { group, body: Some(Body::Ready(it)), .. }),
             ) => {
+                self.health.note_move(*group, self.now());
                 self.note_ready(id, it.ticket);
             }
             Output::Message(
@@ -272,7 +274,9 @@ impl World {
         daemon.peers.insert(sender, from);
         if twice {
             let again = Event::Input(to, run, Input::Message(sender, message.clone()));
-            self.agenda.after(Network::lateness(&mut self.dice), again);
+            let at = now + Network::lateness(&mut self.dice);
+            self.network.note_noise(sender, self.machines[to].host, at);
+            self.agenda.at(at, again);
         }
         self.deliver(to, run, Input::Message(sender, message));
     }

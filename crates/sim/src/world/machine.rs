@@ -88,6 +88,7 @@ impl World {
     pub fn add_machine(&mut self, host: HostId, disk: MemoryStorage, roles: Vec<Role>) {
         let id = self.machines.len();
         self.current[host as usize] = id;
+        self.health.note_illness(host, self.now());
         self.machines.push(Machine {
             host,
             disk,
@@ -130,6 +131,7 @@ impl World {
         if machine.daemon.is_some() || now < machine.down_until {
             return;
         }
+        self.health.note_illness(machine.host, now);
         if self.mix.weather.wild_clocks {
             let origin = Time(self.dice.any() >> self.dice.between(13, 63));
             let origin = if self.dice.chance(500) { origin } else { EPOCH };
@@ -206,6 +208,7 @@ impl World {
             machine.down_until = Time(u64::MAX);
         }
         let Some(mut daemon) = machine.daemon.take() else { return };
+        self.health.note_illness(host, now);
         // The real daemon stores these at the end of each turn, and no fault here falls within one.
         machine.marker = Some(daemon.host.replicas().marker());
         machine.is_replacement = daemon.host.replicas().is_replacement();
@@ -256,6 +259,11 @@ impl World {
             && (is_last_copy || !self.may_meet_rival(host));
         self.machines[id].is_unshaken = is_unshaken;
         self.machines[id].has_settled |= has_passed;
+        if self.current[host as usize] == id {
+            // A daemon that was only killed has its marker, and needs no more than a majority.
+            let has_proof = is_unshaken && !self.mix.weather.changes_fleet;
+            self.health.note_gate(host, self.now(), !has_passed && !has_proof);
+        }
         if self.machines[id].soundness == Soundness::Rebuilding && self.is_up_to_date(id) {
             (self.machines[id].soundness, self.machines[id].is_restored) =
                 (Soundness::Sound, false);
@@ -289,6 +297,7 @@ impl World {
     }
 
     pub fn leap_clock(&mut self, id: MachineId, ahead: Duration) {
+        self.note_illness(id, self.now());
         self.machines[id].clock.leap(ahead);
         self.machines[id].clock_has_leapt = true;
         self.truth.clock_leapt_at = Some(self.now());

@@ -23,6 +23,7 @@ use crate::{
     actors::{Deed, Jobs, Post},
     dice::Dice,
     faults::{Action, Nemesis},
+    health::Health,
     mix::Mix,
     truth::{Truth, require},
 };
@@ -84,6 +85,7 @@ pub struct World {
     /// Until then, owners begin transactions.
     pub work_until: Time,
     pub nemesis: Nemesis,
+    pub health: Health,
     pub truth: Truth,
     /// False if the actors do not tell the truth what they do.
     pub is_judged: bool,
@@ -114,6 +116,7 @@ impl World {
             jobs: Jobs::default(),
             work_until: Time(0),
             nemesis: Nemesis::default(),
+            health: Health::default(),
             truth,
             is_judged: true,
             tracer,
@@ -137,6 +140,9 @@ impl World {
             self.truth.now = self.now();
             let Some(event) = event else { return };
             self.handle(event);
+            if self.is_judged {
+                self.judge_the_well();
+            }
             let (steps, pending) = (self.agenda.scheduled(), self.agenda.pending());
             let is_bounded = steps <= self.steps_max && pending <= self.steps_max / PENDING_SHARE;
             require!(self.truth, is_bounded, Ends, "after {steps} steps, {pending} are pending");

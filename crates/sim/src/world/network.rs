@@ -61,6 +61,8 @@ pub enum Passage {
 pub struct Network {
     speeds: Speeds,
     pub noise: Noise,
+    /// When the last message that noise has struck was lost, or will arrive.
+    noisy_until: FxHashMap<(HostId, HostId), Time>,
     pub cuts: Vec<Cut>,
     pub censors: Vec<Censor>,
     /// Records that one replica fetches from another take this much longer, and so does each read
@@ -79,10 +81,11 @@ pub struct Network {
 impl Cut {
     fn stops(&self, now: Time, from: HostId, to: HostId) -> bool {
         let open = |flap: Duration| (now.0 / flap.as_micros() as u64) % 2 == 1;
-        now < self.until
-            && !self.flap.is_some_and(open)
-            && self.senders.contains(&from)
-            && self.receivers.contains(&to)
+        now < self.until && !self.flap.is_some_and(open) && self.covers(from, to)
+    }
+
+    fn covers(&self, from: HostId, to: HostId) -> bool {
+        self.senders.contains(&from) && self.receivers.contains(&to)
     }
 }
 
@@ -98,10 +101,11 @@ impl Censor {
 impl Network {
     pub fn new(speeds: Speeds) -> Self {
         let (noise, cuts, censors, fetch_delay, last_arrivals, last_packets) = Default::default();
-        let (packet_time, busy_until) = Default::default();
+        let (packet_time, busy_until, noisy_until) = Default::default();
         Self {
             speeds,
             noise,
+            noisy_until,
             cuts,
             censors,
             fetch_delay,
@@ -117,6 +121,21 @@ impl Network {
         !self.cuts.iter().any(|cut| cut.stops(now, one, other) || cut.stops(now, other, one))
     }
 
+    /// The end of the latest trouble on any link between these hosts.
+    pub fn troubled_until(&self, hosts: &BTreeSet<HostId>) -> Time {
+        let links = hosts.iter().flat_map(|&from| hosts.iter().map(move |&to| (from, to)));
+        let troubles = links.filter(|(from, to)| from != to).flat_map(|link @ (from, to)| {
+            let cuts = self.cuts.iter().filter(move |cut| cut.covers(from, to));
+            cuts.map(|cut| cut.until).chain(self.noisy_until.get(&link).copied())
+        });
+        troubles.max().unwrap_or_default()
+    }
+
+    pub fn note_noise(&mut self, from: HostId, to: HostId, until: Time) {
+        let noisy_until = self.noisy_until.entry((from, to)).or_default();
+        *noisy_until = until.max(*noisy_until);
+    }
+
     pub fn delay(&self, dice: &mut Dice) -> Duration {
         self.speeds.latency + dice.about(self.speeds.jitter)
     }
@@ -130,6 +149,7 @@ impl Network {
         dice: &mut Dice,
     ) -> Passage {
         if self.censors.iter().any(|censor| censor.stops(now, from, to, message)) {
+            self.note_noise(from, to, now);
             return Passage::Lost { noticed: false };
         }
         let mut sent = now;
@@ -141,6 +161,7 @@ impl Network {
             }
         }
         if dice.chance(self.noise.lost) {
+            self.note_noise(from, to, now);
             return Passage::Lost { noticed: dice.chance(self.noise.noticed) };
         }
         let mut at = sent + self.delay(dice);
@@ -158,6 +179,7 @@ impl Network {
         }
         if dice.chance(self.noise.late) {
             at = at + Self::lateness(dice);
+            self.note_noise(from, to, at);
         } else if sent == now {
             let last = self.last_arrivals.entry((from, to)).or_default();
             at = at.max(*last);

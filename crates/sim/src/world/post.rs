@@ -1,7 +1,7 @@
 //! The applications' own transport. Unless all is well it loses requests and responses, tries again
 //! on other hosts, replays requests much later, and carries forgeries.
 
-use amalgam_wire::Token;
+use amalgam_wire::{Token, TxnId};
 
 use super::{Event, ProcessId, World, network::Network};
 use crate::{
@@ -13,22 +13,28 @@ const MISHAPS: Permille = 80;
 
 impl World {
     pub(super) fn post(&mut self, to: Address, post: Post) {
+        let (Post::Request(Order { token, .. }) | Post::Response { token, .. }) = &post;
+        let txn = Token::parse(token).expect("a daemon wrote it").txn;
         if let (Address::Server(_, service), Post::Request(order)) = (to, &post) {
-            while self.has_mishap() {
+            while self.has_mishap(txn) {
                 let elsewhere = Address::Server(self.dice.below(self.mix.hosts()), service);
                 let is_forged = self.dice.chance(300);
                 let copy = if is_forged { self.forge(order) } else { order.clone() };
                 let to = self.dice.pick(&[to, elsewhere]);
-                self.carry_post(to, Post::Request(copy));
+                self.carry_post(txn, to, Post::Request(copy));
             }
         }
-        if !self.has_mishap() {
-            self.carry_post(to, post);
+        if !self.has_mishap(txn) {
+            self.carry_post(txn, to, post);
         }
     }
 
-    fn has_mishap(&mut self) -> bool {
-        self.truth.healthy_since.is_none() && self.dice.chance(MISHAPS)
+    fn has_mishap(&mut self, txn: TxnId) -> bool {
+        let has_mishap = self.truth.healthy_since.is_none() && self.dice.chance(MISHAPS);
+        if has_mishap {
+            self.truth.mishandle_token(txn);
+        }
+        has_mishap
     }
 
     fn forge(&mut self, order: &Order) -> Order {
@@ -38,24 +44,24 @@ impl World {
         Order { token: token.to_string(), is_forged: true, ..order.clone() }
     }
 
-    fn carry_post(&mut self, to: Address, post: Post) {
+    fn carry_post(&mut self, txn: TxnId, to: Address, post: Post) {
         let mut delay = self.network.delay(&mut self.dice);
-        if self.has_mishap() {
+        if self.has_mishap(txn) {
             delay += Network::lateness(&mut self.dice);
         }
-        if let Some(process) = self.resolve(to) {
+        if let Some(process) = self.resolve(txn, to) {
             self.agenda.after(delay, Event::Post(process, post));
         }
     }
 
     /// An old copy of a host gets requests too.
-    fn resolve(&mut self, address: Address) -> Option<ProcessId> {
+    fn resolve(&mut self, txn: TxnId, address: Address) -> Option<ProcessId> {
         let (host, service) = match address {
             Address::Process(process) => return Some(process),
             Address::Server(host, service) => (host, service),
         };
         let mut machine = self.current[host as usize];
-        if self.has_mishap() {
+        if self.has_mishap(txn) {
             let older = self.machines[..machine].iter().rposition(|other| other.host == host);
             machine = older.unwrap_or(machine);
         }

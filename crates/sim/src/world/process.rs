@@ -71,6 +71,9 @@ impl World {
     pub fn kill_process(&mut self, id: ProcessId, until: Time) {
         self.hang_up(id);
         let process = &mut self.processes[id];
+        if let Role::Server(_) = process.role {
+            self.health.note_closed(self.machines[process.machine].host, until);
+        }
         process.actor = None;
         process.paused_until = Time(0);
         process.down_until = until.max(process.down_until);
