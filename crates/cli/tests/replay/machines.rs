@@ -1,12 +1,20 @@
 //! Runs that span several machines, with a process of the binary standing in for each.
 
 use std::{
+    os::unix::net::UnixStream,
     process::{Child, Stdio},
     thread,
     time::{Duration, SystemTime},
 };
 
-use amalgam_lab::history::Reason;
+use amalgam_lab::history::{Outcome, Reason};
+use nix::{
+    sys::{
+        signal::{Signal, kill},
+        socket::{getsockopt, sockopt::PeerCredentials},
+    },
+    unistd::Pid,
+};
 
 use super::*;
 
@@ -125,4 +133,33 @@ fn owners_elsewhere_outlive_a_machine_that_is_broken_from_outside() {
     let findings: Value = serde_json::from_str(&findings).unwrap();
     assert_eq!(findings["commits"], findings["transactions"]);
     assert!(findings["aborts"]["failure"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn owners_elsewhere_abort_nothing_for_a_host_that_is_merely_slow() {
+    let directory = tempfile::tempdir().unwrap();
+    let long = transaction(1, 0, 0, [add(0, 0, "a", 1), sleep_ms(5000), add(0, 0, "b", 1)]);
+    write_trace(directory.path(), 1, vec![with(long, "timeout_ms", 60_000)]);
+    let start = init(directory.path(), 1);
+    let replay = "replay trace.jsonl --cluster c";
+    let _hosts = Machine(spawn(directory.path(), &format!("{replay} --hosts-only --share 0")));
+    let mut owners =
+        spawn(directory.path(), &format!("{replay} --owners-only --start-at {start} --history h"));
+
+    let socket = "c/host-0/socket";
+    let txns = || amalgam(directory.path(), &format!("txns --json --socket {socket}")).output();
+    while !txns().unwrap().stdout.contains(&b'{') {
+        assert!(owners.try_wait().unwrap().is_none(), "the transaction was never seen to run");
+        thread::sleep(Duration::from_millis(20));
+    }
+    let connection = UnixStream::connect(directory.path().join(socket)).unwrap();
+    let daemon = Pid::from_raw(getsockopt(&connection, PeerCredentials).unwrap().pid());
+    kill(daemon, Signal::SIGSTOP).unwrap();
+    thread::sleep(Duration::from_secs(2));
+    kill(daemon, Signal::SIGCONT).unwrap();
+    succeeded(owners.wait_with_output().unwrap());
+
+    let history = checked(History::load(&[directory.path().join("h")]).unwrap());
+    let attempt = last_try(&history, 1);
+    assert_eq!(attempt.outcome, Outcome::Committed, "{:?}", attempt.detail);
 }

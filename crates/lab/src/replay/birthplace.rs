@@ -5,9 +5,11 @@
 //! dies: aborted, or unknown if the commit had been asked for.
 //!
 //! A daemon that is merely slow keeps its connection. To drop it would abort all that was born there,
-//! which sheds load and breaks cycles as no real owner would.
+//! which sheds load and breaks cycles as no real owner would. Where the faults come from outside, a daemon
+//! counts as merely slow for as long as its machine answers.
 
 use std::{
+    net::SocketAddr,
     path::PathBuf,
     pin::pin,
     sync::{
@@ -17,9 +19,11 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Error, Host, Result};
+use amalgam::{Host, Result};
 use amalgam_wire::{Abort, Reason};
 use tokio::time::{sleep, timeout};
+
+use super::relay;
 
 /// The daemon is asked for a sign of life only if no transaction has given one for this long.
 const QUIET: Duration = Duration::from_millis(200);
@@ -64,7 +68,8 @@ impl Birthplace {
     }
 
     /// Runs for ever. `may_drop` says whether anybody waits for this host while a fault may have stopped it.
-    pub async fn watch(&self, may_drop: impl Fn() -> bool) {
+    /// A host on another machine has an `address`.
+    pub async fn watch(&self, may_drop: impl Fn() -> bool, address: Option<SocketAddr>) {
         loop {
             if self.slot().is_none() {
                 let host = self.reconnect().await;
@@ -76,7 +81,7 @@ impl Birthplace {
             }
             // A dead daemon needs no watchdog: requests fail at once, until the SDK connects anew.
             if let Ok(host) = self.shared()
-                && patiently(host.status()).await.is_none()
+                && patiently(sign_of_life(&host, address)).await.is_none()
                 && may_drop()
             {
                 *self.slot() = None;
@@ -99,7 +104,20 @@ impl Birthplace {
     }
 }
 
-async fn patiently<T>(answer: impl Future<Output = Result<T, Error>>) -> Option<Result<T>> {
+async fn sign_of_life(host: &Host, address: Option<SocketAddr>) {
+    let machine = async {
+        // Most daemons answer at once, and need not be bothered with another connection.
+        sleep(TICK).await;
+        relay::hear_machine(address?).await;
+        Some(())
+    };
+    tokio::select! {
+        _ = host.status() => {}
+        Some(()) = machine => {}
+    }
+}
+
+async fn patiently<T>(answer: impl Future<Output = T>) -> Option<T> {
     let mut answer = pin!(answer);
     for _ in 0..TICKS {
         if let Ok(answer) = timeout(TICK, &mut answer).await {

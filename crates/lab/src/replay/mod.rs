@@ -188,7 +188,7 @@ impl Driver<'_> {
                             sched_setaffinity(Pid::from_raw(0), &cores).map_err(Into::into),
                         );
                     }
-                    run.or_stop(worker.work(run.clone(), &stage.sockets, report, ended))
+                    run.or_stop(worker.work(run.clone(), stage, report, ended))
                 });
             }
             drop(report);

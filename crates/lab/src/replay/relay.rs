@@ -2,7 +2,7 @@
 //! really loses power. A host's Unix socket is carried over plain TCP with no authentication, so this is
 //! for test clusters on a network that is trusted.
 
-use std::{net::SocketAddr, path::PathBuf, thread};
+use std::{io::ErrorKind, net::SocketAddr, path::PathBuf, thread};
 
 use anyhow::{Context, Result};
 use tokio::{
@@ -26,8 +26,8 @@ pub enum End {
 /// Relays between each socket and the host whose peers use that address, until the process ends.
 pub fn start(end: End, routes: Vec<(PathBuf, SocketAddr)>) -> Result<()> {
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-    for (socket, mut address) in routes {
-        address.set_port(address.port().wrapping_add(PORT_OFFSET));
+    for (socket, address) in routes {
+        let address = relay_of(address);
         let _entered = runtime.enter();
         match end {
             End::Hosts => {
@@ -53,6 +53,19 @@ pub fn start(end: End, routes: Vec<(PathBuf, SocketAddr)>) -> Result<()> {
     }
     let run = move || runtime.block_on(std::future::pending::<()>());
     Ok(thread::Builder::new().name("relay".into()).spawn(run).map(drop)?)
+}
+
+/// Ends once the kernel of the machine with this host has taken or refused a connection. It does so
+/// however slow the daemon is, but not while the machine is off, frozen or cut off.
+pub async fn hear_machine(host: SocketAddr) {
+    let answer = TcpStream::connect(relay_of(host)).await;
+    if answer.is_err_and(|error| error.kind() != ErrorKind::ConnectionRefused) {
+        std::future::pending().await
+    }
+}
+
+fn relay_of(host: SocketAddr) -> SocketAddr {
+    SocketAddr::new(host.ip(), host.port().wrapping_add(PORT_OFFSET))
 }
 
 async fn carry(mut local: UnixStream, mut remote: TcpStream) -> std::io::Result<()> {

@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -32,6 +33,8 @@ pub struct Stage {
     pub cluster: Option<LocalCluster>,
     /// The hosts whose owners run here.
     pub sockets: Vec<(u16, PathBuf)>,
+    /// The addresses of those among them that run on other machines.
+    pub remote: Vec<(u16, SocketAddr)>,
     /// For each host, the hosts that hold its log.
     pub replica_groups: Vec<Vec<u16>>,
     services: usize,
@@ -57,6 +60,7 @@ impl Stage {
         let mut stage = Self {
             cluster: None,
             sockets: Vec::new(),
+            remote: Vec::new(),
             replica_groups: Vec::new(),
             services,
             attached: options.attach.then(|| directory.clone()),
@@ -79,7 +83,9 @@ impl Stage {
             let scratch = &stage.scratch.insert(Scratch::new()?).path;
             stage.sockets =
                 share.iter().map(|&host| (host, scratch.join(host.to_string()))).collect();
-            relay::start(relay::End::Owners, stage.routes(&directory)?)?;
+            let routes = stage.routes(&directory)?;
+            stage.remote = share.iter().zip(&routes).map(|(&host, it)| (host, it.1)).collect();
+            relay::start(relay::End::Owners, routes)?;
         } else {
             let spec = spec(header, faults, options, &directory, &share)?;
             let cluster = LocalCluster::start(spec).inspect_err(|_| stage.keep_files())?;
@@ -149,7 +155,7 @@ impl Stage {
         }
     }
 
-    fn routes(&self, directory: &Path) -> Result<Vec<(PathBuf, std::net::SocketAddr)>> {
+    fn routes(&self, directory: &Path) -> Result<Vec<(PathBuf, SocketAddr)>> {
         let members = load_cluster(directory)?.hosts;
         let route = |(host, socket): &(u16, PathBuf)| {
             let member = members.get(usize::from(*host));

@@ -2,6 +2,7 @@
 //! sent at about the same time leaves in one write and no thread wakes another.
 
 use std::{
+    net::SocketAddr,
     path::PathBuf,
     sync::{Arc, Mutex, OnceLock, PoisonError, mpsc::SyncSender},
     time::Duration,
@@ -16,7 +17,7 @@ use tokio::{
     time::timeout_at,
 };
 
-use super::{Run, birthplace::Birthplace, informants::Informants, owner::Owner};
+use super::{Run, birthplace::Birthplace, informants::Informants, owner::Owner, stage::Stage};
 use crate::{alarm::Alarm, history::Attempt, trace::Transaction};
 
 /// Transactions are handed to the threads ahead of their time, this many at once among them all.
@@ -99,18 +100,25 @@ impl Connected {
     pub fn work(
         self,
         run: Arc<Run>,
-        sockets: &[(u16, PathBuf)],
+        stage: &Stage,
         attempts: SyncSender<Attempt>,
         load_ended: &OnceLock<()>,
     ) -> Result<()> {
         let Self { runtime, birthplaces, mut due } = self;
-        let informants = Informants::new(sockets, |host| birthplaces.get(&host)?.shared().ok());
+        let informants =
+            Informants::new(&stage.sockets, |host| birthplaces.get(&host)?.shared().ok());
         let rng = Mutex::new(SmallRng::seed_from_u64(run.clock.now_us()));
         let worker = Arc::new(Worker { run, attempts, informants, rng });
+        let remote = FxHashMap::from_iter(stage.remote.iter().copied());
         // On the runtime's queue, owners run right after the pacer with no look at the sockets between.
         let pacer = runtime.spawn(async move {
             for (&host, birthplace) in &birthplaces {
-                start_watchdog(worker.run.clone(), host, birthplace.clone());
+                start_watchdog(
+                    worker.run.clone(),
+                    host,
+                    birthplace.clone(),
+                    remote.get(&host).copied(),
+                );
             }
             let (running, all_ended) = mpsc::channel::<()>(1);
             let (mut alarm, mut deadline_us) = (Alarm::new()?, 0);
@@ -139,10 +147,16 @@ impl Connected {
     }
 }
 
-fn start_watchdog(run: Arc<Run>, host: u16, birthplace: Arc<Birthplace>) {
+fn start_watchdog(
+    run: Arc<Run>,
+    host: u16,
+    birthplace: Arc<Birthplace>,
+    address: Option<SocketAddr>,
+) {
     // The worker and the watchdog hold one reference each, and every running owner another.
     tokio::spawn(async move {
-        birthplace.watch(|| Arc::strong_count(&birthplace) > 2 && run.may_have_stopped(host)).await
+        let may_drop = || Arc::strong_count(&birthplace) > 2 && run.may_have_stopped(host);
+        birthplace.watch(may_drop, address).await
     });
 }
 
