@@ -11,10 +11,12 @@ The recorder runs on while a host is paused, so it has a watchdog that ends the 
 
 ## The fix
 It drops a connection only while a `pause` of the trace holds that host. With `--owners-only` the faults come from outside, and the recorder cannot
-know of them, so there it acts as before. Such a run still says nothing of time under overload.
+know of them, so there it also asks the host's machine for a TCP connection. A kernel takes or refuses that however slow the daemon is, so only a machine
+that is off, frozen or cut off loses its owners.
 
 ## What it costs
 Figures of overloaded runs are not comparable with earlier ones, whose hosts were relieved in this way.
 
 ## Tests
 `the_recorder_aborts_nothing_for_a_host_that_is_merely_slow` stops a daemon for 2 s behind the recorder's back. Its transaction ended as `failure`, and now commits.
+`owners_elsewhere_abort_nothing_for_a_host_that_is_merely_slow` does the same with `--owners-only`.

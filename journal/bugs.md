@@ -134,6 +134,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
 | H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](bug-unannounced-handover.md) | fixed |
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
+|  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](bug-any-fault-excused-any-failure.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
 |  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
@@ -165,6 +166,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
+|  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
@@ -204,7 +206,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
+|  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
+|  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |

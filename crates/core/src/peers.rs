@@ -163,7 +163,10 @@ impl Peers {
                 peer.unanswered = peer.unanswered.next_multiple_of(BEATS_PER_PING);
                 peer.beat_at = now;
             }
-            peer.beat_at = peer.beat_at.min(now + BEAT);
+            // Each beat counts in full as silence, so only a peer that is down anyway may get one early.
+            if was_down {
+                peer.beat_at = peer.beat_at.min(now + BEAT);
+            }
         }
         peer.has_spoken = true;
         was_down && self.health(host) != Health::Down
@@ -317,5 +320,28 @@ impl Peers {
         } else {
             Health::Fine
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Placement;
+
+    #[test]
+    fn a_peer_that_talks_while_all_answers_are_slow_is_not_given_up_early() {
+        let config = Config::new(0, Placement::ring(4, 4));
+        let (mut peers, mut out) = (Peers::new(&config), Outbox::default());
+        peers.answer_time_min = BEAT_MAX;
+        let (start, talk) = (Time(1 << 30), Message::Ping(Ping {}));
+        let is_down_after = |&ms: &u64| {
+            let now = start + Duration::from_millis(ms);
+            peers.heard(now, 1, &talk);
+            let health = peers.watch(now, 1, start);
+            peers.flush(now, &mut out);
+            health == Health::Down
+        };
+        let down_after = Duration::from_millis((0..2000).find(is_down_after).unwrap());
+        assert!(down_after >= config.patience, "it was down after {down_after:?}");
     }
 }

@@ -108,18 +108,20 @@ impl World {
         let (now, machine) = (self.now(), &self.machines[id]);
         let (host, is_current) = (machine.host, self.current[machine.host as usize] == id);
         let daemon = match (&machine.daemon, is_current) {
-            (Some(daemon), true) => &daemon.host,
+            (Some(daemon), true) => daemon,
             (None, false) => return,
             _ => return self.health.note_illness(host, now),
         };
         if self.health.of(host).is_full {
             self.health.note_full_disk(host, now);
             let record = self.health.record(host);
-            record.is_full = now < record.full_until || daemon.replicas().is_short_of_space();
+            // A daemon that was paused has yet to read what its disk said before.
+            let ends_at = record.full_until.max(daemon.paused_until + LOOK_INTERVAL);
+            record.is_full = now < ends_at || daemon.host.replicas().is_short_of_space();
         }
         let is_active = machine.map.state(host) == Some(State::Active);
         if self.health.of(host).is_closed || !is_active {
-            let status = daemon.status();
+            let status = daemon.host.status();
             let serves = |&process: &ProcessId| match self.processes[process].role {
                 Role::Server(Service::Gateway) => self.processes[process].is_connected(),
                 Role::Server(it) => status.servers.iter().any(|name| name == it.name()),

@@ -19,7 +19,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 /// a period. To wait that long is quicker than to try again.
 const SHORT_TURNS: usize = 2;
 const SHORT_DIVISOR: usize = 20;
-/// A key is forgotten when it has not gone to a waiter for this long, or up to twice as long.
+/// A key is forgotten when it has not gone to a waiter for this long, or up to three times as long.
 const MEMORY: Duration = Duration::from_secs(4);
 
 const PERIOD: Duration = Duration::from_millis(250);

@@ -17,8 +17,8 @@ use super::{Instant, Truth};
 use crate::{dice::ms, world::ProcessId};
 
 const CYCLE_LIFE_MAX: Duration = ms(3000);
-/// A lock counts as busy for this long at most, after it has gone to a waiter.
-const BUSY_MAX: Duration = ms(8000);
+/// A lock is not busy if its queue began this long after it last went to a waiter.
+const BUSY_MAX: Duration = ms(12_000);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Edge {
@@ -75,7 +75,10 @@ impl Truth {
         let has_queue = waits.iter().any(|wait| wait.key == key && wait.waiter != txn);
         require!(self, has_queue, Reasons, "{txn} was turned away from a lock without a queue");
         let moved_at = self.waits.moved_at.get(&(process, key.clone()));
-        let is_busy = moved_at.is_some_and(|&at| self.now.since(at) <= BUSY_MAX);
+        let edges = self.waits.standing.get(&process).into_iter().flatten();
+        let queued_at = edges.filter(|(edge, _)| edge.key == key).map(|(_, &(_, at))| at).min();
+        let is_busy =
+            moved_at.is_some_and(|&at| queued_at.unwrap_or(self.now).since(at) <= BUSY_MAX);
         let can_yield = self.attempts[&self.founder(txn)].can_yield;
         require!(self, can_yield || is_busy, Reasons, "{txn} was turned away from a convoy");
     }
