@@ -13,3 +13,6 @@ Each change of server has a number, and a connection is used only until the next
 
 ## Tests
 `nor_does_one_that_new_connections_reach_again`.
+
+## An independent check
+By reading, no statement is answered on a connection of an earlier tenure. But a commit could still be [finished on one](bug-postgres-commit-finished-at-a-former-primary.md), which a test showed and which is fixed.

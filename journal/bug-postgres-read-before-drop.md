@@ -16,3 +16,6 @@ A statement that drops a table runs twice, unless `LOCK` comes first, and takes 
 
 ## Tests
 `nor_does_one_that_copies_a_table_and_then_drops_it`.
+
+## An independent check
+A function that drops only the index by which it read [got past it](bug-postgres-reads-that-no-count-shows.md), and that is fixed. A materialized view was tried too, and cannot change under its reader. Dropped partitions and renamed tables were checked by reading only.

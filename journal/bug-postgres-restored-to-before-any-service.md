@@ -10,7 +10,7 @@ The same holds for an earlier service that is started again, on a database from 
 Such a database is, byte for byte, one that the last service never had. Only that service's log knows better, and nothing leads to it.
 
 ## The fix
-[A name in the database](bug-postgres-successor-on-an-old-disk.md) was built, and cannot help here. Left to try: a register of databases for the whole cluster, or the operator's word at every service's first start.
+[A name in the database](bug-postgres-successor-on-an-old-disk.md) was built, and cannot help here. Left to try: each host's log names its services' databases, and a service that finds no name asks a replica of every log. That would still miss a log that was dissolved, and would take every clone of one image for the same database. Or the operator gives a word at every service's first start.
 
 ## Tests
 `nor_if_the_disk_is_from_before_any_service` is expected to fail.

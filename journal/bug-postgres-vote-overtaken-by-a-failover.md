@@ -13,3 +13,6 @@ The vote checks its server again once its promise is made. So either it aborts, 
 
 ## Tests
 `a_vote_that_a_failover_overtakes_is_not_cast`.
+
+## An independent check
+By reading, the promise and the change of server are ordered by one lock, so one of the two sides always sees the other. The same race at the step after the vote [was open](bug-postgres-commit-finished-at-a-former-primary.md), and is fixed.

@@ -6,6 +6,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use amalgam::{
@@ -28,6 +29,9 @@ use crate::{
     reasons::Place,
     watch::Watch,
 };
+
+/// A transaction that PostgreSQL has ended gets this long to hear why, since that may be a deadlock.
+const NEWS_TIME: Duration = Duration::from_millis(100);
 
 /// What the handlers and the two background tasks share.
 pub struct Adapter {
@@ -66,15 +70,41 @@ impl Adapter {
     /// PostgreSQL may have restarted, and an idle connection not have noticed. The daemon must hear of
     /// the locks that were lost before any reply that comes of this new connection.
     pub async fn quit_orphans(&self, new: &Connection) -> Result<(), Trouble> {
-        let parts = Vec::from_iter(lock(&self.parts).values().cloned());
-        let holders = Vec::from_iter(parts.iter().filter_map(|it| Some((it, it.lock_keeper()?))));
+        let holders = self.holders();
         let living = if holders.is_empty() { Vec::new() } else { new.backends().await? };
+        self.quit_unless(holders, |backend| living.contains(backend));
+        Ok(())
+    }
+
+    /// PostgreSQL may also end one transaction by itself, and its connection be slow to say so. The daemon
+    /// must hear of that before the reply of a writer, who may have passed the locks that were lost.
+    pub async fn quit_losers(&self, writer: &Part, connection: &Connection) -> Result<(), Trouble> {
+        let mut holders = self.holders();
+        holders.retain(|(part, _)| part.serial != writer.serial);
+        let working =
+            if holders.is_empty() { Vec::new() } else { connection.working_pids().await? };
+        let is_loser = |(part, backend): &(Arc<Part>, Backend)| {
+            !working.contains(&backend.pid) && part.lock_keeper().is_some()
+        };
+        if holders.iter().any(is_loser) {
+            tokio::time::sleep(NEWS_TIME).await;
+        }
+        self.quit_unless(holders, |backend| working.contains(&backend.pid));
+        Ok(())
+    }
+
+    /// The parts whose owners may rely on their locks.
+    fn holders(&self) -> Vec<(Arc<Part>, Backend)> {
+        let parts = Vec::from_iter(lock(&self.parts).values().cloned());
+        parts.into_iter().filter_map(|it| it.lock_keeper().map(|backend| (it, backend))).collect()
+    }
+
+    fn quit_unless(&self, holders: Vec<(Arc<Part>, Backend)>, lives: impl Fn(&Backend) -> bool) {
         for (part, backend) in holders {
-            if !living.contains(&backend) && part.lock_keeper().is_some() {
-                part.fail(self.place.explain(&Trouble::Away("its backend has gone")));
+            if !lives(&backend) && part.lock_keeper().is_some() {
+                part.fail(self.place.explain(&Trouble::Away("its backend or its locks have gone")));
             }
         }
-        Ok(())
     }
 }
 

@@ -215,10 +215,15 @@ impl Address {
 impl Connection {
     /// Fails if commits may have been made at another server since this connection was checked.
     pub fn check_server(&self) -> Result<(), Trouble> {
-        match *lock(&self.latest_server) == self.tenure {
-            true => Ok(()),
-            false => Err(Trouble::Away("another server has taken its place")),
-        }
+        self.if_current(|| ())
+    }
+
+    /// The same, and otherwise takes a note, which every connection to a later server is then checked for.
+    pub fn if_current(&self, note: impl FnOnce()) -> Result<(), Trouble> {
+        let latest = lock(&self.latest_server);
+        (*latest == self.tenure)
+            .then(note)
+            .ok_or(Trouble::Away("another server has taken its place"))
     }
 
     /// Begins a transaction for a handler. That takes no snapshot yet.
@@ -259,6 +264,12 @@ impl Connection {
             "SELECT pid, backend_start FROM pg_stat_activity WHERE backend_start IS NOT NULL";
         let rows = promptly(async { Ok(self.client.query_typed(list, &[]).await?) }).await?;
         Ok(rows.iter().map(|row| Backend { pid: row.get(0), started: row.get(1) }).collect())
+    }
+
+    /// The pids of those that are in a transaction. One leaves this list before any of its locks is void.
+    pub async fn working_pids(&self) -> Result<Vec<i32>, Trouble> {
+        let list = "SELECT pid FROM pg_locks WHERE virtualxid = virtualtransaction";
+        Ok(self.query(list, &[]).await?.iter().map(|row| row.get(0)).collect())
     }
 
     pub fn forget_statements(&self) {

@@ -70,6 +70,7 @@ pub async fn sweep(adapter: &Adapter) -> Result<bool, Trouble> {
 
 async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trouble> {
     let (promises, mut is_done) = (&adapter.promises, true);
+    let kept = |gid| connection.if_current(|| promises.kept(gid));
     let voted = promises.voted();
     let history = History::read(adapter, connection).await?;
     history.check(adapter, &voted)?;
@@ -78,11 +79,11 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
     for (gid, promise) in voted.iter().filter(|(_, promise)| promise.keeper != Keeper::Part) {
         match history.find(gid, promise) {
             Found::Superseded => promises.forget(gid),
-            Found::Committed if promise.is_committed() || promise.has_row => promises.kept(gid),
+            Found::Committed if promise.is_committed() || promise.has_row => kept(gid)?,
             Found::Prepared if promise.is_committed() => {
                 promises.reopen(gid);
                 match finish(connection, gid, &history.prepared[gid], true).await? {
-                    true => promises.kept(gid),
+                    true => kept(gid)?,
                     false => is_done = false,
                 }
             }

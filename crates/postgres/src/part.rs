@@ -115,7 +115,7 @@ impl Part {
     /// The backend that holds its locks, while its owner may rely on them.
     pub fn lock_keeper(&self) -> Option<Backend> {
         let state = lock(&self.state);
-        state.activity.backend.filter(|_| !state.is_closed)
+        state.activity.backend.filter(|_| !state.is_closed && state.doom.is_none())
     }
 
     /// Aborts the transaction, whatever its handlers do next. Returns the first reason that it had.
@@ -166,7 +166,17 @@ impl Part {
                 false => locking.run_unlocked(query).await?,
             };
             let may_defer = adapter.locks_reads && done.may_have_written;
-            let deferred = if may_defer { locking.deferred().await? } else { None };
+            // The two share a round trip.
+            let (deferred, ()) = tokio::try_join!(
+                async { if may_defer { locking.deferred().await } else { Ok(None) } },
+                async {
+                    if done.may_have_written {
+                        adapter.quit_losers(self, connection).await
+                    } else {
+                        Ok(())
+                    }
+                },
+            )?;
             let has_trigger = locks_reads && done.may_hide_code && deferred == Some(true);
             // Once for each text, or a loop of statements would take quadratic time.
             if has_trigger && lock(&self.state).rehearsed.insert(query.text.to_owned()) {
@@ -195,6 +205,7 @@ impl Part {
         self.attempt(adapter, async {
             let has_triggers = lock(&self.state).deferred == Some(true);
             locking.check_deferred(has_triggers).await?;
+            adapter.quit_losers(self, connection).await?;
             connection.check_server()
         })
         .await?;
@@ -275,10 +286,11 @@ impl Part {
             }
             None => {}
             Some(gid) if is_prepared && connection.finish(&gid, committed).await.is_ok() => {
-                if committed {
-                    adapter.promises.kept(&gid)
-                } else {
-                    adapter.promises.forget(&gid)
+                // A standby that has taken over may still have it prepared.
+                if !committed {
+                    adapter.promises.forget(&gid);
+                } else if connection.if_current(|| adapter.promises.kept(&gid)).is_err() {
+                    adapter.promises.hand_over(&gid, committed);
                 }
                 return adapter.pool.give_back(loan);
             }

@@ -2,7 +2,7 @@
 //!
 //! A transaction's locks show the tables that are new to it. Its counts of scans show the others, and
 //! those whose locks went with an error. An insert is no scan, but one whose error is caught tells
-//! that a row is there.
+//! that a row is there. Nor is a read by a row's address, which shows only in the count of blocks.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -24,16 +24,17 @@ const LOOK: &str = "
                pg_stat_get_xact_numscans(oid) + coalesce((
                    SELECT sum(pg_stat_get_xact_numscans(indexrelid))
                    FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans,
-               pg_stat_get_xact_tuples_inserted(oid) AS inserts
+               pg_stat_get_xact_tuples_inserted(oid) AS inserts,
+               pg_stat_get_xact_blocks_fetched(oid) AS blocks
         FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
-        UNION ALL SELECT relation, false, ARRAY[mode], 0, 0 FROM held
+        UNION ALL SELECT relation, false, ARRAY[mode], 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
     SELECT ids, current_setting('transaction_isolation') AS isolation, t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids FROM held WHERE locktype = 'transactionid') AS whole
-    LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR modes <> '{}'";
+    LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}'";
 /// Whether any function may catch the error of a broken constraint. Languages 12 to 14 cannot.
 const CATCHES: &str = r"
     SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prolang > 14
@@ -63,6 +64,7 @@ struct Table {
     scans: i64,
     /// Those that failed count too.
     inserts: i64,
+    blocks: i64,
 }
 
 impl Table {
@@ -87,6 +89,7 @@ impl Scans {
                 modes: row.get("modes"),
                 scans: row.get("scans"),
                 inserts: row.get("inserts"),
+                blocks: row.get("blocks"),
             };
             Some((id, table))
         });
@@ -118,9 +121,11 @@ impl Scans {
             }
             let is_new = |mode| table.has(mode) && !before.has(mode);
             let has_inserted = table.inserts != before.inserts;
-            // The counts of a dropped table's indexes cannot be found, so it passes for read.
-            let was_read = table.name.is_none()
+            // The counts of dropped indexes cannot be found, so a table that may have lost one passes for read.
+            let is_altered = table.has("AccessExclusiveLock");
+            let was_read = is_altered
                 || table.scans != before.scans
+                || table.blocks != before.blocks && !has_inserted
                 || is_new("AccessShareLock")
                 || is_new("RowShareLock")
                 || has_inserted && (is_block || !connection.query(CATCHES, &[]).await?.is_empty());
@@ -129,7 +134,6 @@ impl Scans {
             }
             // The statement has made, altered, emptied or dropped it, but perhaps only after it read.
             // Another session sees the name that it has once that is undone, and none if it is new.
-            let is_altered = table.has("AccessExclusiveLock");
             let name = match is_altered {
                 true => outside.query(NAME, &[id]).await?.first().map(|row| row.get(0)),
                 false => table.name.clone(),

@@ -1,6 +1,6 @@
 //! A database that comes back without a commit gets it again if it can, and is otherwise refused.
 
-use std::{process::Command, time::Duration};
+use std::{path::PathBuf, process::Command, time::Duration};
 
 use amalgam::{
     Bytes, Caller, Error, Reason, Result, Style, TxnId, Vote,
@@ -11,9 +11,13 @@ use amalgam_lab::{
     postgres::{Instances, Setup},
 };
 use amalgam_postgres::{Database, tokio_postgres::Client};
+use tempfile::tempdir;
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::{BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql};
+use crate::{
+    fleet::{BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql},
+    tripwire::Tripwire,
+};
 
 /// The standby is synchronous. It is cut off after PREPARE, and promoted when the primary dies.
 async fn fail_over(case: &str) -> Result<String> {
@@ -100,11 +104,15 @@ async fn a_former_primary_that_lives_on_gives_no_old_answer() {
 /// Serves a primary on host 3, and returns it, its standby, and the path of the primary's socket. New
 /// connections go to the standby only if nothing is at that path.
 async fn serve_a_pair(fleet: &Fleet) -> (Instances, [Client; 2], String) {
+    serve_a_pair_by(fleet, fleet.cluster.socket(3)).await
+}
+
+async fn serve_a_pair_by(fleet: &Fleet, daemon: PathBuf) -> (Instances, [Client; 2], String) {
     let pair = Instances::start(Setup { standbys: 1, ..Setup::new(1) }).unwrap();
     let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
     let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
     let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
-    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database.unwrap(), obey));
+    tokio::spawn(amalgam_postgres::serve(daemon, "db", database.unwrap(), obey));
     eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
     let table = "CREATE TABLE cells (id int PRIMARY KEY, n int); INSERT INTO cells VALUES (0, 0)";
     primary.batch_execute(table).await.unwrap();
@@ -168,6 +176,30 @@ async fn a_vote_that_a_failover_overtakes_is_not_cast() {
     primary.batch_execute("COMMIT").await.unwrap();
     let commits = u8::from(commit.await.unwrap().is_ok());
     assert_is_not_old(sql(&reader, 3, &get(0)).await, commits);
+}
+
+/// The standby has it prepared, and is found to lack nothing while its `COMMIT PREPARED` is on the way to
+/// the former primary.
+#[tokio::test]
+async fn a_commit_that_is_finished_at_a_former_primary_is_not_missed() {
+    let (fleet, place) = (Fleet::with_settings(2, Default::default()).await, tempdir().unwrap());
+    let wire = Tripwire::new(place.path().join("3"), fleet.cluster.socket(3));
+    let (_pair, [primary, standby], socket) = serve_a_pair_by(&fleet, wire.socket.clone()).await;
+    let (writer, end) = (fleet.begin().await, wire.hold("End"));
+    let pid =
+        sql(&writer, 3, &format!("{}\nSELECT pg_backend_pid()::text", bump(0))).await.unwrap();
+    writer.commit().await.unwrap();
+    let end = end.await;
+    primary.batch_execute("CREATE TABLE later ()").await.unwrap();
+    eventually(async || standby.batch_execute("TABLE later").await.is_ok()).await;
+    standby.batch_execute("SELECT pg_promote()").await.unwrap();
+    std::fs::remove_file(socket).unwrap();
+    signal("-STOP", &pid);
+    end.deliver();
+    let reader = fleet.begin().await;
+    _ = sql(&reader, 3, "SELECT 1").await;
+    signal("-CONT", &pid);
+    assert_is_not_old(sql(&reader, 3, &format!("unlocked {}", get(0))).await, 1);
 }
 
 /// Runs a shell command on the first bank's data, which is in `$0`, while its server is down.

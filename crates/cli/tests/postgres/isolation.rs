@@ -173,6 +173,47 @@ async fn nor_does_one_that_copies_a_table_and_then_drops_it() {
     closer.commit().await.unwrap();
 }
 
+/// The table's count of scans includes those of its indexes, and goes down by one that is dropped.
+#[tokio::test]
+async fn nor_does_one_that_reads_by_an_index_and_then_drops_that() {
+    let fleet = Fleet::start(2).await;
+    fleet.bypass(1).await.batch_execute("CREATE INDEX amounts ON cells (n)").await.unwrap();
+    let (writer, closer) = (fleet.begin().await, fleet.begin().await);
+    sql(&writer, 1, "INSERT INTO cells VALUES (10, 7)").await.unwrap();
+    let write = async {
+        fleet.wait_until_blocked(1, 1).await;
+        writer.commit().await.unwrap();
+    };
+    let close = "SET LOCAL enable_seqscan = off
+                 DO 'BEGIN DELETE FROM cells WHERE n = 7; DROP INDEX amounts; END'
+                 SELECT count(*)::text FROM cells WHERE n = 7";
+    assert_eq!(tokio::join!(sql(&closer, 1, close), write).0.unwrap(), "0");
+}
+
+/// PostgreSQL counts that as no scan, and the table's lock is not new.
+#[tokio::test]
+async fn a_row_that_is_read_by_its_address_is_locked() {
+    let fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    let read = "SET LOCAL enable_seqscan = off\nSELECT n::text FROM cells WHERE ctid = '(0,1)'";
+    sql(&txn, 1, &format!("unlocked {}\n{read}", get(1))).await.unwrap();
+    assert!(!is_free(&fleet, &bump(0)).await);
+}
+
+/// No lock of a reader's would keep such a refresh out.
+#[tokio::test]
+async fn a_materialized_view_does_not_change_under_its_reader() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE MATERIALIZED VIEW kept AS TABLE cells; CREATE UNIQUE INDEX ON kept (id)";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+    sql(&reader, 1, "TABLE kept").await.unwrap();
+    assert!(!is_free(&fleet, "REFRESH MATERIALIZED VIEW kept").await);
+    let refresh = format!("{}\nREFRESH MATERIALIZED VIEW CONCURRENTLY kept", bump(0));
+    let refreshed = sql(&writer, 1, &refresh).await;
+    assert!(refreshed.is_err() || writer.commit().await.is_err());
+}
+
 #[tokio::test]
 async fn a_statement_with_a_key_leaves_the_other_rows_free() {
     let fleet = Fleet::start(2).await;

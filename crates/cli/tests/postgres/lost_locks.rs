@@ -9,7 +9,7 @@ use std::{
 use amalgam::{Reason, Transaction};
 use amalgam_postgres::Database;
 use tokio::{
-    io::{AsyncReadExt, copy, copy_bidirectional},
+    io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional},
     net::{UnixListener, UnixStream},
     sync::watch,
     time::sleep,
@@ -70,6 +70,54 @@ async fn one_whose_connection_stays_silent_is_aborted_before_a_writer_gets_in() 
         Ok(())
     });
     write_both.await.unwrap();
+    assert_eq!(
+        sql(&reader, 2, &get(0)).await.map_err(|it| it.reason()),
+        Err(Some(Reason::Failure))
+    );
+}
+
+/// The news that a session was ended does not get through, and other connections work as usual.
+async fn relay_without_last_words(listener: UnixListener, target: PathBuf) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let mut server = UnixStream::connect(&target).await.unwrap();
+        tokio::spawn(async move {
+            let ((mut asks, mut hears), (mut says, mut takes)) = (client.split(), server.split());
+            let pass_back = async {
+                let mut said = Vec::new();
+                while says.read_buf(&mut said).await.is_ok_and(|bytes| bytes > 0)
+                    && !said.windows(5).any(|it| it == b"FATAL")
+                {
+                    _ = hears.write_all(&std::mem::take(&mut said)).await;
+                }
+                pending::<()>().await;
+            };
+            tokio::select! { _ = copy(&mut asks, &mut takes) => {}, () = pass_back => {} }
+        });
+    }
+}
+
+/// PostgreSQL ends the reader's session alone, and the writer has a connection already.
+#[tokio::test]
+async fn so_is_one_whose_session_was_ended_without_its_hearing() {
+    let (mut fleet, relay) = (Fleet::start(2).await, tempfile::tempdir().unwrap());
+    let address = fleet.databases.address(index(1));
+    let target = Path::new(address.split('\'').nth(1).unwrap()).join(SOCKET);
+    let listener = UnixListener::bind(relay.path().join(SOCKET)).unwrap();
+    tokio::spawn(relay_without_last_words(listener, target));
+    fleet.stop_service(1).await;
+    let address = format!("host='{}' port=1 user=clerk dbname=postgres", relay.path().display());
+    let _service = fleet.serve(1, Database::new(&address).unwrap());
+    assert_eq!(fleet.read(1, 0).await, 0);
+
+    let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+    sql(&writer, 1, "SELECT 1").await.unwrap();
+    let pid = sql(&reader, 1, &format!("{}\nSELECT pg_backend_pid()::text", get(0))).await.unwrap();
+    let end = format!("SELECT pg_terminate_backend({pid}, 60000)");
+    fleet.bypass(1).await.batch_execute(&end).await.unwrap();
+    for bank in BANKS {
+        sql(&writer, bank, &bump(0)).await.unwrap();
+    }
+    writer.commit().await.unwrap();
     assert_eq!(
         sql(&reader, 2, &get(0)).await.map_err(|it| it.reason()),
         Err(Some(Reason::Failure))
