@@ -169,13 +169,16 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
+|  | [A commit that was finished at a former primary was missed at its successor](bug-postgres-commit-finished-at-a-former-primary.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
 |  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
+|  | [An owner whose session PostgreSQL had ended was shown a mix](bug-postgres-ended-session-shows-a-mix.md) | fixed |
 |  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
 |  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
+|  | [A read by an index that was then dropped, or by a row's address, took no lock](bug-postgres-reads-that-no-count-shows.md) | fixed |
 |  | [A database that goes back to before its last service came is taken as it is by another service](bug-postgres-restored-to-before-any-service.md) | **open** |
 |  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](bug-postgres-rows-thrash.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |

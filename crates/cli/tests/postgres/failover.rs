@@ -399,19 +399,24 @@ async fn cancel_the_wait_for_a_standby(lines: &str) {
     {
         admin.batch_execute(setting).await.unwrap();
     }
-    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity
-                  WHERE wait_event = 'SyncRep' AND query LIKE '%PREPARE TRANSACTION%'";
-    loop {
-        let txn = fleet.begin().await;
-        sql(&txn, 1, lines).await.unwrap();
-        let cancelled = eventually(async || !admin.query(cancel, &[]).await.unwrap().is_empty());
-        let mut commit = tokio::spawn(txn.commit());
-        tokio::select! {
-            // The setting takes a moment to be noticed.
-            _ = &mut commit => {}
-            () = cancelled => return assert!(commit.await.unwrap().is_err()),
+    let cancel = async |statement: &str| {
+        let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+                      WHERE wait_event = 'SyncRep' AND strpos(query, $1) > 0";
+        eventually(async || !admin.query(cancel, &[&statement]).await.unwrap().is_empty()).await
+    };
+    // The setting takes a moment to be noticed. If that fell between a PREPARE and its commit, the
+    // commit would rightly wait for ever.
+    let (probe, write) = (fleet.bypass(1).await, bump(9));
+    let keep_writing = async {
+        loop {
+            probe.batch_execute(&write).await.unwrap();
         }
-    }
+    };
+    tokio::select! { () = cancel(&write) => {}, () = keep_writing => {} }
+    let txn = fleet.begin().await;
+    sql(&txn, 1, lines).await.unwrap();
+    let (ended, ()) = tokio::join!(txn.commit(), cancel("PREPARE TRANSACTION"));
+    assert!(ended.is_err());
 }
 
 /// Writes the records of the adapter's first version: a call is the gid to vote for.
