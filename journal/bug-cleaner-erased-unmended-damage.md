@@ -19,4 +19,4 @@ While a damaged record has no copy anywhere, the logs grow, and in the end fill 
 `damage_that_no_replica_can_mend_is_not_cleaned_away` and `a_hole_in_the_oldest_segment_does_not_keep_a_disk_full`.
 
 ## An independent check
-The fix [could keep a returning guardian's disk full](bug-hole-held-the-cleaner-for-new-records.md), and [in some cases still can](bug-fetch-past-a-hole-fills-the-disk.md). By reading, the answer that one record is needless frees all of that replica's holes, which matters only if the others' copies have been damaged since.
+The fix [could keep a returning guardian's disk full](bug-hole-held-the-cleaner-for-new-records.md), also [after a restart](bug-fetch-past-a-hole-fills-the-disk.md), and [one answer freed all holes](bug-one-answer-wrote-off-every-hole.md). All three are fixed.

@@ -1,16 +1,18 @@
-# A crash loop on a full disk can use up the cleaner's reserve
+# A crash loop on a full disk could use up the cleaner's reserve
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-A host whose disk is full, and which is started again and again and each time dies before it has cleaned a segment, in the end refuses all work until its disk is made larger or its log is rebuilt. Nothing is lost.
-By arithmetic that takes some thousands of starts with four groups and the default segments. With the tests' segments of 8 KiB, ten can do it.
+A host whose disk was full, and which was started again and again and each time died before it had cleaned a segment, in the end refused all work until its disk was made larger.
 
 ## The cause
-Each start writes the promises of its replicas, about 170 bytes for each, and no room is kept for that.
+Each start wrote the promises of its replicas, and no room is kept for that. A pass that a crash cut short wrote promises and rosters again, and a start wrote all spare records again if one was missing.
 
 ## The fix
-[The larger writes of a start](bug-reserve-ran-out.md) are gone. Left to try: a start on a full disk could read its log and clean before it makes any promise.
+A start that finds the disk down to its reserve cleans first. Its replicas do nothing until there is room, or the cleaner can win none back, and the marker stays as it was. A pass or a start writes only what is not yet in a later segment.
+
+## What it costs
+Such a start votes only after it has read its log. It could take no entries before then anyway.
 
 ## Tests
-`any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve` is expected to fail.
+`any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve`.

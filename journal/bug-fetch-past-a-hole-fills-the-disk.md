@@ -1,16 +1,18 @@
-# A damaged disk that has much to fetch can fill up before it is cleaned
+# A damaged disk that had much to fetch could fill up before it was cleaned
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-A host whose log has damage, and which restarts while it has more to fetch than its disk has free, fills that disk and refuses all work until the disk is made larger or its log is rebuilt. Nothing is lost.
-By reading, the same can happen without a restart, if a record that the damage took is fetched after many others.
+A host whose log had damage, and which restarted while it had more to fetch than its disk had free, filled that disk and refused all work.
 
 ## The cause
-The cleaner stops at a hole until the records that it may have held are fetched, and fetching may use up the cleaner's reserve. A start cannot tell records that the hole took from those that had yet to come.
+The cleaner stopped at a hole until the records that it may have held were fetched, and fetching could use up the cleaner's reserve. A start cannot tell records that the hole took from those that had yet to come.
 
 ## The fix
-[Records newer than the start](bug-hole-held-the-cleaner-for-new-records.md) no longer count. Left to try: keep the gaps with each snapshot, fetch a hole's records first, and let only those use the reserve.
+It no longer tries to. A disk that needs room passes its holes as soon as another replica says that it has every record, whatever they held. If none can say so, fetching goes on into the reserve, but leaves what one pass needs.
+
+## What it costs
+On such a disk a damaged record may for a while be on one other disk only, before it is fetched again.
 
 ## Tests
-`nor_does_such_a_hole_if_the_guardian_restarts_on_the_way` is expected to fail.
+`nor_does_such_a_hole_if_the_guardian_restarts_on_the_way`.

@@ -21,4 +21,4 @@ A log of more than three segments keeps three or four spares in place of two.
 `a_log_wins_back_its_garbage_on_a_disk_that_is_too_small_for_it`. The first reproducer passes, with four small disks and with one.
 
 ## An independent check
-The test fails without the reserve, and the first reproducer passes. With restarts or large ledgers [the reserve still ran out](bug-reserve-ran-out.md), which is fixed but for [a crash loop](bug-crash-loop-on-a-full-disk.md). Under a concurrent load [redo left no room for the checkpoint](bug-redo-filled-the-disk.md), and on disks of 15 segments, and rarely of 16, the test's ward [still stalls](bug-no-room-for-a-checkpoint.md) with two checkpoints live.
+The test fails without the reserve, and the first reproducer passes. With restarts or large ledgers [the reserve still ran out](bug-reserve-ran-out.md), which is fixed, as is [a crash loop](bug-crash-loop-on-a-full-disk.md). Under a concurrent load [redo left no room for the checkpoint](bug-redo-filled-the-disk.md), and on disks of 15 segments, and rarely of 16, the test's ward [still stalls](bug-no-room-for-a-checkpoint.md) with two checkpoints live.

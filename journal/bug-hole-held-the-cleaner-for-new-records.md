@@ -9,7 +9,7 @@ In a test, a guardian came back to a ward that had written all of its data anew.
 The cleaner [stops at a hole](bug-cleaner-erased-unmended-damage.md) while records are lacking, and that included those which this disk had never held.
 
 ## The fix
-Only records that the ledger named when the daemon started hold the cleaner back. [Some cases are left](bug-fetch-past-a-hole-fills-the-disk.md).
+Only records that the ledger named when the daemon started held the cleaner back from then on. That left some cases, and [a simpler rule](bug-fetch-past-a-hole-fills-the-disk.md) has replaced it.
 
 ## Tests
 `a_hole_among_records_that_were_dropped_does_not_keep_a_guardian_from_catching_up`, and `a_guardian_wins_back_old_records_while_it_fetches_the_new_ones` for a sound disk.

@@ -13,7 +13,7 @@ however much a pass had to save. And a pull waited for room without telling the 
 A start asks for the free space, and writes again only what a crash has left out of a save. The reserve has no limit, and a log that lacks it keeps asking the disk for files. A pull counts the spare records, and has the cleaner make room.
 
 ## Tests
-`a_restart_on_a_full_disk_leaves_the_cleaner_its_reserve` and `a_ledger_of_several_segments_does_not_keep_a_disk_full`. [A crash loop](bug-crash-loop-on-a-full-disk.md) can still use the reserve up.
+`a_restart_on_a_full_disk_leaves_the_cleaner_its_reserve` and `a_ledger_of_several_segments_does_not_keep_a_disk_full`. [A crash loop](bug-crash-loop-on-a-full-disk.md) needed a fix of its own.
 
 ## An independent check
 By reading only: with a crash at any frame of a save, a start still writes again all that the cleaner would otherwise release.

@@ -1,17 +1,27 @@
-# Damage to the newest frames of three disks at once stalls their groups
+# Damage to the newest frames of three disks, or a missing file on each, put their data out of reach
 
-L5. Open.
+L5. Fixed.
 
 ## How it showed
-If three hosts of a group each have damage in their log's last save or after it, which is about the last second of writing, or each lose a whole file, they all give up their logs and the group waits for an operator.
-Their files are kept, but no command pieces the records together from them.
+If three hosts of a group each had damage in their log's last save or after it, or each lost a whole file, they all gave up their logs. Every record was intact on some disk, but no command pieced them together.
 
 ## The cause
-Such a replica cannot tell what the damaged frames did to its ledger and promises.
+A start could not tell what the damaged frames had done to its ledgers and promises, and had no way to do without a file.
 
 ## The fix
-[Saves](bug-rot-on-every-disk.md) confine this to the newest frames. Left to try: a replica could keep the entries beyond a hole, and ask the others for the missing ones before it comes to the gate.
-A smaller step is to keep the log up to the damage, as a lost disk, so that the last resort would give up only that second and not the whole log.
+A missing or short file is now a hole like any other. Before the last save it costs only its records.
+
+After it, the start *salvages* the log. Each replica keeps its latest snapshot and the entries that follow from it by their running checksums, and holds the others as *loose* entries. Every 500 bytes or so the log now has a frame
+that says where every replica's log ends, with a checksum of its promises. So a start knows which replicas a hole has touched. Those count as lost disks, but pull from each other, add their loose entries,
+and are *mended* once they are back at their former ends. A commit that is on no disk therefore still stalls its group, and is never passed over.
+
+If the damage takes the end of a log, nothing can say whether a commit followed, and three such disks need the last resort. That now gives up only what no disk has. [Lost promises](bug-rot-in-fresh-promises.md) do the same.
+
+## What it costs
+About 85 bytes for such a frame, on a host with four replicas. That is at most a sixth more, and no fsync. The log's format is 6, so earlier daemons refuse it. `Rebuilding` has one more field.
+A start that salvages reads all of its log before it listens.
 
 ## Tests
-`rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing` is expected to fail.
+`rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing`, `the_loss_of_another_file_on_each_host_loses_nothing`, `damaged_logs_are_pieced_together_through_any_number_of_crashes`,
+`a_commit_that_is_rotten_on_every_disk_is_not_passed_over` and `logs_whose_ends_are_lost_wait_for_the_last_resort_which_keeps_all_before`.
+`an_unknown_format_is_refused` now tries format 7.

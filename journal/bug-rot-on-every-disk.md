@@ -15,7 +15,7 @@ The readback then steps over each hole, and the records that it does not find ar
 A hole may have held an entry's replacement, or the end of a void replica. So of the entries that were not applied before a hole, only those records count that the ledger names with the same term.
 And a replica notes where in the log it began, so that nothing from before that counts.
 
-Damage in the last save or after it still loses that disk: see [the open part](bug-rot-after-the-last-save.md).
+Damage in the last save or after it [was dealt with later](bug-rot-after-the-last-save.md).
 
 ## What it costs
 A host with guardians writes its ledgers and promises again each second while it works, at no more than 250 kB a second. That shares a commit's fsync, except once when the host falls idle.

@@ -10,7 +10,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](bug-foreign-changes.md) | fixed |
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
-| L5 | [Damage to the newest frames of three disks at once stalls their groups](bug-rot-after-the-last-save.md) | **open** |
+| L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |
 | L6 | [A lost last page took many commits with it in silence, even after a clean stop](bug-lost-last-page.md) | fixed |
 | L6 | [A replica that was left out, or overruled, destroyed its copy without a word](bug-void-replicas-were-destroyed.md) | fixed |
@@ -143,7 +143,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](bug-clone-with-the-same-machine-id.md) | fixed |
 |  | [A whole machine that is cloned or set back can lose a commit beside another bad disk](bug-cloned-machine-beside-a-bad-disk.md) | **open** |
 |  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
-|  | [A crash loop on a full disk can use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | **open** |
+|  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
 |  | [A record could rot on one running host after another, until no copy was left](bug-damage-gathers-unnoticed.md) | fixed |
@@ -154,7 +154,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
 |  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
 |  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](bug-false-alert-of-old-disks.md) | fixed |
-|  | [A damaged disk that has much to fetch can fill up before it is cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | **open** |
+|  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
@@ -164,6 +164,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](bug-marker-directory-taken.md) | fixed |
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
+|  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
@@ -190,6 +191,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |
 |  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
+|  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
@@ -202,6 +204,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
+|  | [Damage to the promises that three disks have just made stalls their group](bug-rot-in-fresh-promises.md) | **open** |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |

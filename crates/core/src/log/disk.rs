@@ -15,6 +15,10 @@ use crate::Fatal;
 /// Frames this close to each other are fetched with one read.
 const READ_GAP_BYTES_MAX: u32 = 1024;
 
+/// How a read fails if the page is unreadable, the file is missing, or it has been cut short.
+const LOSSES: [io::ErrorKind; 3] =
+    [io::ErrorKind::InvalidData, io::ErrorKind::NotFound, io::ErrorKind::UnexpectedEof];
+
 /// A directory of numbered files: all that the log needs of a disk. That a file exists, or does
 /// not, outlives a power loss once `create` or `remove` returns, and its bytes once `sync` does.
 pub trait Storage {
@@ -139,14 +143,14 @@ impl Work {
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
             }
             Self::Remove { file } => {
-                storage.remove(file)?;
+                remove_if_present(storage, file)?;
                 Done::Removed
             }
         })
     }
 }
 
-fn is_full(error: &io::Error) -> bool {
+pub(super) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
@@ -181,7 +185,7 @@ pub(super) fn read_what_is_left(
 ) -> io::Result<Vec<u32>> {
     let mut is_lost =
         |offset: u32, buffer: &mut [u8]| match storage.read(file, offset.into(), buffer) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(true),
+            Err(error) if LOSSES.contains(&error.kind()) => Ok(true),
             result => result.map(|()| false),
         };
     let mut lost = Vec::new();

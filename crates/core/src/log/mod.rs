@@ -329,6 +329,11 @@ impl SharedLog {
             && self.segments.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
     }
 
+    /// Whether more than so many bytes of the reserve are used.
+    pub fn is_into_reserve(&self, bytes: usize) -> bool {
+        self.segments.room_after(self.open.end()).saturating_add(bytes as u64) < self.reserve_bytes
+    }
+
     /// How large the log could become on this disk, as far as it has heard.
     pub fn capacity_bytes(&self) -> u64 {
         self.segments.room_after(Position { segment: self.marks.floor, offset: 0 })

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::{
     Location, Storage,
     disk::{self, Work},
-    format::{Header, Identity, Position},
+    format::{Identity, Position},
     recovery,
     segments::Segments,
 };
@@ -94,22 +94,8 @@ impl SegmentRead {
                 });
             let Some(hole) = stop.filter(|&stop| stop < self.end) else { break };
             frames.push((Location { segment: hole.segment, offset: hole.offset, len: 0 }, None));
-            next = self.frame_after(hole, &buffer);
+            next = recovery::frame_after(self.identity, hole, &buffer);
         }
         Ok(frames)
-    }
-
-    /// A plain header could be part of a stored value, so those are followed but not searched for.
-    fn frame_after(&self, hole: Position, bytes: &[u8]) -> Option<Position> {
-        let at = |offset| Position { offset, ..hole };
-        let header = |offset| Header::decode(self.identity, at(offset), &bytes[offset as usize..]);
-        let offset = match header(hole.offset) {
-            Some(header) => hole.offset.checked_add(header.frame_bytes()),
-            None if self.identity.is_keyed(self.segment) => {
-                (hole.offset..self.segment_bytes).find(|&offset| header(offset).is_some())
-            }
-            None => None,
-        };
-        offset.filter(|&offset| offset < self.segment_bytes).map(at)
     }
 }

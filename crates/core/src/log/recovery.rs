@@ -15,10 +15,13 @@
 //! A start reads only the labels of the segments below the restart point, and leaves their frames
 //! to the [`readback`](super::readback).
 //!
+//! A damaged log can be *salvaged*: recovery then steps over each hole, and over each file that is
+//! missing. If the last segment ends in a hole, the log goes on in the next.
+//!
 //! A log of an earlier version is read as it is. Its spares get keyed labels, and its last plain
 //! segment gets nothing more but a seal.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 
 use bytes::Bytes;
 
@@ -44,6 +47,9 @@ pub enum Start {
     RestartPoint,
     /// The same from the last save, which is as late as can be. It is for a log with damage before that.
     LastSave,
+    /// At the first, and on past all damage. Each hole is shown as an empty frame, and the whole log is
+    /// read back afterwards.
+    Salvage,
 }
 
 /// A log on disk, all of it durable.
@@ -91,40 +97,53 @@ pub fn recover(
         return Ok(None);
     }
     let mut survey = Survey::take(config, storage, &files)?;
-    if start == Start::LastSave {
+    let is_lenient = matches!(start, Start::LastSave | Start::Salvage);
+    if start == Start::Salvage && survey.identity == Identity::PLAIN {
+        return damaged("a log of an earlier version cannot be salvaged");
+    } else if is_lenient {
         survey.place_unlabelled(storage, &files)?;
     }
     let mut last_frame = Location::default();
-    let mut visit = |location, contents: &[u8]| {
-        last_frame = location;
+    let mut visit = |location, contents: Option<&[u8]>| {
+        last_frame = contents.map_or(last_frame, |_| location);
         // A copy, since a slice would keep the whole segment in memory.
-        visit(location, Bytes::copy_from_slice(contents));
+        visit(location, Bytes::copy_from_slice(contents.unwrap_or_default()));
     };
-    let mut buffer = Vec::new();
-    let (identity, Marks { floor, restart_point, last_save, durable }) =
-        (survey.identity, survey.marks);
+    let (identity, Marks { floor, restart_point, last_save, .. }) = (survey.identity, survey.marks);
     let mut place = match start {
-        Start::Floor => identity.start_of(floor),
+        Start::Floor | Start::Salvage => identity.start_of(floor),
         Start::RestartPoint => identity.start_of(restart_point),
         Start::LastSave => identity.start_of(restart_point).max(last_save),
     };
-    let has_skipped = place > identity.start_of(floor);
-    (floor..place.segment).try_for_each(|skipped| survey.file(skipped).map(drop))?;
-    let (end, lost_pages) = loop {
-        let lost_pages = survey.read(storage, place.segment, &mut buffer)?;
-        match replay(identity, place, &buffer, &mut visit) {
-            Some(end) => break (end, lost_pages),
-            None => place = identity.start_of(place.segment + 1),
+    let has_skipped = place > identity.start_of(floor) || start == Start::Salvage;
+    for skipped in floor..place.segment {
+        match is_lenient {
+            true => survey.do_without(skipped, &files)?,
+            false => _ = survey.file(skipped)?,
         }
-    };
-    let header = Header::decode(identity, end, &buffer[end.offset as usize..]);
-    let frame_bytes = header.map_or(identity.header_bytes(end.segment), |it| it.frame_bytes());
-    let hides_end = |&page: &u32| {
-        page + PAGE_BYTES > end.offset && page.saturating_sub(end.offset) < frame_bytes
-    };
-    if end < durable || lost_pages.iter().any(hides_end) || survey.is_vouched_for(storage, end)? {
-        return damaged(format!("bad frame in segment {} at {}", end.segment, end.offset));
     }
+    let mut buffer = Vec::new();
+    let (end, lost_pages) = 'segments: loop {
+        if start == Start::Salvage {
+            survey.do_without(place.segment, &files)?;
+        }
+        let lost_pages = survey.read(storage, place.segment, &mut buffer)?;
+        while let Some(stop) = replay(identity, place, &buffer, &mut |at, it| visit(at, Some(it))) {
+            let Position { segment, offset } = stop;
+            if !survey.is_damaged_at(storage, stop, &buffer, &lost_pages)? {
+                break 'segments (stop, lost_pages);
+            } else if start != Start::Salvage {
+                return damaged(format!("bad frame in segment {segment} at {offset}"));
+            }
+            visit(Location { segment, offset, len: 0 }, None);
+            let Some(next) = frame_after(identity, stop, &buffer) else {
+                survey.extend_to(storage, segment + 1, &files)?;
+                break;
+            };
+            place = next;
+        }
+        place = identity.start_of(place.segment + 1);
+    };
     if end.segment < restart_point {
         return damaged("it ends before its restart point");
     }
@@ -134,16 +153,14 @@ pub fn recover(
     survey.marks.durable = end;
     let kept = survey.settle(storage, end, buffer, lost_pages)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
-        storage.remove(file)?;
+        if !survey.may_hold_missing_segment(file) {
+            storage.remove(file)?;
+        }
     }
-    let segments = Segments::new(
-        survey.identity,
-        survey.segment_bytes,
-        survey.marks,
-        kept,
-        storage.free_bytes(),
-    );
-    Ok(Some(Found { segments, marks: survey.marks, end, last_frame, has_skipped }))
+    let Survey { identity, segment_bytes, marks, unfit, .. } = survey;
+    let mut segments = Segments::new(identity, segment_bytes, marks, kept, storage.free_bytes());
+    segments.unfit = unfit;
+    Ok(Some(Found { segments, marks, end, last_frame, has_skipped }))
 }
 
 /// Visits a segment's frames from `place` on, and returns where they end unless that is at a seal.
@@ -170,6 +187,21 @@ pub fn replay(
     }
 }
 
+/// The next header in this segment. A plain one could be part of a stored value, so those are followed
+/// but not searched for.
+pub fn frame_after(identity: Identity, hole: Position, bytes: &[u8]) -> Option<Position> {
+    let (at, len) = (|offset| Position { offset, ..hole }, bytes.len() as u32);
+    let header = |offset| Header::decode(identity, at(offset), &bytes[offset as usize..]);
+    let offset = match header(hole.offset) {
+        Some(header) => hole.offset.checked_add(header.frame_bytes()),
+        None if identity.is_keyed(hole.segment) => {
+            (hole.offset..len).find(|&offset| header(offset).is_some())
+        }
+        None => None,
+    };
+    offset.filter(|&offset| offset < len).map(at)
+}
+
 fn damaged<T>(why: impl Into<String>) -> Result<T, Fatal> {
     Err(Fatal::Damaged(why.into()))
 }
@@ -194,6 +226,8 @@ struct Survey {
     identity: Identity,
     /// By segment.
     files: BTreeMap<u64, u64>,
+    /// The segments among those whose files are missing or cut short.
+    unfit: BTreeSet<u64>,
     marks: Marks,
     segment_bytes: u32,
 }
@@ -232,10 +266,10 @@ impl Survey {
             }
             marks = marks.max(label.marks);
         }
-        Ok(Self { identity, files, marks, segment_bytes })
+        Ok(Self { identity, files, unfit: BTreeSet::new(), marks, segment_bytes })
     }
 
-    /// Finds the segments whose labels are damaged. Any of their keyed headers gives them away.
+    /// Finds the segments whose labels are damaged, or whose files are short. Any of their keyed headers gives them away.
     fn place_unlabelled(
         &mut self,
         storage: &mut impl Storage,
@@ -243,19 +277,76 @@ impl Survey {
     ) -> Result<(), Fatal> {
         let mut buffer = vec![0; self.segment_bytes as usize];
         let mut unlabelled = files.to_vec();
-        unlabelled.retain(|&(file, len)| {
-            len == self.segment_bytes.into() && !self.files.values().any(|&it| it == file)
-        });
+        unlabelled.retain(|&(file, _)| !self.files.values().any(|&it| it == file));
         let last = self.files.keys().next_back().copied().unwrap_or_default();
-        for (file, _) in unlabelled {
+        for (file, len) in unlabelled {
             read_what_is_left(storage, file, &mut buffer)?;
             let segments = (self.marks.floor..last).take(files.len());
             let found = segments.filter(|it| !self.files.contains_key(it)).find(|&segment| {
                 self.headers(self.identity.start_of(segment), &buffer).next().is_some()
             });
             self.files.extend(found.map(|segment| (segment, file)));
+            self.unfit.extend(found.filter(|_| len != self.segment_bytes.into()));
         }
         Ok(())
+    }
+
+    /// If a segment has no file, it gets the number that no other can have. That reads as one hole.
+    fn do_without(&mut self, segment: u64, files: &[(u64, u64)]) -> Result<(), Fatal> {
+        if let Entry::Vacant(missing) = self.files.entry(segment) {
+            missing.insert(segment);
+            self.unfit.insert(segment);
+        }
+        if self.unfit.len() > files.len() {
+            damaged("most of its files are missing")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A file that cannot be read today may yet turn out to be that segment, and the last copy.
+    fn may_hold_missing_segment(&self, file: u64) -> bool {
+        let is_known = self.files.values().any(|&it| it == file);
+        !is_known && self.unfit.last().is_some_and(|&segment| file <= segment)
+    }
+
+    /// Makes a file for the log to go on in, if this segment is beyond all that it has.
+    fn extend_to(
+        &mut self,
+        storage: &mut impl Storage,
+        segment: u64,
+        files: &[(u64, u64)],
+    ) -> Result<(), Fatal> {
+        if self.files.range(segment..).next().is_some() || files.iter().any(|it| it.0 == segment) {
+            return Ok(());
+        }
+        let Self { identity, segment_bytes, marks, .. } = *self;
+        match disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }) {
+            Err(error) if disk::is_full(&error) => return damaged("it has no room to go on in"),
+            result => result?,
+        }
+        self.files.insert(segment, segment);
+        Ok(())
+    }
+
+    /// Whether frames are missing where a replay of these bytes has stopped.
+    fn is_damaged_at(
+        &self,
+        storage: &mut impl Storage,
+        stop: Position,
+        bytes: &[u8],
+        lost_pages: &[u32],
+    ) -> Result<bool, Fatal> {
+        let header = Header::decode(self.identity, stop, &bytes[stop.offset as usize..]);
+        let frame_bytes =
+            header.map_or(self.identity.header_bytes(stop.segment), |it| it.frame_bytes());
+        let hides_it = |&page: &u32| {
+            page + PAGE_BYTES > stop.offset && page.saturating_sub(stop.offset) < frame_bytes
+        };
+        Ok(stop < self.marks.durable
+            || self.unfit.contains(&stop.segment)
+            || lost_pages.iter().any(hides_it)
+            || self.is_vouched_for(storage, stop)?)
     }
 
     /// The headers from `start` on, at whatever offsets.
@@ -322,7 +413,9 @@ impl Survey {
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
-        if end == self.identity.start_of(end.segment) && end.segment > self.marks.floor {
+        let follows_seal =
+            end.segment > self.marks.floor && !self.unfit.contains(&(end.segment - 1));
+        if end == self.identity.start_of(end.segment) && follows_seal {
             let (file, mut buffer) = (self.file(end.segment - 1)?, Vec::new());
             let lost_pages = self.read(storage, end.segment - 1, &mut buffer)?;
             write_around(storage, file, &buffer, &lost_pages)?;

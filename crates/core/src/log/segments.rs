@@ -1,7 +1,10 @@
 //! Which file holds which segment, and the housekeeping that keeps empty ones ready: released files
 //! are labelled anew, more are created if those do not suffice, and a surplus is removed.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use super::{
     disk::Work,
@@ -23,6 +26,8 @@ pub struct Segments {
     /// The segment in `files[0]`; the others follow without gaps.
     first: u64,
     files: VecDeque<u64>,
+    /// The segments whose files are missing or cut short, and so cannot be reused.
+    pub unfit: BTreeSet<u64>,
     /// The highest in a durable label. A file above their floor that vanished would look like damage.
     recorded: Marks,
     /// One chore at a time keeps the labels on disk free of gaps.
@@ -113,6 +118,9 @@ impl Segments {
         if self.first >= marks.floor {
             // Files are numbered after their first segment, so no other has this number.
             Work::Create { file: label.segment, label }
+        } else if self.unfit.remove(&self.first) {
+            // Until a label has the new floor, a start finds a hole here, as the last one did.
+            Work::Remove { file: self.take_oldest() }
         } else if label.segment <= head + SPARES_MAX || is_cramped {
             Work::Relabel { file: self.take_oldest(), label }
         } else if self.first < self.recorded.floor {

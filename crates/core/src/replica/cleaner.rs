@@ -9,7 +9,7 @@
 //! It makes the same *save* a second after anything was written. Damage before the last save then costs
 //! only the records that it hits, which other replicas have, and not the whole log. It stops short of
 //! such damage until those records are fetched: they may have no other copy, and a read that has failed
-//! may yet succeed.
+//! may yet succeed. On a disk that needs the room, it is enough that another replica has them all.
 
 use std::time::Duration;
 
@@ -117,9 +117,11 @@ impl Cleaner {
     }
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
-        turn.disk.log.set_reserve(reserve(groups, turn));
+        self.set_reserve(groups, turn);
         // Nobody sends records to an apprentice unasked, or ever to a copy that is set aside.
-        let is_whole = |group: &Group| group.is_apprentice() || !group.store.has_holes();
+        let is_whole = |group: &Group| {
+            group.is_apprentice() || !group.store.has_holes() && !group.is_salvaged()
+        };
         turn.disk.first_hole.take_if(|_| groups.iter().all(is_whole));
         let has_written = self.plan_save(groups, turn);
         if self
@@ -133,6 +135,14 @@ impl Cleaner {
             self.clean(groups, turn);
             self.plan_save(groups, turn);
         }
+    }
+
+    pub fn set_reserve(&self, groups: &[Group], turn: &mut Turn) {
+        turn.disk.log.set_reserve(reserve(groups, turn));
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.pass.is_some()
     }
 
     /// Saves at once, if there is anything to save.
@@ -174,6 +184,7 @@ impl Cleaner {
         let save = turn.disk.log.begin_save();
         groups.iter_mut().for_each(|group| group.store.save_beyond(u64::MAX, turn.disk));
         finish_saving(u64::MAX, groups, turn);
+        turn.disk.ends.write(&mut turn.disk.log);
         turn.disk.log.end_save(save);
         turn.disk.take_news();
         (self.next_save, self.rests_with) = (None, is_clean.then(|| live_bytes(groups, turn)));
@@ -271,7 +282,7 @@ fn set_restart_point(groups: &mut [Group], turn: &mut Turn) {
 fn finish_saving(segment: u64, groups: &mut [Group], turn: &mut Turn) {
     // These frames also record how far each ledger has come, so that recovery does not stop at an
     // earlier one, which needed records that are gone.
-    groups.iter_mut().for_each(|group| group.store.write_promises(turn.disk));
+    groups.iter_mut().for_each(|group| group.store.promise_beyond(segment, turn.disk));
     turn.directory.save_beyond(segment, turn.disk);
 }
 

@@ -169,12 +169,19 @@ impl Directory {
         is_news
     }
 
+    /// Takes a roster that a start has found in this segment.
+    pub fn recover(&mut self, roster: &Roster, segment: u64) {
+        self.learn(roster);
+        if self.changed.get(&roster.group) == Some(roster) {
+            self.written_in.insert(roster.group, segment);
+        }
+    }
+
     pub fn write(&mut self, group: HostId, disk: &mut Disk) {
         self.written_in.insert(group, disk.write(&frame(&self.changed[&group])).segment);
     }
 
-    /// Makes sure that recovery needs no roster from the segments below `horizon`. After a start,
-    /// the first pass writes them all.
+    /// Makes sure that recovery needs no roster from the segments below `horizon`.
     pub fn save_beyond(&mut self, horizon: u64, disk: &mut Disk) {
         let is_old = |group: &HostId| self.written_in.get(group).is_none_or(|&it| it < horizon);
         for group in Vec::from_iter(self.changed.keys().copied().filter(is_old)) {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use prost::Message;
 use rustc_hash::FxHashMap;
 
-use super::Seat;
+use super::{Seat, ends::EndKeeper};
 use crate::{
     Fatal, Outbox, Time,
     log::{Location, LogEvent, SharedLog},
@@ -84,6 +84,7 @@ pub enum Done {
 pub struct Disk {
     pub log: SharedLog,
     pub limits: Limits,
+    pub ends: EndKeeper,
     /// The first segment in which the readback has met damage, until all that it took is fetched.
     pub first_hole: Option<u64>,
     synced: Option<Location>,
@@ -111,6 +112,7 @@ impl Disk {
             bulk_steps: VecDeque::new(),
             bulk_at: Time::default(),
             has_news: false,
+            ends: EndKeeper::default(),
             cramped_since: None,
             wanted_bytes: 0,
         }
@@ -121,6 +123,7 @@ impl Disk {
         let location = self.log.append(&frame.encode_to_vec());
         self.log.sync();
         self.has_news = true;
+        self.ends.note_written(location);
         location
     }
 
@@ -155,6 +158,11 @@ impl Disk {
     /// Whether the cleaner can win nothing back before the records of a hole are fetched.
     pub fn is_held_by_hole(&self) -> bool {
         self.first_hole == Some(*self.log.segments().start())
+    }
+
+    /// Whether so much of the reserve is used that the cleaner may need all that is left.
+    pub fn is_down_to_one_pass(&self) -> bool {
+        self.log.is_into_reserve(self.limits.frame_bytes / 4)
     }
 
     /// Called at the end of every turn.

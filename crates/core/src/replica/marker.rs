@@ -13,11 +13,20 @@
 //!
 //! The driver also remembers, on its disk, the machine on which the host last passed its gates. A start
 //! on any other is a *replacement*, whose forerunner may still run.
+//!
+//! Each start writes new promises. On a full disk a loop of crashes would so use up the cleaner's reserve.
+//! There a start therefore cleans first. Meanwhile its replicas do nothing, and the marker stays as it was.
 
 use amalgam_wire::replica::Marker;
 
 use super::{OWN, Replicas, group::Group};
 use crate::{Fatal, Outbox, Time, log::Location};
+
+/// What the machine knew, until the replicas start.
+pub(super) struct Recalled {
+    marker: Option<Marker>,
+    is_replacement: bool,
+}
 
 impl Replicas {
     /// Takes what the machine knows, before any other input. Without it, a start is like a reboot.
@@ -33,7 +42,8 @@ impl Replicas {
         let is_short = |it: &Marker| (end.segment, end.offset) < (it.segment, it.offset);
         let is_behind =
             marker.is_some_and(|it| it.behind || !it.current.is_empty() && is_short(it));
-        let is_shown = |it: &Group| !it.store.promises.rebuilding && !it.is_halted;
+        let is_shown =
+            |it: &Group| (!it.store.promises.rebuilding || it.is_salvaged()) && !it.is_halted;
         let is_news = is_behind && self.groups.iter().any(is_shown);
         self.was_behind = is_news || marker.is_some_and(|it| it.behind);
         self.has_forerunner = is_replacement && !self.groups[OWN].is_unused();
@@ -49,22 +59,47 @@ impl Replicas {
             tracing::warn!("the log lacks what the last run wrote, and will be rebuilt");
             turn.out.count("old_logs_noticed");
         }
-        for group in self.groups.iter_mut().filter(|it| !it.is_halted) {
-            let mut marks = marker.iter().flat_map(|it| &it.current);
-            if is_news {
-                group.give_up_disk(turn);
-            } else if let Some(mark) = marks.find(|it| it.group == group.store.group) {
-                group.resume(mark.incarnation, turn);
-            }
-            if is_replacement {
-                group.begin_as_replacement(turn);
-            }
+        let recalled = Recalled { marker: marker.cloned(), is_replacement };
+        self.cleaner.set_reserve(&self.groups, turn);
+        if turn.disk.log.is_cramped(0) && !is_behind {
+            turn.out.count("starts_put_off");
+            self.put_off = Some(recalled);
+        } else {
+            self.start_replicas(now, recalled, is_news, out);
         }
         Ok(())
     }
 
+    /// Starts the replicas once the disk has room, or the cleaner can win none back.
+    pub(super) fn start_if_cleaned(&mut self, now: Time, out: &mut Outbox) {
+        let log = &self.shared.disk.log;
+        let is_cleaning =
+            self.indexer.is_some() || self.cleaner.is_busy() || log.is_making_room(now);
+        if let Some(recalled) = self.put_off.take_if(|_| !is_cleaning || !log.is_cramped(0)) {
+            self.start_replicas(now, recalled, false, out);
+        }
+    }
+
+    fn start_replicas(&mut self, now: Time, recalled: Recalled, is_old: bool, out: &mut Outbox) {
+        let turn = &mut self.shared.turn(now, out);
+        for group in self.groups.iter_mut().filter(|it| !it.is_halted) {
+            let mut marks = recalled.marker.iter().flat_map(|it| &it.current);
+            if is_old {
+                group.give_up_disk(turn);
+            } else if let Some(mark) = marks.find(|it| it.group == group.store.group) {
+                group.resume(mark.incarnation, turn);
+            }
+            if recalled.is_replacement {
+                group.begin_as_replacement(turn);
+            }
+        }
+    }
+
     /// What the driver must store before it carries out this turn's outputs.
     pub fn marker(&self) -> Marker {
+        if let Some(recalled) = &self.put_off {
+            return recalled.marker.clone().unwrap_or_default();
+        }
         let disk = &self.shared.disk;
         let Location { segment, offset, .. } = disk.durable_end();
         let marks = self.groups.iter().filter_map(|group| group.mark(disk));
@@ -75,7 +110,8 @@ impl Replicas {
     /// Whether another copy of this host may run, and some replica has not heard of this one. The
     /// driver stores that too, so that the next start is a replacement as well.
     pub fn is_replacement(&self) -> bool {
-        self.groups.iter().any(Group::is_replacement)
+        self.put_off.as_ref().is_some_and(|it| it.is_replacement)
+            || self.groups.iter().any(Group::is_replacement)
     }
 
     /// It stops since a newer copy holds its seat in a later term. A new start would only push that

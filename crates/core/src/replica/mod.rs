@@ -14,6 +14,7 @@ mod cleaner;
 mod consensus;
 mod directory;
 mod disk;
+mod ends;
 mod event;
 mod group;
 mod inspect;
@@ -41,6 +42,7 @@ use self::{
     cleaner::Cleaner,
     disk::{Disk, Done, Reader},
     group::Group,
+    marker::Recalled,
     scrubber::Scrubber,
     store::Indexer,
     turn::{Shared, Turn},
@@ -91,6 +93,8 @@ pub struct Replicas {
     refounded: Vec<(Option<Location>, Roster)>,
     /// The frame with which an operator last tried the disk.
     checked_with: Option<Location>,
+    /// The disk is full, so the replicas wait for the cleaner before they start.
+    put_off: Option<Recalled>,
     /// The log was found behind its marker.
     was_behind: bool,
     /// This run has taken over from another machine, whose replicas it may not all know of yet.
@@ -124,7 +128,10 @@ impl Replicas {
         now: Time,
         seed: u64,
     ) -> Result<Self, Fatal> {
-        let (disk, directory, stores) = store::recover(config, storage)?;
+        let (mut disk, directory, stores) = store::recover(config, storage)?;
+        stores.iter().for_each(|store| store.note_end(&mut disk));
+        // Only a replica that has others can be mended.
+        disk.ends.is_wanted = !config.placement.guardians(config.host).is_empty();
         let reopened = directory.news_in_map();
         let refuted = stores.iter().filter(|it| directory.is_refuted(&it.promises.roster));
         let refuted = Vec::from_iter(refuted.map(|it| it.promises.roster.group));
@@ -138,6 +145,7 @@ impl Replicas {
             scrubber: Scrubber::new(config, now),
             refounded: Vec::new(),
             checked_with: None,
+            put_off: None,
             was_behind: false,
             has_forerunner: false,
             forced: Ticket::default(),
@@ -228,6 +236,9 @@ impl Replicas {
         message: GroupMessage,
         out: &mut Outbox,
     ) {
+        if self.put_off.is_some() {
+            return;
+        }
         self.follow_rosters(now, out);
         if self.screen(now, from, &message, out)
             && let Some(group) = find(&mut self.groups, message.group)
@@ -260,6 +271,17 @@ impl Replicas {
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         self.drain_disk(now, out);
         self.index_read_back(out);
+        if self.put_off.is_none() {
+            self.flush_replicas(now, out);
+        }
+        self.cleaner.flush(&mut self.groups, &mut self.shared.turn(now, out));
+        self.scrubber.flush(&self.groups, &mut self.shared.turn(now, out));
+        self.start_if_cleaned(now, out);
+        self.shared.disk.flush(now, out);
+        self.drain_disk(now, out);
+    }
+
+    fn flush_replicas(&mut self, now: Time, out: &mut Outbox) {
         self.dismiss_apprentices(now, out);
         self.drop_needless_copies();
         self.outbid_rivals(now, out);
@@ -267,10 +289,6 @@ impl Replicas {
         let turn = &mut self.shared.turn(now, out);
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
-        self.cleaner.flush(&mut self.groups, turn);
-        self.scrubber.flush(&self.groups, turn);
-        self.shared.disk.flush(now, out);
-        self.drain_disk(now, out);
     }
 
     /// Takes the oldest event.
@@ -288,7 +306,13 @@ impl Replicas {
     /// to put the log to rest.
     pub fn look_at(&self) -> Option<Time> {
         let log = [self.cleaner.look_at(), self.scrubber.look_at(), self.shared.disk.log.mark_at()];
-        self.groups.iter().map(Group::look_at).chain(log).flatten().min()
+        self.groups
+            .iter()
+            .filter(|_| self.put_off.is_none())
+            .map(Group::look_at)
+            .chain(log)
+            .flatten()
+            .min()
     }
 
     /// Before a stop, in place of [`Self::flush`]: saves, and has a label name the log's end. True once
@@ -307,7 +331,7 @@ impl Replicas {
         let groups =
             groups.chain(self.groups.iter().map(|it| it.dismissal_at(self.shared.directory.grace)));
         let others = [self.writer.wake_at(), self.cleaner.wake_at(disk), disk.log.wake_at()];
-        groups.chain(others).flatten().min()
+        groups.filter(|_| self.put_off.is_none()).chain(others).flatten().min()
     }
 
     fn index_read_back(&mut self, out: &mut Outbox) {

@@ -129,6 +129,9 @@ impl Replicas {
 
     /// Takes the operator's word, and returns for how many replicas that was news.
     pub fn assure(&mut self, now: Time, word: Assurance, out: &mut Outbox) -> usize {
+        if self.put_off.is_some() {
+            return 0;
+        }
         self.has_forerunner &= !word.old_machines_are_off;
         let turn = &mut self.shared.turn(now, out);
         let members = self.groups.iter_mut().filter(|group| !group.is_halted);
@@ -143,7 +146,8 @@ impl Replicas {
 
     /// Takes one step of a reopening, if it still can. [`Self::state`] shows whether it has.
     pub fn handle_reopening(&mut self, now: Time, order: ReopeningOrder, out: &mut Outbox) {
-        if let Some(group) = find(&mut self.groups, order.group) {
+        if let Some(group) = find(&mut self.groups, order.group).filter(|_| self.put_off.is_none())
+        {
             group.handle_reopening(order, &mut self.shared.turn(now, out));
         }
         self.writer.observe(&mut self.groups[OWN], &mut self.shared.turn(now, out));
@@ -179,7 +183,7 @@ impl Replicas {
             group.doubt(&mut self.shared.turn(now, out));
             return Err("this host leads the group, and has not found its majority gone yet".into());
         }
-        if group.store.awaits_index() {
+        if group.store.awaits_index() || self.put_off.is_some() {
             // The records that it has not come to would be given up as lost.
             return Err("this host has just started and is still reading its log; try again".into());
         }

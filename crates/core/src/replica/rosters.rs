@@ -124,6 +124,9 @@ impl Replicas {
     /// Acts on the handovers that replicas here have found committed, on rosters from the disk, and on
     /// replicas that have found their logs overruled.
     pub(super) fn follow_rosters(&mut self, now: Time, out: &mut Outbox) {
+        if self.put_off.is_some() {
+            return;
+        }
         let Self { refounded, shared: Shared { disk, handed_over, .. }, .. } = self;
         handed_over.extend(
             refounded.extract_if(.., |(frame, _)| disk.is_durable(*frame)).map(|(_, it)| it),

@@ -1,17 +1,20 @@
 //! Damage on every disk of a group at once.
 
 use amalgam_core::{
-    log::{MemoryStorage, Storage},
+    log::{MemoryStorage, SharedLog, Start, Storage},
     replica::Replicas,
 };
 use amalgam_wire::{
     Lsn,
     record::{Data, Tail},
+    replica::{Body, Content, Frame},
 };
+use prost::Message;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{
     stories::open,
-    world::{SEGMENT_BYTES, World, ms},
+    world::{NO_DISK_WAS_RESTORED, SEGMENT_BYTES, World, ms},
 };
 
 fn value(lsn: Lsn) -> Vec<u8> {
@@ -23,7 +26,8 @@ fn idle(world: &mut World, millis: u64) {
     for _ in 0..millis / 10 {
         world.pass(ms(10));
         for run in world.runs.clone() {
-            if world.processes[&run].replicas.look_at().is_some_and(|at| at <= world.now) {
+            let look_at = world.processes.get(&run).and_then(|it| it.replicas.look_at());
+            if look_at.is_some_and(|at| at <= world.now) {
                 world.turn(run, |_, _| {});
             }
         }
@@ -51,7 +55,8 @@ fn places(disk: &mut MemoryStorage, lsn: Lsn) -> Vec<(u64, u64)> {
         for (sector, offset) in bytes.chunks_mut(512).zip((0..).step_by(512)) {
             _ = disk.read(file, offset, sector);
         }
-        let at = bytes.windows(value.len()).enumerate().filter(|(_, it)| *it == value);
+        let at =
+            bytes.windows(value.len()).enumerate().filter(|(_, it)| it[0] == b'<' && *it == value);
         found.extend(at.map(|(offset, _)| (file, offset as u64)));
     }
     found
@@ -120,12 +125,127 @@ fn rotten_bits_in_different_records_on_all_four_hosts_lose_nothing() {
     }
 }
 
-// Known issue: journal/bug-rot-after-the-last-save.md
 #[test]
-#[should_panic(expected = "has not recovered")]
 fn rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing() {
     let mut world = after_power_loss(8, 0);
     harm_each_disk(&mut world, [0, 1, 2, 3], FLIP);
+    assert_recovers(&mut world, 8);
+}
+
+/// On each disk, harms the file that holds its record.
+fn harm_files(world: &mut World, lsns: [Lsn; 4], harm: fn(&mut MemoryStorage, u64)) {
+    for (disk, lsn) in world.shelf.values_mut().zip(lsns) {
+        let (file, _) = places(disk, lsn)[0];
+        harm(disk, file);
+    }
+}
+
+#[test]
+fn the_loss_of_another_file_on_each_host_loses_nothing() {
+    let harms: [fn(&mut MemoryStorage, u64); 3] = [
+        |disk, file| disk.remove(file).unwrap(),
+        |disk, file| disk.truncate(file, 5000),
+        |disk, file| (0..16).for_each(|sector| disk.lose_sector(file, sector * 512)),
+    ];
+    // Files before the last save, and after it. The last lies beyond the restart point.
+    for (harm, idle_ms) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 3000)]) {
+        for (records, lsns) in [(60, [12, 24, 36, 48]), (100, [0, 66, 78, 90])] {
+            let mut world = after_power_loss(records, idle_ms);
+            harm_files(&mut world, lsns, harm);
+            assert_recovers(&mut world, records);
+
+            // The cleaner passes the place, and leaves a sound log.
+            churn(&mut world, 50);
+            idle(&mut world, 1000);
+            (0..4).for_each(|host| world.kill(world.runs[host]));
+            for host in 0..4 {
+                Replicas::examine(&world.config(host), &mut world.shelf[&host].clone()).unwrap();
+            }
+            assert_recovers(&mut world, records);
+        }
+    }
+}
+
+#[test]
+fn damaged_logs_are_pieced_together_through_any_number_of_crashes() {
+    for seed in 0..40 {
+        let mut world = after_power_loss(40, 0);
+        world.rng = SmallRng::seed_from_u64(seed);
+        // Each record stays intact on at least two of the disks that have it.
+        let mut lsns = Vec::from_iter(0..38);
+        lsns.shuffle(&mut world.rng);
+        for four in lsns.chunks_exact(4).take(1 + seed as usize % 3) {
+            harm_each_disk(&mut world, four.try_into().unwrap(), FLIP);
+        }
+        (0..4).for_each(|host| world.start(host));
+        for _ in 0..seed % 20 {
+            let (host, millis) = (world.rng.random_range(0..4), 1 << world.rng.random_range(0..9));
+            idle(&mut world, millis);
+            world.pass(ms(millis % 10));
+            match world.rng.random() {
+                true => world.kill(world.runs[host as usize]),
+                false => _ = world.kill_daemon(world.runs[host as usize]),
+            }
+            world.start(host);
+        }
+        assert_recovers(&mut world, 40);
+    }
+}
+
+#[test]
+fn a_commit_that_is_rotten_on_every_disk_is_not_passed_over() {
+    // In the middle of the log, and at its end.
+    for lsn in [5, 7] {
+        let mut world = after_power_loss(8, 500);
+        harm_each_disk(&mut world, [lsn; 4], FLIP);
+        (0..4).for_each(|host| world.start(host));
+        idle(&mut world, 5000);
+        world.assure(0..4, NO_DISK_WAS_RESTORED);
+        idle(&mut world, 5000);
+        let are_open = [0, 1, 2, 3].map(|host| world.process(host).ward.is_open);
+        assert_eq!(are_open, [false, true, true, true]);
+    }
+}
+
+#[test]
+fn logs_whose_ends_are_lost_wait_for_the_last_resort_which_keeps_all_before() {
+    let mut world = after_power_loss(8, 900);
+    for disk in world.shelf.values_mut() {
+        let (file, offset) = places(disk, 7)[0];
+        disk.write(file, offset, &vec![0; (u64::from(SEGMENT_BYTES) - offset) as usize]).unwrap();
+        let later = disk.list().unwrap().into_iter().filter(|it| it.0 == file + 1);
+        later.for_each(|(file, _)| disk.remove(file).unwrap());
+    }
+    harm_each_disk(&mut world, [0, 1, 2, 3], FLIP);
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 5000);
+    assert!((0..4).all(|host| !world.process(host).ward.is_open));
+    for ward in 0..4 {
+        let (now, members) = (world.now, Vec::from_iter((ward..ward + 4).map(|it| it % 4)));
+        world.turn(world.runs[ward as usize], |it, _| {
+            it.replicas.refound(now, ward, members, &mut it.out).unwrap()
+        });
+    }
+    assert_recovers(&mut world, 7);
+}
+
+// Known issue: journal/bug-rot-in-fresh-promises.md
+#[test]
+#[should_panic(expected = "has not recovered")]
+fn rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody() {
+    let mut world = after_power_loss(8, 0);
+    for host in 0..3 {
+        let (config, mut latest) = (world.config(host), None);
+        let disk = world.shelf.get_mut(&host).unwrap();
+        let visit = |at, frame| {
+            let Frame { group, content, .. } = Frame::decode(frame).unwrap();
+            if group == 0 && matches!(content, Some(Content::Promises(_))) {
+                latest = Some(at);
+            }
+        };
+        SharedLog::recover(&config, disk, Start::Floor, visit).unwrap();
+        disk.flip_bit(latest.unwrap().segment, u64::from(latest.unwrap().offset) + 30, 0);
+    }
     assert_recovers(&mut world, 8);
 }
 
@@ -206,6 +326,35 @@ fn damage_that_no_replica_can_mend_is_not_cleaned_away() {
 }
 
 #[test]
+fn word_that_one_damaged_record_is_needless_does_not_give_up_the_others() {
+    let mut world = after_power_loss(40, 3000);
+    (0..3).for_each(|host| world.start(host));
+    world.assure(0..3, NO_DISK_WAS_RESTORED);
+    idle(&mut world, 3000);
+    world.force_record(Tail { server: "archive".into(), lsn: 5, kept_bytes: 0 });
+    idle(&mut world, 3000);
+    (0..3).for_each(|host| world.kill(world.runs[host]));
+    let disk = world.shelf.get_mut(&3).unwrap();
+    let rotten = places(disk, 20);
+    places(disk, 1).into_iter().for_each(|(file, offset)| FLIP(disk, file, offset));
+    harm_each_disk(&mut world, [20; 4], FLIP);
+
+    // Host 3 asks for the first of its records before it has heard of the tail.
+    world.weather.withholds = Some(|_, to, body| to == 3 && matches!(body, Body::Pulled(_)));
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 3000);
+    world.weather.withholds = None;
+    idle(&mut world, 3000);
+    churn(&mut world, 40);
+
+    (0..4).for_each(|host| world.kill(world.runs[host]));
+    rotten.iter().for_each(|&(file, at)| FLIP(world.shelf.get_mut(&3).unwrap(), file, at));
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 5000);
+    assert!(world.process(0).ward.is_open, "the last copy was cleaned away");
+}
+
+#[test]
 fn a_hole_in_the_oldest_segment_does_not_keep_a_disk_full() {
     // The others still have its record, or have dropped it.
     for lsn in [0, 5] {
@@ -274,9 +423,7 @@ fn a_hole_among_records_that_were_dropped_does_not_keep_a_guardian_from_catching
     assert_catches_up_on_a_small_disk(Some(1), false);
 }
 
-// Known issue: journal/bug-fetch-past-a-hole-fills-the-disk.md
 #[test]
-#[should_panic(expected = "its disk stays full")]
 fn nor_does_such_a_hole_if_the_guardian_restarts_on_the_way() {
     assert_catches_up_on_a_small_disk(Some(1), true);
 }

@@ -126,9 +126,7 @@ fn a_ledger_of_several_segments_does_not_keep_a_disk_full() {
     assert_outlives_full_disks(26, 0, 100);
 }
 
-// Known issue: journal/bug-crash-loop-on-a-full-disk.md
 #[test]
-#[should_panic(expected = "stays full")]
 fn any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve() {
     assert_outlives_full_disks(20, 20, 0);
 }

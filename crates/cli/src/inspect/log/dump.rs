@@ -128,6 +128,8 @@ fn items(content: Option<Content>, data_max: usize) -> io::Result<Vec<Item>> {
             vec![("promises", fields)]
         }
         Some(Content::Part(part)) => vec![("snapshot", json!({ "offset": part.offset }))],
+        Some(Content::Loose(it)) => vec![("loose", json!({ "index": it.entry.index }))],
+        Some(Content::Ends(_)) => Vec::new(),
         None => vec![("unknown", json!({}))],
     })
 }

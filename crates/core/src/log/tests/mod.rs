@@ -346,11 +346,11 @@ fn an_unknown_format_is_refused() {
     let mut rig = Rig::new(0);
     let mut label = [0; LABEL_BYTES as usize];
     rig.disk.read(1, 0, &mut label).unwrap();
-    label[8] = 6;
+    label[8] = 7;
     let checksum = crc32c::crc32c(&label[..32]);
     label[32..36].copy_from_slice(&checksum.to_le_bytes());
     rig.disk.write(1, 0, &label).unwrap();
-    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 6")));
+    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 7")));
 }
 
 #[test]

@@ -16,10 +16,10 @@ use raft::{
     eraftpb::{self, Message, MessageType},
 };
 
-pub use self::{checksums::are_forked, codec::is_plausible};
-use self::{
-    checksums::{entry_after, points_of},
-    window::Window,
+use self::{checksums::points_of, window::Window};
+pub use self::{
+    checksums::{are_forked, entry_after},
+    codec::is_plausible,
 };
 use super::Seat;
 

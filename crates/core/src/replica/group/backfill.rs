@@ -121,9 +121,15 @@ impl Group {
     pub(super) fn handle_fetched(&mut self, from: Seat, fetched: Fetched, turn: &mut Turn) {
         let is_ours = |it: &&mut Backfill| it.id.wrapping_sub(fetched.id) <= it.turns;
         let Some(backfill) = self.backfill.as_mut().filter(is_ours) else { return };
-        if fetched.is_needless() {
-            // The ward has moved a tail since, and had every record when it did.
+        let is_held_up = self.store.has_holes() && turn.disk.needs_room();
+        if is_held_up && fetched.has_all_at >= Some(self.store.applied.index) {
+            // Whatever the holes held is on that disk or needed no more, so the cleaner may pass them.
             self.store.write_off_holes();
+            backfill.is_waiting = false;
+            return turn.out.count("holes_written_off");
+        }
+        if turn.disk.is_down_to_one_pass() {
+            return;
         }
         backfill.follow_first_gap(&self.store);
         if fetched.id != backfill.id {

@@ -40,6 +40,7 @@ impl Group {
     /// From now on its log vouches for nothing, until it has passed the gate as a lost disk does.
     pub fn distrust(&mut self, turn: &mut Turn) {
         self.is_current = false;
+        self.store.end_salvage();
         self.give_up_disk(turn);
     }
 

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     HostId,
-    replica::{CaughtUp, Holding, Knock, Position, Rebuilding},
+    replica::{CaughtUp, Holding, Knock, Position},
 };
 
 use super::{Group, backoff};
@@ -231,7 +231,7 @@ impl Group {
     /// The log of a half rebuilt replica is worth nothing, so it does not show it.
     pub(super) fn tell_holding(&mut self, to: Seat, turn: &mut Turn) {
         if self.store.promises.rebuilding {
-            return self.send(to, Rebuilding {}, turn);
+            return self.tell_rebuilding(to, turn);
         }
         let holding = Holding {
             last: self.node.last(),
@@ -249,6 +249,7 @@ impl Group {
     pub(super) fn handle_holding(&mut self, from: Seat, holding: Holding, turn: &mut Turn) {
         if holding.founding() && std::mem::take(&mut self.store.promises.rebuilding) {
             // There has been nothing to forget.
+            self.store.end_salvage();
             self.write_promises(turn);
             turn.out.count("groups_founded");
         }
@@ -273,7 +274,7 @@ impl Group {
     }
 
     /// Newcomers lack what earlier epochs committed, which says nothing of their disks.
-    fn applied_in_epoch(&self) -> Option<Position> {
+    pub(super) fn applied_in_epoch(&self) -> Option<Position> {
         Some(self.store.applied).filter(|applied| applied.index > self.roster().after.index)
     }
 
@@ -545,6 +546,7 @@ impl Group {
         // Every answer has raised the term to its own, and an earlier run may have voted in it.
         self.node.spend_vote();
         let was_rebuilding = std::mem::take(&mut self.store.promises.rebuilding);
+        self.store.end_salvage();
         self.store.promises.amnesic |= was_rebuilding && self.store.has_handover();
         let was_behind = self.store.promises.was_behind.take().is_some();
         if std::mem::take(&mut self.store.promises.founding) || was_rebuilding || was_behind {

@@ -34,7 +34,7 @@ impl Group {
         let Pull { id, applied, offset } = request;
         let copy = match self.kept_copies[from].take_if(|kept| kept.id == id) {
             Some(kept) => kept.copy,
-            None if offset > 0 || self.store.promises.rebuilding => return,
+            None if offset > 0 || self.store.promises.rebuilding && !self.is_salvaged() => return,
             None => Whole::of(&self.copy_log(applied)),
         };
         let part = copy.part(offset, turn.disk.limits.chunk_bytes);
@@ -48,13 +48,13 @@ impl Group {
         let Fetch { id, server, from, until } = request;
         let reader = Reader::Puller { group: self.store.group, seat, id };
         if turn.disk.read(reader, &server, self.store.index.run(&server, from..until)).is_none() {
-            let is_needless = Some(from < self.store.extent(&server, 0).start);
-            self.send(seat, Fetched { id, records: Vec::new(), is_needless }, turn);
+            self.send_fetched(seat, id, Vec::new(), turn);
         }
     }
 
     pub fn send_fetched(&mut self, to: Seat, id: u64, records: Vec<Data>, turn: &mut Turn) {
-        self.send(to, Fetched { id, records, is_needless: None }, turn);
+        let has_all_at = self.is_caught_up(turn.disk).then_some(self.store.applied.index);
+        self.send(to, Fetched { id, records, has_all_at }, turn);
     }
 
     pub(super) fn expire_copies(&mut self, now: Time) {

@@ -12,6 +12,7 @@
 //! - [`thrift`]: asking only a majority promptly;
 //! - [`pull`] and [`holder`]: copying a better log from another replica;
 //! - [`backfill`]: fetching afterwards the records that such a copy only names;
+//! - [`mending`]: piecing a log together from damaged disks;
 //! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host;
 //! - [`survivor`]: doing that without a majority, at the operator's orders.
 
@@ -26,6 +27,7 @@ mod incarnation;
 mod inspect;
 mod leader;
 mod lease;
+mod mending;
 mod mover;
 mod post;
 mod proof;
@@ -268,6 +270,7 @@ impl Group {
         if self.is_apprentice() {
             return self.tick_pull(turn);
         }
+        self.tick_mending(turn);
         self.tick_gate(turn);
         self.tick_rival(turn);
         self.tick_pull(turn);

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{self, Append, CaughtUp, LogCopy, Point, Position, Pulled};
+use amalgam_wire::replica::{self, CaughtUp, LogCopy, Point, Position, Pulled};
 use prost::Message;
 use rand::Rng;
 
@@ -106,7 +106,7 @@ impl Group {
         let tail = &copy.tail;
         self.note_copy(holder, consensus::end_of(tail), turn.now);
         // The reserve allows for a few entries.
-        let beyond_reserve = self.room_for(tail).saturating_sub(turn.disk.limits.frame_bytes / 2);
+        let beyond_reserve = self.room_for(&copy).saturating_sub(turn.disk.limits.frame_bytes / 2);
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()))
             && turn.disk.ask_for_room(beyond_reserve);
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
@@ -130,11 +130,14 @@ impl Group {
     }
 
     /// What it takes to adopt a log. A pass of the cleaner may have to write the new entries again.
-    fn room_for(&self, tail: &Append) -> usize {
+    fn room_for(&self, LogCopy { tail, snapshot }: &LogCopy) -> usize {
         let entries = (tail.after.index.saturating_add(1)..u64::MAX).zip(&tail.entries);
         let new = entries.filter(|&(index, it)| !self.node.has(Position { term: it.term, index }));
         let bytes: usize = new.map(|(_, entry)| entry.batch.len()).sum();
-        2 * bytes + if self.node.has(tail.after) { 0 } else { self.store.install_bytes() }
+        let snapshot = snapshot.as_ref().filter(|_| !self.node.has(tail.after));
+        let installed = snapshot
+            .and_then(|it| Some(self.store.install_bytes(it, &Ledger::decode(it.ledger.clone())?)));
+        2 * bytes + installed.unwrap_or(0)
     }
 
     fn adopt(&mut self, LogCopy { tail, snapshot }: LogCopy, turn: &mut Turn) {

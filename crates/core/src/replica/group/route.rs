@@ -6,7 +6,7 @@ use amalgam_wire::{
     replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
 };
 
-use super::{Group, gate::Answer};
+use super::Group;
 use crate::{
     Time,
     replica::{Seat, Turn, WARD, consensus::NUMBER_MAX},
@@ -71,7 +71,7 @@ impl Group {
                 self.tell_holding(from, turn);
             }
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
-            Body::Rebuilding(_) => self.note_answer(from, Answer::Empty),
+            Body::Rebuilding(told) => self.handle_rebuilding(from, told, turn),
             Body::Pull(request) => self.serve_pull(from, request, turn),
             Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
             Body::Fetch(request) => self.serve_fetch(from, request, turn),

@@ -7,6 +7,7 @@ mod gaps;
 pub mod handover;
 mod index;
 mod recovery;
+mod salvage;
 mod spares;
 #[cfg(test)]
 mod tests;
@@ -60,20 +61,28 @@ pub struct Store {
     awaits_index: bool,
     /// The readback has met damage, which may be what its gaps come from.
     has_holes: bool,
-    /// Where each server's records ended when this run started. No hole has taken a later one.
-    ends_at_start: BTreeMap<String, Lsn>,
     /// The newest frame that a promise may rest on.
     pub written: Option<Location>,
     unapplied: VecDeque<(Entry, Location)>,
     unapplied_bytes: usize,
+    /// By index, the entries that were [salvaged](salvage) from beyond a hole and do not fit yet.
+    loose: BTreeMap<u64, Entry>,
     /// Before this segment, recovery needs only records.
     saved_in: u64,
     snapshot_bytes: usize,
     promises_bytes: usize,
+    /// That of the promises as they were last written.
+    promises_checksum: u32,
+    /// The segment that holds those, and how far their frame says that the entries are applied.
+    promised_in: (u64, u64),
 }
 
 fn place_of(Location { segment, offset, .. }: Location) -> Place {
     Place { segment, offset }
+}
+
+fn checksum_of(promises: &Promises) -> u32 {
+    crc32c::crc32c(&promises.encode_to_vec())
 }
 
 impl Store {
@@ -99,14 +108,17 @@ impl Store {
 
     pub fn discard(mut self, disk: &mut Disk) {
         self.write(Dropped {}, disk);
+        disk.ends.forget(self.group);
     }
 
     /// Leaves its group with all that it holds, in one frame.
     pub fn set_aside(&mut self, aside: Aside, disk: &mut Disk) {
         self.promises.aside = Some(aside.clone());
         let frame = self.write(SetAside { promises: self.promises.clone() }, disk);
-        self.group = aside.name;
+        disk.ends.forget(self.group);
+        (self.group, self.promises_checksum) = (aside.name, checksum_of(&self.promises));
         self.promises.aside = Some(Aside { at: Some(place_of(frame)), ..aside });
+        self.note_end(disk);
     }
 
     /// Goes over to a later epoch, and gives up the entries that are not applied, in one frame.
@@ -114,8 +126,10 @@ impl Store {
         self.drop_unapplied(0);
         let Promises { made_at, gave_up_at, .. } = self.promises;
         let promises = Promises { made_at, gave_up_at, ..promises };
-        self.promises = promises.clone();
+        self.loose.clear();
+        (self.promises, self.promises_checksum) = (promises.clone(), checksum_of(&promises));
         self.write(Entered { promises }, disk);
+        self.note_end(disk);
     }
 
     /// Whether its log holds the end of this epoch, committed or not. Only empty entries follow that.
@@ -163,7 +177,7 @@ impl Store {
     /// The part of both which is not the servers' records.
     pub fn saved_bytes(&self) -> u64 {
         let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
-        let entry_bytes = self.unapplied_bytes + self.spare_bytes();
+        let entry_bytes = self.unapplied_bytes + self.spare_bytes() + self.loose_bytes();
         (ledger_bytes + self.promises_bytes + OVERHEAD_BYTES + entry_bytes) as u64
     }
 
@@ -190,13 +204,10 @@ impl Store {
 
     /// Whether the damaged parts of this disk may hold records that it still lacks.
     pub fn has_holes(&self) -> bool {
-        let was_here = |(server, lsns): &(String, Range<Lsn>)| {
-            self.ends_at_start.get(server).is_some_and(|&end| lsns.start < end)
-        };
-        self.awaits_index || self.has_holes && self.gaps.iter().any(was_here)
+        self.awaits_index || self.has_holes && self.lacks_records()
     }
 
-    /// Another disk is known to have had them all.
+    /// Another disk has them all.
     pub fn write_off_holes(&mut self) {
         self.has_holes = false;
     }
@@ -277,12 +288,25 @@ impl Store {
 
     pub fn write_promises(&mut self, disk: &mut Disk) {
         self.promises_bytes = self.promises.encoded_len();
-        self.write(self.promises.clone(), disk);
+        self.promises_checksum = checksum_of(&self.promises);
+        self.promised_in = (self.write(self.promises.clone(), disk).segment, self.applied.index);
+        self.note_end(disk);
+    }
+
+    /// Writes them unless that would say nothing new from `horizon` on. So a pass of the cleaner that
+    /// a crash makes it repeat takes no more room.
+    pub fn promise_beyond(&mut self, horizon: u64, disk: &mut Disk) {
+        let (segment, applied) = self.promised_in;
+        let is_same = self.promises_checksum == checksum_of(&self.promises);
+        if segment < horizon || applied != self.applied.index || !is_same {
+            self.write_promises(disk);
+        }
     }
 
     pub fn write_entry(&mut self, index: u64, entry: Entry, disk: &mut Disk) {
         let location = self.write(NumberedEntry { index, entry: entry.clone() }, disk);
         self.place(index, entry, location);
+        self.note_end(disk);
     }
 
     /// Writes committed records, as one step of bulk copying, and returns its last frame.
@@ -306,6 +330,7 @@ impl Store {
             (rest, last_frame) = (later, Some(location));
             total_bytes += location.len as usize;
         }
+        self.note_end(disk);
         last_frame.inspect(|&last_frame| disk.note_bulk(now, total_bytes, last_frame))
     }
 
@@ -316,6 +341,7 @@ impl Store {
         }
         self.write_snapshot(&self.snapshot(), disk);
         self.rewrite_unapplied(self.written, disk);
+        self.write_loose(disk);
         self.write_spares(disk);
     }
 
@@ -327,23 +353,23 @@ impl Store {
         }
     }
 
-    /// What [`Self::install`] may write besides the snapshot.
-    pub fn install_bytes(&self) -> usize {
-        2 * self.unapplied_bytes + self.spare_bytes()
+    /// The room that [`Self::install`] takes besides the snapshot, beyond what the cleaner's reserve has
+    /// for the entries that it gives up.
+    pub fn install_bytes(&self, snapshot: &Snapshot, ledger: &Ledger) -> usize {
+        let bytes = |records: Vec<Data>| -> usize {
+            records.iter().map(|data| data.encoded_len() + OVERHEAD_BYTES).sum()
+        };
+        let (copies, spares) = self.records_to_keep(snapshot, ledger);
+        let written = bytes(copies) + 2 * bytes(spares) + self.spare_bytes();
+        written.saturating_sub(self.unapplied_bytes)
     }
 
-    /// Replaces the log by another replica's snapshot, whose records may be lacking here.
-    ///
-    /// The entries that it gives up may have been committed with this replica's help. Their records
-    /// must then stay, or they would be on too few disks until they were fetched again.
-    pub fn install(&mut self, now: Time, snapshot: &Snapshot, ledger: Ledger, disk: &mut Disk) {
+    /// The records in its entries that this ledger names: those that are surely the same, and the others.
+    fn records_to_keep(&self, snapshot: &Snapshot, ledger: &Ledger) -> (Vec<Data>, Vec<Data>) {
         let named = |entries: &[Entry]| {
             let records = entries.iter().flat_map(|&Entry { term, ref batch, .. }| {
-                let ledger = &ledger;
-                data_in(batch.clone())
-                    .into_iter()
-                    .flatten()
-                    .filter(move |data| ledger.names(data, term))
+                let records = data_in(batch.clone()).into_iter().flatten();
+                records.filter(move |data| ledger.names(data, term))
             });
             Vec::from_iter(records)
         };
@@ -353,8 +379,19 @@ impl Store {
         let entries = Vec::from_iter(self.unapplied());
         let (proven, rest) =
             entries.split_at(entries.iter().position(is_last).map_or(0, |at| at + 1));
-        self.write_copies(now, named(proven), disk);
-        let spares = named(rest);
+        let mut spares = named(&Vec::from_iter(self.loose.values().cloned()));
+        spares.retain(|data| !self.index.contains(data));
+        spares.extend(named(rest));
+        (named(proven), spares)
+    }
+
+    /// Replaces the log by another replica's snapshot, whose records may be lacking here.
+    ///
+    /// The entries that it gives up may have been committed with this replica's help. Their records
+    /// must then stay, or they would be on too few disks until they were fetched again.
+    pub fn install(&mut self, now: Time, snapshot: &Snapshot, ledger: Ledger, disk: &mut Disk) {
+        let (copies, spares) = self.records_to_keep(snapshot, &ledger);
+        self.write_copies(now, copies, disk);
         spares.iter().for_each(|data| self.write_spare(data.clone(), disk));
         self.add_spares(spares);
         self.write_snapshot(snapshot, disk);
@@ -362,8 +399,10 @@ impl Store {
         self.restore(snapshot, ledger);
         self.gaps = Gaps::between(&self.index, &self.ledger);
         self.drop_needless_spares();
+        self.write_loose(disk);
         // A start may begin between the spares and the snapshot.
         self.write_spares(disk);
+        self.note_end(disk);
     }
 
     /// Moves the entries up to `commit` into the ledger, but none from a handover on.
@@ -449,6 +488,7 @@ impl Store {
         for (server, stream) in ledger.streams() {
             self.index.drop_below(server, stream.tail);
         }
+        self.loose.retain(|&index, _| index > snapshot.applied.index);
         (self.applied, self.last_batch) = (snapshot.applied, snapshot.last_batch);
         self.last_batch_checksum = snapshot.last_batch_checksum;
         (self.ledger, self.applied_checksum) = (ledger, snapshot.checksum);

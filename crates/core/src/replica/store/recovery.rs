@@ -8,7 +8,7 @@
 //! its older records. The [`Indexer`] then finds those, by replaying the whole log in the background.
 //!
 //! If a start meets damage, it tries again from the log's last save. Records that damage has taken
-//! are gaps like any others. Only damage after the last save loses the whole log.
+//! are gaps like any others. If there is damage after that too, it [salvages](super::salvage) the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,14 +16,14 @@ use amalgam_wire::{
     HostId, Lsn,
     record::Data,
     replica::{
-        Append, Aside, Content, Entered, Entry, Frame, NumberedEntry, Part, Place, Position,
+        Append, Aside, Content, Entered, Entry, Frame, Loose, NumberedEntry, Part, Place, Position,
         Promises, SetAside, Snapshot,
     },
 };
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Gaps, Index, Store, place_of};
+use super::{Gaps, Index, Store, checksum_of, place_of, salvage::Salvager};
 use crate::{
     Config, Fatal, Outbox,
     ledger::Ledger,
@@ -60,13 +60,17 @@ pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<Recovered,
         tracing::error!("the log is damaged: {why}");
         replayed = replay(config, storage, Start::LastSave);
     }
+    let has_guardians = !config.placement.guardians(config.host).is_empty();
+    if has_guardians && matches!(replayed, Err(Fatal::Damaged(_))) {
+        replayed = replay(config, storage, Start::Salvage);
+    }
     let loss = match replayed {
         Ok(Some(recovered)) => return Ok(recovered),
         Ok(None) => Fatal::Unusable("it holds no log, and no guardian has a copy".into()),
         Err(Fatal::Damaged(why)) => Fatal::Damaged(format!("{why}, and no guardian has a copy")),
         Err(other) => return Err(other),
     };
-    if config.placement.guardians(config.host).is_empty() {
+    if !has_guardians {
         return Err(loss);
     }
     tracing::warn!("the log is missing or damaged, and will be rebuilt from the other replicas");
@@ -126,10 +130,15 @@ pub fn replay(
 ) -> Result<Option<Recovered>, Fatal> {
     let (mut replays, mut directory) = (BTreeMap::new(), Directory::new(config));
     let (mut last, mut result) = (None, Ok(()));
+    let mut salvager = (start == Start::Salvage).then(Salvager::default);
     let (log, condition) = SharedLog::recover(config, storage, start, |location, frame| {
-        last = Some(location);
+        last = if frame.is_empty() { last } else { Some(location) };
         if result.is_ok() {
-            result = dispatch(&mut replays, &mut directory, location, frame);
+            result = match &mut salvager {
+                Some(salvager) => salvager.visit(&mut replays, &mut directory, location, frame),
+                None => decode(frame)
+                    .and_then(|frame| dispatch(&mut replays, &mut directory, location, frame)),
+            };
         }
     })?;
     result?;
@@ -138,6 +147,10 @@ pub fn replay(
         Condition::Damaged(why) => Err(Fatal::Damaged(why)),
         Condition::Sound => {
             let mut disk = Disk::new(log, last);
+            let save = disk.log.begin_save();
+            if let Some(salvager) = &salvager {
+                salvager.finish(&mut replays, &mut disk)?;
+            }
             let own = replays.remove(&config.host);
             // The crash may have come before a new replica's promises.
             let exists = |it: &Replay| {
@@ -162,6 +175,10 @@ pub fn replay(
                 if directory.learn(&store.promises.roster) {
                     directory.write(store.promises.roster.group, &mut disk);
                 }
+            }
+            if salvager.is_some() {
+                directory.save_beyond(u64::MAX, &mut disk);
+                disk.log.end_save(save);
             }
             Ok(Some((disk, directory, stores)))
         }
@@ -207,7 +224,7 @@ impl Indexer {
             };
             self.follow_asides(place_of(location));
             bytes += frame.len();
-            dispatch(&mut self.replays, &mut self.directory, location, frame)?;
+            dispatch(&mut self.replays, &mut self.directory, location, decode(frame)?)?;
         }
         Ok(())
     }
@@ -241,29 +258,40 @@ fn foreign() -> Fatal {
     Fatal::Unusable("it was written by another host, version or placement of guardians".into())
 }
 
-fn dispatch(
+pub(super) fn decode(frame: Bytes) -> Result<Frame, Fatal> {
+    Frame::decode(frame).map_err(|_| foreign())
+}
+
+pub(super) fn dispatch(
     replays: &mut BTreeMap<HostId, Replay>,
     directory: &mut Directory,
     location: Location,
-    frame: Bytes,
+    Frame { group, applied, content }: Frame,
 ) -> Result<(), Fatal> {
-    let Frame { group, applied, content } = Frame::decode(frame).map_err(|_| foreign())?;
     let content = content.ok_or_else(foreign)?;
     if let Content::Roster(roster) = &content {
-        directory.learn(roster);
+        directory.recover(roster, location.segment);
+        return Ok(());
+    } else if let Content::Ends(_) = content {
         return Ok(());
     }
     let replay =
         replays.entry(group).or_insert_with(|| Replay::new(Store { group, ..Store::default() }));
     replay.store.apply(applied).map_err(|_| foreign())?;
     match content {
-        Content::Promises(promises) => replay.visit_promises(promises, directory)?,
+        Content::Promises(promises) => {
+            replay.store.promised_in = (location.segment, applied);
+            replay.visit_promises(promises, directory)?
+        }
         Content::Entered(Entered { promises }) => {
             replay.store.drop_unapplied(0);
             replay.visit_promises(promises, directory)?;
         }
         Content::Entry(entry) if (1..NUMBER_MAX).contains(&entry.index) => {
             replay.visit_entry(entry, location)
+        }
+        Content::Loose(Loose { entry }) if (1..NUMBER_MAX).contains(&entry.index) => {
+            replay.store.loose.insert(entry.index, entry.entry);
         }
         Content::Part(part) => replay.visit_part(&part, applied, location)?,
         Content::Copies(copies) if copies.are_spares() => {
@@ -283,23 +311,25 @@ fn dispatch(
             replays.insert(replay.store.group, replay);
         }
         Content::Dropped(_) => drop(replays.remove(&group)),
-        Content::Entry(_) | Content::Roster(_) => return Err(foreign()),
+        Content::Entry(_) | Content::Loose(_) | Content::Roster(_) | Content::Ends(_) => {
+            return Err(foreign());
+        }
     }
     Ok(())
 }
 
 #[derive(Default)]
-struct Replay {
-    store: Store,
+pub(super) struct Replay {
+    pub store: Store,
     assembly: Assembly,
     /// The first frames of the snapshot that is being assembled, and of the last that was whole.
     assembly_at: Location,
     snapshot_at: Location,
     /// The spares that have not been written since.
     unsaved_spares: BTreeSet<(String, Lsn)>,
-    has_promises: bool,
+    pub has_promises: bool,
     /// The ledger stems from a snapshot and every entry since.
-    has_ledger: bool,
+    pub has_ledger: bool,
     /// The last hole in a plain segment, unless promises have followed it.
     plain_hole: Option<Location>,
     /// The entries that were not applied when a hole came. It may have held their replacements.
@@ -372,6 +402,10 @@ impl Replay {
             self.store.index.drop_before(hole);
             self.unsettled.clear();
         }
+        if self.store.promises.salvage.is_some() && promises.salvage.is_none() {
+            self.store.loose.clear();
+        }
+        self.store.promises_checksum = checksum_of(&promises);
         (self.store.promises, self.has_promises) = (promises, true);
         Ok(())
     }
@@ -410,8 +444,6 @@ impl Replay {
     fn finish(self, disk: &mut Disk) -> Result<Store, Fatal> {
         let mut store = self.store;
         store.group_at_start = store.group;
-        let streams = store.ledger.streams().iter();
-        store.ends_at_start = streams.map(|(server, it)| (server.clone(), it.next)).collect();
         store.gaps = Gaps::between(&store.index, &store.ledger);
         store.drop_needless_spares();
         store.awaits_index = disk.log.is_reading_back();
@@ -436,10 +468,13 @@ impl Replay {
         // The crash may have come between a snapshot and these. Nothing else is written again, since on
         // a full disk each start would take some more of the cleaner's reserve.
         store.rewrite_unapplied(Some(self.snapshot_at), disk);
-        if store.spares.keys().any(|it| self.unsaved_spares.contains(it)) {
-            store.write_spares(disk);
+        for name in &self.unsaved_spares {
+            if let Some(spare) = store.spares.get(name).cloned() {
+                store.write_spare(spare, disk);
+            }
         }
-        store.saved_in = self.snapshot_at.segment;
+        // The same crash would leave the loose entries before the snapshot.
+        store.saved_in = if store.loose.is_empty() { self.snapshot_at.segment } else { 0 };
         Ok(store)
     }
 }
