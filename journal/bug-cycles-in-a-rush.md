@@ -6,13 +6,27 @@ H1. Open.
 When 240 hosts share two cores and are offered ten times what they can commit, a cycle may stand for up to 9 s. Decisions stay in time, and most late cycles close in the first seconds of the rush.
 
 ## The cause
-A cycle takes about ten round trips to find and confirm, and they then take hundreds of milliseconds each. The slow start needs most of a second to begin, and what has begun by then must be worked off.
+A cycle takes about ten round trips to find and confirm, and they then take hundreds of milliseconds each, or seconds. In the simulator, a host had let in 11 transactions before its limit or its slow start held one back,
+1.5 s into the rush. Those were several seconds of work.
 
 ## The fix
-Fewer sweeps, fewer dials and the slow start took the late cycles of one run from nine to three. Left to try: begin with a slow start whenever the demand leaps, and let a daemon read the detectors' letters before other input.
+Fewer sweeps, fewer dials and the slow start took the late cycles of one run from nine to three.
+
+Earlier limits were then tried in the simulator, on ten cycles among 96 hosts with round trips of 90 ms, with two seeds each. These are the cycles that ended as deadlocks in time, of 20:
+
+| processor time for each input and packet | 2 ms | 4 ms | 6 ms | 12 ms |
+| --- | --- | --- | --- | --- |
+| no rush | 20 | 20 | 20 | 20 |
+| the rush | 13 | 0 | 0 | 0 |
+| never more than one transaction of each host | 20 | 10 | 10 | 2 |
+| none begins while timers are 20 ms late twice in a row | 13 | 3 | 2 | 0 |
+| none while one was 10 ms late, and a lull follows from that at once | 20 | 13 | 9 | 4 |
+
+None was kept. Even the harshest leave cycles late, and they would hold back a fleet that is merely busy. So admission alone is not enough.
+Left to try: let a daemon answer the detectors' letters in the middle of a long turn, together with the last row.
 
 ## Tests
-`cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` is expected to fail, and does with each of its eight seeds.
+`cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` and `cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast` are expected to fail. `without_the_rush_those_processors_are_quick_enough` is their control.
 
-It first had one seed, and processors twice as fast. That case stopped failing, probably since [a first start now takes the census](bug-first-disks-revive-an-ended-epoch.md) and hosts have met before the rush. It stays, with eight seeds, as
-`cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast`, which must pass. The 240 real hosts were not run again.
+The second once seemed to pass. Since [a first start takes the census](bug-first-disks-revive-an-ended-epoch.md), hosts this slow were not yet open when the trace began, and the test took the `failure` of a member for a broken cycle.
+`sim-load` now slows the processors only once the cluster is open, and both tests demand a deadlock. The 240 real hosts were not run again.

@@ -31,4 +31,5 @@ A rate that grew a little faster beyond the demand let all three relapse, so the
 ## An independent check
 In `sim-load`, fleets of 7 to 48 hosts recovered from a cut on a narrow network, also under leases and beside four dead hosts, with every decision in time; [those of four and six did not](bug-small-fleet-on-a-full-network.md).
 In a story with long waits on twelve peers, a partition ended the waits at both ends within 2 s at each of eight moments, which leaves promise 3 a second.
-The two late decisions, as they are described above, do not break promise 2, which counts from the majority's return; that run was not repeated, and its judge was not changed.
+The two late decisions, as they are described above, do not break promise 2, which counts from the majority's return; its judge was not changed.
+The outage with seed 1 was later run three times, and exited with 1 once. Its two slow decisions were asked for just as the network went, and were known 1 and 2 s after its return, so promise 2 held. Its judge is wrong whenever a commit is under way at that moment.

@@ -16,3 +16,6 @@ Such a host still begins little for those 15 s. If a real jam outlasts them, onl
 
 ## Tests
 `a_wide_fleet_gets_used_to_a_round_trip_that_has_grown_for_good`. Without the fix, 10 of its 100 transactions commit.
+
+## An independent check
+The story was varied so that the longer round trip came and went, in six rhythms. In each the host [stayed at a fraction of its load](bug-slow-start-under-changing-round-trips.md). A host with one replica [had a slow start with no fault at all](bug-slow-start-without-guardians.md).

@@ -12,11 +12,13 @@ That is from `sim-load --hosts 6 --services 2 --hottest-rate 5 --rate 100 --seco
 
 ## The fix
 It is the sign in any fleet when the quickest poll of a round takes 200 ms longer than usual. A fleet of 64 hosts or more already had that rule, with 50 ms.
+A host without guardians has no polls, so it times a ping to a peer that has just answered a call.
 
 Asking only that all peers be late, where there are fewer than six, was tried first. The six hosts then got to a tenth of their load, and three and four stayed down.
 
 ## What it costs
 A small fleet on machines so busy that polls take 200 ms in three rounds of eight now has a slow start too. Its owners then wait to begin for some seconds.
+Pings and pongs have a new field. With one replica, a busy host sends eight more pings a second.
 
 ## Tests
-`a_fleet_of_six_whose_network_was_full_gets_back_to_its_load` and `so_do_fleets_of_three_and_four_and_one_under_leases`. The six hosts are back at their load 5 s after the cut, and their slowest decision takes 1.3 s.
+`a_fleet_of_six_whose_network_was_full_gets_back_to_its_load` and `so_do_smaller_fleets_and_those_with_leases_or_without_guardians`. The six hosts are back at their load 5 s after the cut, and their slowest decision takes 1.3 s.

@@ -290,7 +290,7 @@ impl Peers {
             (peer.unanswered, peer.pinged_at, peer.beat_at) = (1, now, now + beat);
         }
         self.pings.add(now, -1.0);
-        out.send(host, Ping {});
+        out.send(host, Ping::default());
     }
 
     fn beat_of(&self, host: HostId) -> Duration {
@@ -333,7 +333,7 @@ mod tests {
         let config = Config::new(0, Placement::ring(4, 4));
         let (mut peers, mut out) = (Peers::new(&config), Outbox::default());
         peers.answer_time_min = BEAT_MAX;
-        let (start, talk) = (Time(1 << 30), Message::Ping(Ping {}));
+        let (start, talk) = (Time(1 << 30), Message::Ping(Ping::default()));
         let is_down_after = |&ms: &u64| {
             let now = start + Duration::from_millis(ms);
             peers.heard(now, 1, &talk);

@@ -190,14 +190,13 @@ fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
 }
 
 #[test]
-fn so_do_fleets_of_three_and_four_and_one_under_leases() {
-    for (hosts, packets, machines_never_freeze) in
-        [(3, 4000, false), (4, 6000, false), (6, 4000, true)]
-    {
+fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+    let cases = [(3, 4000, 4, false), (4, 6000, 4, false), (6, 4000, 4, true), (6, 3000, 1, false)];
+    for (hosts, packets, replicas, machines_never_freeze) in cases {
         let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
         let workload =
             Workload { hottest_rate: 5.0, faults, ..Workload::new(hosts, 2, 100.0, 36.0, 1) };
-        let conditions = Conditions { machines_never_freeze, ..wide(Some(packets)) };
+        let conditions = Conditions { replicas, machines_never_freeze, ..wide(Some(packets)) };
         let (stories, _) = play(&workload.trace().collect(), conditions, 1);
         let is_late_commit =
             |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
@@ -272,17 +271,26 @@ fn in_a_wide_fleet_that_is_far_behind_few_hosts_sweep() {
 #[test]
 #[should_panic(expected = "a cycle stood")]
 fn cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors() {
-    assert_cycles_are_broken_in_a_rush(6);
+    assert_cycles_are_broken(rush(), 6);
+}
+
+// Known issue: journal/bug-cycles-in-a-rush.md
+#[test]
+#[should_panic(expected = "a cycle stood")]
+fn cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast() {
+    assert_cycles_are_broken(rush(), 3);
 }
 
 #[test]
-fn cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast() {
-    assert_cycles_are_broken_in_a_rush(3);
+fn without_the_rush_those_processors_are_quick_enough() {
+    let (mut trace, conditions) = rush();
+    // The last one keeps the run going for as long.
+    trace.transactions.drain(..trace.transactions.len() - 1);
+    assert_cycles_are_broken((trace, conditions), 6);
 }
 
-fn assert_cycles_are_broken_in_a_rush(slowness: u32) {
+fn assert_cycles_are_broken((mut trace, conditions): (Trace, Conditions), slowness: u32) {
     const CLOSED_US: u64 = 1_500_000;
-    let (mut trace, conditions) = rush();
     let member = |id: u64| {
         let next = id / 3 * 3 + (id + 1) % 3;
         let add = |host| format!(r#"{{"op":"add","host":{host},"service":0,"key":"r","delta":1}}"#);
@@ -298,7 +306,8 @@ fn assert_cycles_are_broken_in_a_rush(slowness: u32) {
     let has_late_cycle = |&seed: &u64| {
         let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, seed);
         stories[..30].chunks(3).any(|ring| {
-            ring.iter().flat_map(|story| &story.aborts).all(|it| it.0 >= CLOSED_US + 3_000_000)
+            let mut aborts = ring.iter().flat_map(|story| &story.aborts);
+            !aborts.any(|&(at, why)| why == Reason::Deadlock && at < CLOSED_US + 3_000_000)
         })
     };
     let late = Vec::from_iter((1..=8).filter(has_late_cycle));

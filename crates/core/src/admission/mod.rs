@@ -23,12 +23,13 @@ use std::{collections::BTreeMap, time::Duration};
 use amalgam_wire::{
     Abort, HostId, NEVER_BEGUN, Outcome, Reason, TxnId,
     local::{Begin, Finished},
+    peer::{Ping, Pong},
 };
 
 use self::{
     limit::{EPOCH, FEW, Limit},
     retries::{PAUSE_MAX, Pause, Retries},
-    slow_start::SlowStart,
+    slow_start::{ROUND, SlowStart},
 };
 use crate::{
     SessionId, Time, contention::Thrashing, context::Context, replica::Standing,
@@ -53,6 +54,7 @@ pub(crate) struct Admission {
     retries: Retries,
     /// How many of the backlog have begun in this epoch.
     backlog_begun: usize,
+    ping_at: Time,
     wake_at: Option<Time>,
 }
 
@@ -68,7 +70,16 @@ impl Admission {
     pub fn new(seed: u64) -> Self {
         let (queue, limit, retries) = (BTreeMap::new(), Limit::default(), Retries::new(seed));
         let slow_start = SlowStart::default();
-        Self { queue, arrivals: 0, limit, slow_start, retries, backlog_begun: 0, wake_at: None }
+        Self {
+            queue,
+            arrivals: 0,
+            limit,
+            slow_start,
+            retries,
+            backlog_begun: 0,
+            ping_at: Time::default(),
+            wake_at: None,
+        }
     }
 
     pub fn handle_begin(&mut self, cx: &mut Context, session: SessionId, begin: Begin) {
@@ -103,6 +114,20 @@ impl Admission {
     /// Another host has answered a call of a transaction that has met no lock wait.
     pub fn handle_return(&mut self, took: Duration) {
         self.limit.note_call(took);
+    }
+
+    /// A host without guardians has no polls to time. So now and then it pings one that has just answered.
+    pub fn time_round_trip(&mut self, cx: &mut Context, peer: HostId) {
+        if !cx.replicas.has_guardians() && peer != cx.config.host && cx.now >= self.ping_at {
+            self.ping_at = cx.now + ROUND / 2;
+            cx.send(peer, Ping { sent_us: Some(cx.now.0) });
+        }
+    }
+
+    pub fn handle_pong(&mut self, now: Time, pong: Pong) {
+        if let Some(sent_us) = pong.sent_us {
+            self.slow_start.note_poll(now.since(Time(sent_us)));
+        }
     }
 
     /// A transaction that was born here has ended.

@@ -18,7 +18,7 @@ use std::{mem, time::Duration};
 use crate::{Time, peers::Answers};
 
 /// The rate changes once in a round.
-const ROUND: Duration = Duration::from_millis(250);
+pub(super) const ROUND: Duration = Duration::from_millis(250);
 /// So many late peers in a round are the sign, if they are this share of those that answer.
 const LATE_MIN: usize = 2;
 const LATE_SHARE: f64 = 0.25;
@@ -47,6 +47,11 @@ const NARROW_JAM_TIME: Duration = Duration::from_millis(200);
 const AGEING: Duration = Duration::from_micros(250);
 /// Queues that have lasted this long, however little began, are the round trip itself.
 const USUAL_AFTER: Duration = Duration::from_secs(15);
+/// Round trips may also be slow only at times. Once the rate has been below this share of the demand for
+/// [`USUAL_AFTER`] longer than above it, with no late peers, the slowest poll of that time is tolerated.
+const SHORT_SHARE: f64 = 0.9;
+/// But none that is far beyond what the promises assume, or a lasting rush could make its own queues usual.
+const TOLERATED_MAX: Duration = Duration::from_millis(150);
 /// So many rounds after the last sign only long queues count, or mere jitter could prolong it for ever.
 const WARY_ROUNDS: u32 = 120;
 /// The slow start ends after so many good rounds in which nobody has had to wait.
@@ -67,6 +72,8 @@ pub(super) struct SlowStart {
     usual_poll_time: Option<Duration>,
     /// Since then every poll that was timed has stood in a queue.
     queued_since: Option<Time>,
+    /// Polls may take this long without counting as queued. It follows them slowly.
+    tolerated: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -80,6 +87,9 @@ struct Ramp {
     calm_rounds: u32,
     good_rounds: u32,
     easy_rounds: u32,
+    /// How much longer it has been short of the demand than not, and the slowest tolerable poll of that time.
+    short_for: Duration,
+    slowest_poll: Duration,
 }
 
 /// Events a second, over about so many rounds.
@@ -142,7 +152,8 @@ impl SlowStart {
         let queue_time = self.take_queue_time(now);
         let is_jammed = queue_time > if is_wide { JAM_TIME } else { NARROW_JAM_TIME };
         let late_min = LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
-        let has_sign = is_jammed || answers.late >= late_min;
+        let has_late_peers = answers.late >= late_min;
+        let has_sign = is_jammed || has_late_peers;
         self.signs = self.signs.checked_shl(rounds).unwrap_or(0) | u8::from(has_sign);
         let is_widespread = is_jammed || answers.late_peers >= LATE_PEERS_MIN;
         if has_sign && is_widespread && self.signs.count_ones() >= SIGNS_MIN {
@@ -154,6 +165,11 @@ impl SlowStart {
             (ramp.rate, ramp.calm_rounds) = (ramp.rate.min(self.commits.rate), 0);
         } else {
             ramp.calm_rounds += rounds;
+        }
+        if has_late_peers {
+            (self.tolerated, ramp.short_for) = (None, Duration::ZERO);
+        } else if let Some(took) = ramp.poll_to_tolerate(ROUND * rounds, self.demand.rate) {
+            self.tolerated = self.tolerated.max(Some(took));
         }
         let queue_time_max = if ramp.calm_rounds < WARY_ROUNDS { QUEUE_TIME } else { JAM_TIME };
         if has_sign || queue_time > queue_time_max {
@@ -175,11 +191,34 @@ impl SlowStart {
         } else if now.since(*self.queued_since.get_or_insert(now)) >= USUAL_AFTER {
             (usual, self.queued_since) = (took, None);
         }
-        took - *self.usual_poll_time.insert(usual)
+        self.usual_poll_time = Some(usual);
+        if let Some(ramp) = self.ramp.as_mut().filter(|_| took <= TOLERATED_MAX) {
+            ramp.slowest_poll = ramp.slowest_poll.max(took);
+        }
+        let follow = |old: Duration| {
+            took.clamp(old.saturating_sub(AGEING), (old + AGEING).min(TOLERATED_MAX))
+        };
+        self.tolerated = self.tolerated.map(follow).filter(|&it| it > usual);
+        took.saturating_sub(self.tolerated.unwrap_or(usual))
     }
 }
 
 impl Ramp {
+    /// More time has passed without late peers.
+    fn poll_to_tolerate(&mut self, lasted: Duration, demand: f64) -> Option<Duration> {
+        if self.short_for.is_zero() {
+            self.slowest_poll = Duration::ZERO;
+        }
+        self.short_for = match self.rate < demand.max(self.old_demand) * SHORT_SHARE {
+            true => self.short_for + lasted,
+            false => self.short_for.saturating_sub(lasted),
+        };
+        (self.short_for >= USUAL_AFTER).then(|| {
+            self.short_for = Duration::ZERO;
+            self.slowest_poll
+        })
+    }
+
     fn grow(&mut self, demand: f64) {
         let demand = demand.max(self.old_demand);
         // The share of the demand lets a busy host come back as soon as a quiet one.

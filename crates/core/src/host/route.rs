@@ -4,7 +4,7 @@ use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
     local::{HandOver, Refused, Request, Status, Welcome},
-    peer::{Call, Fenced, Logged, Message, Pong},
+    peer::{Call, Fenced, Logged, Message, Ping, Pong},
 };
 
 use super::{Host, View};
@@ -189,6 +189,7 @@ impl Host {
                     if !marks.contains(Marks::WAITED) {
                         admission.handle_return(cx.now.since(sent_at));
                     }
+                    admission.time_round_trip(cx, from);
                 }
                 custodian.handle_ballots(cx, &returned.ballots);
                 txns.handle_message(cx, from, message);
@@ -239,10 +240,11 @@ impl Host {
             }
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
-            Message::Ping(_) => cx.send(from, Pong {}),
+            Message::Ping(Ping { sent_us }) => cx.send(from, Pong { sent_us }),
+            Message::Pong(pong) => admission.handle_pong(cx.now, pong),
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
             // The daemon spreads the map and paces its links itself.
-            Message::Pong(_) | Message::Fleet(_) | Message::Receipt(_) => {}
+            Message::Fleet(_) | Message::Receipt(_) => {}
             Message::Replica(message) => {
                 cx.replicas.handle_message(cx.now, from, message, &mut cx.out);
             }

@@ -69,6 +69,11 @@ impl Replicas {
         self.groups[OWN].take_poll_time()
     }
 
+    /// Whether its own log has other replicas.
+    pub fn has_guardians(&self) -> bool {
+        self.groups[OWN].has_guardians()
+    }
+
     /// Whether no other copy of the host can be serving at `now`, if clocks keep their pace.
     pub fn is_leased(&self, now: Time) -> bool {
         !self.writer.lease_left(&self.groups[OWN], now).is_zero()

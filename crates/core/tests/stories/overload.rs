@@ -480,3 +480,20 @@ fn a_wide_fleet_gets_used_to_a_round_trip_that_has_grown_for_good() {
     let commits = commits_over(&mut stage, pair, 5000, 50);
     assert!(commits >= 95, "{commits} of 100 commit");
 }
+
+#[test]
+fn and_to_one_that_is_long_only_at_times() {
+    for (slow_ms, quick_ms) in [(2000, 500), (1000, 1000)] {
+        let mut stage = Stage::new(64);
+        let pair = [stage.owner(0), stage.server(0, "s")];
+        commits_over(&mut stage, pair, 2000, 5);
+        let mut commits_in = |ms: u64| -> u64 {
+            let phases =
+                [(slow_ms, 50), (quick_ms, 5)].repeat((ms / (slow_ms + quick_ms)) as usize);
+            phases.into_iter().map(|(ms, way)| commits_over(&mut stage, pair, ms, way)).sum()
+        };
+        commits_in(30_000);
+        let commits = commits_in(10_000);
+        assert!(commits >= 190, "{commits} of 200 commit");
+    }
+}

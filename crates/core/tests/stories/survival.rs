@@ -231,7 +231,7 @@ fn a_call_fails_soon_if_its_host_talks_but_does_not_hear() {
     stage.lose(|from, to, _| from == 0 && to == 5);
     stage.send_call(owner, None, txn, server);
     for _ in 0..(750 + stage.patience_ms()) / 50 {
-        stage.input(0, Input::Message(5, Ping {}.into()));
+        stage.input(0, Input::Message(5, Ping::default().into()));
         stage.pass_ms(50);
     }
     assert_eq!(stage.returned(owner), Err(Reason::Failure));
@@ -273,7 +273,7 @@ fn a_ward_that_was_cut_off_opens_as_soon_as_its_links_are_back() {
         stage.heal();
         for guardian in 1..4 {
             stage.input(0, Input::LinkLost(guardian));
-            stage.input(0, Input::Message(guardian, Ping {}.into()));
+            stage.input(0, Input::Message(guardian, Ping::default().into()));
         }
         stage.pass_ms(20);
         assert!(stage.status(0).open, "after {cut_ms} ms");

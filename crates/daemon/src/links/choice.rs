@@ -96,7 +96,7 @@ impl Links {
         peer.link = Some((id, greeting));
         if peer.dial.is_some() && peer.queued.is_empty() {
             // It was dialled ahead. Each core takes the other for a stranger until it has spoken.
-            peer.queued.push(&Ping {}.into());
+            peer.queued.push(&Ping::default().into());
         }
         if let Some(dial) = peer.dial.take().filter(|&dial| dial != id) {
             self.connections.remove(&dial);

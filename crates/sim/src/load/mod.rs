@@ -78,7 +78,9 @@ pub enum Ending {
 
 /// Returns a story for each transaction, and what the cluster counted meanwhile.
 pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Counters) {
-    let mut world = World::new(mix(trace.header.hosts.into(), conditions), Dice::new(seed), None);
+    // Slow processors would still be busy with the first start when the trace begins.
+    let quick = Conditions { cpu: Duration::ZERO, slow_cpu: Duration::ZERO, ..conditions };
+    let mut world = World::new(mix(trace.header.hosts.into(), quick), Dice::new(seed), None);
     world.is_judged = false;
     let plan = Rc::new(Plan::new(trace));
     let places: Vec<_> =
@@ -96,6 +98,7 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
         world.add_process(machine, role(move || Owner::new(plan.clone(), place.clone())));
     }
     world.run_until(START);
+    (world.mix.speeds.cpu, world.mix.speeds.slow_cpu) = (conditions.cpu, conditions.slow_cpu);
     world.network.packet_time = conditions.packets_per_second.map(|rate| ms(1000) / rate);
     let before = world.counters();
     let last_due = Time(START.0 + trace.transactions.last().map_or(0, |it| it.at_us));

@@ -58,7 +58,11 @@ impl Group {
 
     pub fn take_poll_time(&mut self) -> Option<Duration> {
         // A group of one finds its poll answered whenever it next looks, which says nothing of the network.
-        self.leader.as_mut()?.answers.poll_time.take().filter(|_| self.seats() > 1)
+        self.leader.as_mut()?.answers.poll_time.take().filter(|_| self.has_guardians())
+    }
+
+    pub fn has_guardians(&self) -> bool {
+        self.seats() > 1
     }
 
     pub fn is_polling(&self) -> bool {

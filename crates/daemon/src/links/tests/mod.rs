@@ -259,7 +259,7 @@ fn hosts_that_do_not_answer_get_few_dials_and_hold_up_no_inquiry() {
     let mut ends: Vec<End> = cluster(directory.path(), 40).iter().map(End::start).collect();
     let dials = |end: &End| end.links.peers.iter().filter(|it| it.dial.is_some()).count();
     // The others take no turns, so no handshake ends.
-    (1..39).for_each(|to| ends[0].send(to, Ping {}));
+    (1..39).for_each(|to| ends[0].send(to, Ping::default()));
     ends[0].take_turn();
     assert_eq!(dials(&ends[0]), DIALS_MAX);
 
@@ -353,7 +353,7 @@ fn a_ping_passes_a_flood_which_keeps_its_order() {
     let flood = 200_000;
     (1..=flood).for_each(|sequence| ends[0].say(1, sequence));
     let End { links, turn, .. } = &mut ends[0];
-    links.send(1, amalgam_wire::peer::Ping {}.into(), turn);
+    links.send(1, amalgam_wire::peer::Ping::default().into(), turn);
     run_until(&mut ends, |ends| !ends[1].pinged_by.is_empty());
     assert!(ends[1].heard.len() < flood as usize / 2);
     run_until(&mut ends, |ends| ends[1].heard.len() > flood as usize);
