@@ -18,8 +18,8 @@ The search for a knot's first cycle no longer tries each member in turn. And a k
 A server that reports a pool as one queue has room for fewer waits than before, and the rest are aborted as `overload`.
 
 ## Tests
-`a_pool_counts_its_holders_once_for_each_wait`, `waits_cost_no_more_in_one_transaction_than_in_many`, `a_knot_that_is_made_to_be_hard_gets_only_its_share` and the fuzzer `waits::reports`. The colliding numbers have no test.
+`a_pool_counts_its_holders_once_for_each_wait`, `waits_cost_no_more_in_one_transaction_than_in_many`, `a_knot_that_is_made_to_be_hard_gets_only_its_share` and the fuzzer `waits::reports`. For the colliding numbers, `ids_that_would_collide_in_a_hash_table_cost_no_more_than_others`.
 All five first reproducers pass, but they send as a mere client, whose reports are now ignored. The tests send as a server that has been called.
 
 ## An independent check
-The five reproducers pass, and the test of pools fails without the new charge. By reading, the fuzzers' allowances count allocations only, so they would miss a loop that only looks.
+The five reproducers pass, and the test of pools fails without the new charge. By reading, the fuzzers' allowances count allocations only, so they would miss a loop that only looks. The tests of the knot's share and of colliding ids fail without the budget and with a hash table for a queue's claims.

@@ -132,6 +132,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](bug-holder-without-a-branch-has-no-detour.md) | fixed |
 | H21 | [A log that is mostly garbage is read whole before its host votes](bug-overgrown-log-delays-a-vote.md) | **open** |
 | H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
+| H21 | [Cycles through a host that is far slower than the rest can stand for over 3 s](bug-slow-hosts-delay-their-cycles.md) | **open** |
+| H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](bug-slow-roots-answered-in-vain.md) | fixed |
 | H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](bug-unannounced-handover.md) | fixed |
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](bug-any-fault-excused-any-failure.md) | fixed |
@@ -215,6 +217,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
+|  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |

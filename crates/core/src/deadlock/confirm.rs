@@ -5,9 +5,9 @@
 //! is vouched for after, and none of them returns once it has ended. So all were true together when
 //! it began. No clocks are compared, and loss, delay or a restart can only make it fail.
 //!
-//! A confirmation that has only servers left to hear from *lingers* after its last repeat, or a slow server's
-//! cycles would never be broken. It then holds up no other, and if it is answered after all, it asks the roots
-//! again, so that a cycle which has lost a member meanwhile loses no second one.
+//! A confirmation *lingers* after its last repeat, or the cycles of a slow server or host would never be broken.
+//! It then holds up no other. If it is answered after all, it asks again the roots that had answered in time, so
+//! that a cycle which has lost a member meanwhile loses no second one.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -64,6 +64,8 @@ struct Confirmation {
     onward: Routes,
     /// Question 2n is about the edges of step n, and question 2n + 1 about its waiter.
     unanswered: BTreeSet<u32>,
+    /// The questions that roots have answered before it lingered.
+    prompt_roots: BTreeSet<u32>,
     patience: Patience,
     is_lingering: bool,
 }
@@ -126,8 +128,16 @@ impl Confirmations {
     ) {
         let (id, victim) = (self.random.random(), accusation.precedence.victim);
         let patience = Patience::due_at(now + post.round_trip.first_silence());
-        let confirmation =
-            Confirmation { accusation, accuser, onward, unanswered, patience, is_lingering: false };
+        let (prompt_roots, is_lingering) = (BTreeSet::new(), false);
+        let confirmation = Confirmation {
+            accusation,
+            accuser,
+            onward,
+            unanswered,
+            prompt_roots,
+            patience,
+            is_lingering,
+        };
         confirmation.ask(id, |host| [direct(host)], post);
         self.timers.insert((confirmation.patience.due(), id));
         self.by_victim.entry(victim).or_default().push(id);
@@ -236,18 +246,26 @@ impl Confirmations {
         out: &mut Outbox,
     ) {
         let Some(confirmation) = self.running.get_mut(&id) else { return };
-        confirmation.unanswered.remove(&testimony.question);
+        let is_new = confirmation.unanswered.remove(&testimony.question);
+        if is_new && testimony.question % 2 == 1 && !confirmation.is_lingering {
+            confirmation.prompt_roots.insert(testimony.question);
+        }
         if !testimony.yes {
             out.count("confirmations_refuted");
             self.end(id);
         } else if confirmation.unanswered.is_empty()
-            && let Some(Confirmation { accusation, accuser, onward, is_lingering, .. }) =
-                self.end(id)
+            && let Some(Confirmation {
+                accusation,
+                accuser,
+                onward,
+                prompt_roots,
+                is_lingering,
+                ..
+            }) = self.end(id)
             && self.is_alive(accusation.precedence.victim, txns)
         {
-            if is_lingering {
-                let of_roots = (1..2 * accusation.steps.len() as u32).step_by(2).collect();
-                return self.start(now, (accusation, accuser, onward), of_roots, post);
+            if is_lingering && !prompt_roots.is_empty() {
+                return self.start(now, (accusation, accuser, onward), prompt_roots, post);
             }
             out.count("deadlocks");
             self.condemn(now, accusation);
@@ -258,10 +276,9 @@ impl Confirmations {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
             let Some(confirmation) = self.running.get_mut(&id) else { continue };
-            let has_heard_roots = confirmation.unanswered.iter().all(|it| it % 2 == 0);
             if !confirmation.is_lingering && confirmation.patience.persist(now, post.round_trip) {
                 confirmation.ask_again(id, post);
-            } else if !confirmation.is_lingering && has_heard_roots {
+            } else if !confirmation.is_lingering {
                 confirmation.is_lingering = true;
                 confirmation.patience = Patience::due_at(now + LINGERING_TIME);
             } else {

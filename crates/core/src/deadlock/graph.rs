@@ -244,12 +244,15 @@ pub(super) struct Knots {
 }
 
 impl Knots {
-    /// The members without which they have no more waits than this: the youngest of the largest knots.
-    pub fn surplus(&self, waits_max: usize) -> Vec<TxnId> {
+    /// The members without which they have no more waits and nodes than this: the youngest of the largest knots.
+    pub fn surplus(&self, waits_max: usize, nodes_max: usize) -> Vec<TxnId> {
         let is_wait =
             |node: &&NodeIndex| matches!(self.graph[**node].role, Role::Wait | Role::PoolWait);
-        let mut excess =
-            self.parts.iter().flatten().filter(is_wait).count().saturating_sub(waits_max);
+        let waits = self.parts.iter().flatten().filter(is_wait).count();
+        let nodes: usize = self.parts.iter().map(Vec::len).sum();
+        // Nodes are not lost in step with waits, so it aims low, or it would have to come back many times.
+        let share = if nodes > nodes_max { waits * (nodes_max / 2) / nodes } else { waits };
+        let mut excess = waits - share.min(waits_max);
         let mut surplus = Vec::new();
         for part in &self.parts {
             if excess == 0 {

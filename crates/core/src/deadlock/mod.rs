@@ -30,6 +30,8 @@ mod sieve;
 mod suspects;
 mod sweep;
 mod sweeps;
+#[cfg(test)]
+mod tests;
 mod trees;
 mod untangling;
 mod witnesses;

@@ -26,6 +26,9 @@ const STOP_ROUND_TRIPS: u32 = 6;
 const FIRST_PAUSE_MIN: Duration = Duration::from_millis(4);
 const REPEATS_MAX: u32 = 5;
 
+/// A server can report faster than its claims are looked at. Those beyond this many are left to the sweeps.
+const PLANNED_MAX: usize = 1 << 17;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Suspect {
     claim: ClaimId,
@@ -48,7 +51,9 @@ pub(super) struct Suspects {
 
 impl Suspects {
     pub fn add(&mut self, now: Time, claim: ClaimId) {
-        self.planned.insert((now, Suspect { claim, reported: now, searches: 0 }));
+        if self.planned.len() < PLANNED_MAX {
+            self.planned.insert((now, Suspect { claim, reported: now, searches: 0 }));
+        }
     }
 
     /// Has it searched again a little later, if it still stands then.

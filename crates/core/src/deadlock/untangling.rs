@@ -19,9 +19,11 @@ use crate::Time;
 /// About how often each node of a knot is visited before its victims are chosen.
 const VISITS_PER_NODE: usize = 16;
 
-/// Choosing victims takes more than linear time, and for knots with so many waits it takes up to half of the 3 s.
+/// Choosing victims takes more than linear time, and for knots with so many waits it takes about half of the 3 s.
 /// The waiters that are too many are turned away as overload.
 const KNOT_WAITS_MAX: usize = 1 << 16;
+/// Only waits for many holders each come to so many nodes.
+const KNOT_NODES_MAX: usize = 4 * KNOT_WAITS_MAX;
 
 pub(super) struct Untangling {
     queues: Queues,
@@ -86,7 +88,7 @@ impl Untangling {
 
     /// If the knots are too large, the look begins again without their surplus.
     fn begin_choosing(&mut self, knots: Knots, look: Look) {
-        let surplus = knots.surplus(KNOT_WAITS_MAX);
+        let surplus = knots.surplus(KNOT_WAITS_MAX, KNOT_NODES_MAX);
         self.stage = surplus.is_empty().then_some(Stage::Choosing(knots, None));
         surplus.iter().for_each(|txn| _ = self.active.remove(txn));
         // The waits of a server that does not answer may be long gone.
@@ -198,6 +200,16 @@ mod tests {
         let (_, turns) = sweep(&random_knot(64_000, 2), &BTreeSet::from_iter(0..64_000));
         // A turn takes about 3 ms, and gathering and confirming need their time too.
         assert!(turns < 700, "too many turns for 3 s: {turns}");
+    }
+
+    #[test]
+    fn so_is_one_of_fewer_waits_for_many_holders_each() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut holders = || [(); 8].map(|()| random.random_range(0..50_000));
+        let queues =
+            Vec::from_iter((0..50_000).map(|id| queue(id, &holders(), Standing::Queued, &[id])));
+        let (_, turns) = sweep(&queues, &BTreeSet::from_iter(0..50_000));
+        assert!(turns < 550, "too many turns for 3 s: {turns}");
     }
 
     #[test]

@@ -184,3 +184,26 @@ fn slow_hosts_break_cycles_in_time() {
     let measured = cases::cycles_among_slow_hosts(1, 70, 2_000, Duration::from_millis(50));
     assert_all_broken(&measured, PROMISED);
 }
+
+#[test]
+fn so_do_two_that_are_400_ms_slower_than_the_rest() {
+    for seed in 1..=3 {
+        let measured = cases::cycles_beside_slow_hosts(seed, 70, Duration::from_millis(400));
+        assert_all_broken(&measured, PROMISED);
+    }
+}
+
+#[test]
+fn cycles_are_broken_although_their_roots_answer_after_the_last_repeat() {
+    let measured = cases::cycles_beside_slow_hosts(1, 70, Duration::from_millis(800));
+    assert_all_broken(&measured, Duration::from_secs(10));
+    assert_eq!(measured.victims, 70);
+}
+
+// Known issue: journal/bug-slow-hosts-delay-their-cycles.md
+#[test]
+#[should_panic(expected = "a cycle was late")]
+fn cycles_are_broken_in_time_although_two_hosts_are_800_ms_slower() {
+    let measured = cases::cycles_beside_slow_hosts(1, 70, Duration::from_millis(800));
+    assert!(measured.broken_within(1.0) <= PROMISED, "a cycle was late: {measured:?}");
+}
