@@ -1,27 +1,42 @@
-# A machine that is set back with its memory forgets what it had promised without logging it
+# A machine that was set back with its memory forgot what it had promised without logging it
 
-G3. Open.
+G3. Fixed.
 
 ## How it showed
-After a running machine is reverted to a snapshot with its memory, and until it hears from its guardians, a transaction that begins there can get the id of one that
-committed, and other hosts then commit its half-done work. A vote that the machine gave in the last 750 ms before the revert is lost too, if it had logged nothing since the snapshot.
-
-The first has a story. The simulator found the second: the birth host had committed, and the reverted voter aborted its part. By the code, a reverted birth host can
-also send an abort for a transaction that it has committed, or answer a fence without the redo that it has forgotten.
+After a running machine was reverted to a snapshot with its memory, a transaction that began there could get the id of one that had committed, and other hosts then committed
+its half-done work. A reverted voter lost its implicit vote and its locks, and a reverted birth host aborted what it had committed.
 
 ## The cause
-[The checksums](bug-set-back-machine-overwrites-commits.md) guard the log. But ids, calls, aborts and implicit votes leave a host without asking its group, which is what makes a commit
-take one force.
+[The checksums](bug-set-back-machine-overwrites-commits.md) guard the log. But votes, aborts and replies left a host without a word in its log, which is what made a commit take one force.
 
 ## The fix
-Only reasoned. A revert does not break an idle link, and may set the clock back too, so neither can serve as a warning. Counting each link's messages fails when the peer has
-restarted, or was never called. What is left:
-- A root holds each call, abort and answer to a fence until a poll of its guardians has been answered, as a callee does. That costs a round trip for each call, and a host without a
-  majority could no longer abort.
-  It is not enough by itself, since the snapshot may fall between the answer and the sending. The poll must follow something that is new since the revert, such as the callee's return.
-- So a root polls after the last return and only then asks for votes, and a voter forces before it votes. That is `coordinator_log = false`, with one more round trip.
+By default a host now forces a *pledge* of each message that binds it, after it has acted on it and before it sends it (`txn/pledges.rs` has the argument).
+- Prepare, votes, vouchers and late calls are pledged. So is an abort, before a prepared branch or an owner that has asked to commit takes it for true.
+- Ballots carry a sum over the calls and returns of their branches, so the root commits no tree that has met both histories.
+- A branch refuses an ordinary call once the owner has asked to commit, and a call whose transaction is chained if its own is not, or the reverse.
+- There are no implicit votes. Those, and the earlier speed, take the new setting `machines_are_never_set_back`.
 
-Until then, start a machine from a snapshot's disk, and never resume its memory.
+The coordinator log could not be kept. A branch that is prepared from its return on must take a further call, and cannot undo it if that came from the other history. And it
+commits on hearing that its id did, although the ledger's one bit cannot say that the decision counted this branch. A chain of polls in the guardians' memory would save
+the fsyncs, but is lost when they restart.
+
+A host without a majority still frees its own locks, and those of all branches that have not voted. [What the machine's own processes do](bug-processes-that-are-set-back.md) is still open.
+
+## What it costs
+| with four replicas, in the simulator | with the setting | the defaults |
+| --- | --- | --- |
+| a call to a store on another host | no force | one force |
+| a commit on three hosts, called by the owner | 1 round trip, 1 force | 4 and 3 |
+| the same in a chain | 1 and 1 | 7 and 5 |
+| p50 and p99 of `sim-load --hosts 16 --rate 2400 --seconds 5` | 9.4 and 20 ms | 22 and 102 ms |
+| fsyncs and packets for each transaction there | 2.8 and 29 | 10.6 and 57 |
+
+Readers force too. A prepared branch hears of an abort a round trip and a force later, and not at all while the birth group has no majority. The owner then hears `unknown`. In return no restart
+waits for another group. There is a new kind of record, and two optional fields between peers.
 
 ## Tests
-`a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one` is expected to fail. The simulator's fault keeps clear of both cases, and says so.
+`a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one` passes unchanged. `stories::two_histories` sets each of three hosts back from every step of a commit to every earlier one, with
+its processes and the messages in its buffers. `a_reader_is_not_shown_what_was_written_after_its_host_was_set_back` covers locks. With `--defaults` one seed in three of the simulator begins with this
+fault, whether or not the host has logged anything. Its owners are still stopped, since the judges know a transaction by its id. No real machine was reverted.
+
+Tests of implicit votes, fences and their costs run unchanged under the setting, and so do the simulator's earlier seeds. All others now run with pledges.

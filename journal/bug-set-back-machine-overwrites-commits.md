@@ -18,7 +18,7 @@ Each entry carries a checksum of the log up to there, and a replica's messages s
   are now fetched again, and used only if two guardians lack them (`store/spares.rs`).
 
 With three or five replicas two majorities may share only the reverted machine, so it and a laggard can still commit a second branch. What a host promises without
-logging it is [still open](bug-set-back-forgets-what-was-not-logged.md).
+logging it was [another bug](bug-set-back-forgets-what-was-not-logged.md).
 
 ## What it costs
 Five bytes for each entry and append, about 15 for each answer, and one CRC-32C of each batch at its ward. Speed was not measured. The fields are optional, and entries without

@@ -34,7 +34,7 @@ def eventually(condition: Callable[[], object], seconds: float = 30) -> None:
 class Cluster:
     """Three hosts, each with the Rust services of examples/freight."""
 
-    def __init__(self, directory: Path, settings: dict[str, int]) -> None:
+    def __init__(self, directory: Path, settings: dict[str, int | str]) -> None:
         self.directory = directory
         self._children: list[subprocess.Popen[bytes]] = []
         self._services: dict[tuple[int, str], subprocess.Popen[bytes]] = {}

@@ -10,6 +10,8 @@ import amalgam
 from amalgam import AsyncHost, Host, TxnId
 from amalgam.server import Call, Server, Start, Style, Visit, Vote, door
 
+pytestmark = pytest.mark.settings(machines_are_never_set_back="true")
+
 
 @pytest.mark.parametrize(("name", "votes"), [("bank", "votes_implicit"), ("plain", "votes_plain")])
 def test_a_store_chooses_how_it_votes(cluster: Cluster, host: Host, name: str, votes: str) -> None:
@@ -20,7 +22,7 @@ def test_a_store_chooses_how_it_votes(cluster: Cluster, host: Host, name: str, v
     assert once(host, 1, name, "count tea") == "1"
 
 
-@pytest.mark.settings(patience_ms=60_000)
+@pytest.mark.settings(patience_ms=60_000, machines_are_never_set_back="true")
 @pytest.mark.parametrize(("work", "closures"), [("add tea 1", 0), ("add tea 1; count rum", 1)])
 def test_a_store_that_dies_after_its_vote_stays_closed_only_for_locks_that_are_not_logged(
     cluster: Cluster, host: Host, work: str, closures: int

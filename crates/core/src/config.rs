@@ -168,8 +168,9 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// A guardian that has been silent for this long, or up to twice as long, is replaced.
     pub grace: Duration,
-    /// Whether servers may use the coordinator log. If not, every commit is plain two-phase commit,
-    /// which takes three round trips instead of one, and no restart waits for another group.
+    /// Whether servers may use the coordinator log, which also takes [`Self::machines_are_never_set_back`].
+    /// If not, every commit is plain two-phase commit, which takes three round trips instead of one,
+    /// and no restart waits for another group.
     pub coordinator_log: bool,
     /// A birth host that has had no implicit vote from this host for so long is no longer trusted.
     pub trust_idle: Duration,
@@ -177,6 +178,10 @@ pub struct Config {
     /// Calls are then served under a lease, which saves each a round trip to the guardians. If the word is
     /// false, a machine that was replaced while it was frozen gives stale replies when it wakes.
     pub machines_never_freeze: bool,
+    /// The site's word that no machine is ever reverted to a snapshot with its memory. A host may then
+    /// promise what it has not logged, so a call takes no force, and a commit one instead of three. If the word is false,
+    /// one such revert can lose a commit, or commit half-done work.
+    pub machines_are_never_set_back: bool,
     /// No host is ever started from a backup, a snapshot or a copy of its directory. A replica at the
     /// gate then waits only 1.5 s for a silent one, so a group opens by itself after a power loss that
     /// leaves a member down. If it is not true, an old disk or an old copy beside another bad disk can
@@ -205,7 +210,18 @@ impl Config {
             coordinator_log: true,
             trust_idle: Duration::from_secs(900),
             machines_never_freeze: false,
+            machines_are_never_set_back: false,
             disks_are_never_restored: false,
         }
+    }
+
+    /// Whether this host may vote implicitly.
+    pub fn uses_coordinator_log(&self) -> bool {
+        self.coordinator_log && self.machines_are_never_set_back
+    }
+
+    /// Whether it forces a pledge of each promise. Without guardians that would be set back too.
+    pub fn makes_pledges(&self) -> bool {
+        !self.machines_are_never_set_back && !self.placement.guardians(self.host).is_empty()
     }
 }

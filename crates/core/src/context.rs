@@ -122,6 +122,10 @@ impl<T> Awaiting<T> {
         self.0.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().map(|(_, item)| item)
+    }
+
     pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
         self.0.retain(|(_, item)| keep(item));
     }

@@ -127,6 +127,21 @@ pub const RARE_PATHS: &[&str] = &[
     "wards_reminded",
 ];
 
+/// Those that no [pledged](crate::PLEDGED) seed can reach.
+const OF_THE_COORDINATOR_LOG: &[&str] = &[
+    "fence_pages",
+    "fences_by_closed_terms",
+    "fences_in_memory",
+    "fences_postponed",
+    "gaps_filled",
+    "large_redo_forces",
+    "records_collected",
+    "servers_kept_closed",
+    "trust_withdrawals",
+    "votes_fenced",
+    "votes_implicit",
+];
+
 /// So many seeds reach every one of [`RARE_PATHS`] many times over.
 pub const SEEDS_FOR_RARE_PATHS: u64 = 1000;
 
@@ -169,7 +184,11 @@ impl Campaign {
 
     /// The rare paths that no seed reached, if there were enough seeds to expect it.
     pub fn missed_paths(&self) -> Vec<&'static str> {
-        let is_missed = |path: &&str| !self.reached.contains_key(path);
+        let is_pledged = self.reached.contains_key("pledges");
+        let is_missed = |path: &&str| {
+            !(self.reached.contains_key(path)
+                || is_pledged && OF_THE_COORDINATOR_LOG.contains(path))
+        };
         let expected = if self.runs >= SEEDS_FOR_RARE_PATHS { RARE_PATHS } else { &[] };
         expected.iter().copied().filter(is_missed).collect()
     }

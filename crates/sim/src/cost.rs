@@ -32,12 +32,23 @@ pub enum Case {
     LargeRedo,
     /// Like the first, but every store insists on plain two-phase commit.
     Plain,
+    /// Like the first, but with the default settings. The others have `machines_are_never_set_back`.
+    Pledged,
+    /// Like the second, with the default settings.
+    PledgedDeep,
 }
 
 impl Case {
     /// The usual ones first.
-    pub const ALL: [Self; 5] =
-        [Self::Flat, Self::Deep, Self::FirstContact, Self::LargeRedo, Self::Plain];
+    pub const ALL: [Self; 7] = [
+        Self::Flat,
+        Self::Deep,
+        Self::FirstContact,
+        Self::LargeRedo,
+        Self::Plain,
+        Self::Pledged,
+        Self::PledgedDeep,
+    ];
 }
 
 /// The cost of one transaction.
@@ -67,6 +78,7 @@ pub fn cost(case: Case, hosts: u32, replicas: u32) -> Result<Cost, Violation> {
 fn measure(case: Case, hosts: u32, replicas: u32, speeds: Speeds) -> Result<[u64; 3], Violation> {
     let mut config = Config::new(0, Placement::ring(hosts * replicas, replicas));
     config.force_pace = Duration::ZERO;
+    config.machines_are_never_set_back = !matches!(case, Case::Pledged | Case::PledgedDeep);
     let plain = if case == Case::Plain { 1000 } else { 0 };
     let workload = Workload { services: vec![Service::Stock], plain, ..Workload::default() };
     let mix = Mix { config, speeds, workload, weather: Weather::default() };
@@ -95,9 +107,11 @@ fn transact(world: &mut World, case: Case, hosts: &[u32]) {
     for &host in hosts.iter().rev() {
         let mut job = Job::plain(host, Service::Stock, 0, true);
         match case {
-            Case::Deep => job.nested.extend(jobs.pop().map(|below| world.jobs.add(below))),
+            Case::Deep | Case::PledgedDeep => {
+                job.nested.extend(jobs.pop().map(|below| world.jobs.add(below)));
+            }
             Case::LargeRedo => job.write_bytes = Some(LARGE_BYTES),
-            Case::Flat | Case::FirstContact | Case::Plain => {}
+            Case::Flat | Case::FirstContact | Case::Plain | Case::Pledged => {}
         }
         jobs.push(job);
     }

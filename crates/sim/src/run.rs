@@ -61,6 +61,10 @@ const AUDIT_KEY: u8 = u8::MAX;
 /// One seed in four gives the gate its timeout. With this bit a seed draws the same, but for that setting.
 pub const TWIN: u64 = 1 << 40;
 
+/// Seeds set `machines_are_never_set_back`, under which there are more paths to take. With this bit a seed
+/// draws the same, but leaves that off as the defaults do, and is more likely to have a machine set back.
+pub const PLEDGED: u64 = 1 << 41;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -77,9 +81,10 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
     let draw = || {
-        let mut dice = Dice::new(seed & !TWIN);
+        let mut dice = Dice::new(seed & !(TWIN | PLEDGED));
         let mut mix = Mix::draw(&mut dice, hosts);
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
+        mix.config.machines_are_never_set_back = seed & PLEDGED == 0;
         (mix, dice)
     };
     let (mix, dice) = draw();
@@ -88,7 +93,7 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
     }
     let mut world = World::new(mix, dice, tracer);
     world.steps_max = steps_max;
-    if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10 {
+    if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10 || seed & PLEDGED != 0 && seed.is_multiple_of(3) {
         let (mix, dice) = draw();
         world.prologue(World::new(mix, dice, None));
     }

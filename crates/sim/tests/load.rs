@@ -23,6 +23,7 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
         machines_never_freeze: false,
+        machines_are_never_set_back: true,
         drain: ms(15_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -68,6 +69,7 @@ fn forces(
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
         machines_never_freeze,
+        machines_are_never_set_back: true,
         drain: ms(1000),
     };
     let (stories, counters) = play(&trace, conditions, 1);
@@ -133,6 +135,7 @@ fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
         machines_never_freeze: false,
+        machines_are_never_set_back: true,
         drain: ms(10_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -249,6 +252,7 @@ fn wide(packets_per_second: Option<u32>) -> Conditions {
         cpu: Duration::ZERO,
         slow_cpu: Duration::ZERO,
         machines_never_freeze: false,
+        machines_are_never_set_back: true,
         drain: Duration::from_secs(10),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use amalgam_sim::{Campaign, Case, Cost, SEEDS_FOR_RARE_PATHS, TWIN, cost, run};
+use amalgam_sim::{Campaign, Case, Cost, PLEDGED, SEEDS_FOR_RARE_PATHS, TWIN, cost, run};
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
 /// a host also has a story among the tests of the core.
@@ -27,6 +27,11 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
 #[test]
 fn nor_do_their_twins() {
     run_two_thousand_seeds(TWIN);
+}
+
+#[test]
+fn nor_do_they_where_machines_may_be_set_back() {
+    run_two_thousand_seeds(PLEDGED);
 }
 
 fn run_two_thousand_seeds(first: u64) {

@@ -44,6 +44,9 @@ pub struct Args {
     /// Serve calls under leases, as the setting of this name does
     #[arg(long)]
     machines_never_freeze: bool,
+    /// Commit with the coordinator log, as the setting of this name does
+    #[arg(long)]
+    machines_are_never_set_back: bool,
     /// How many seconds to go on at most, after the last transaction was due
     #[arg(long, default_value_t = 10)]
     drain: u64,
@@ -78,6 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
         machines_never_freeze: args.machines_never_freeze,
+        machines_are_never_set_back: args.machines_are_never_set_back,
         drain: Duration::from_secs(args.drain),
     };
     let (stories, counters) = play(&trace, conditions, args.workload.seed);

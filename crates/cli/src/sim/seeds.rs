@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use amalgam_sim::{Campaign, Case, Cost, Tracer, cost};
+use amalgam_sim::{Campaign, Case, Cost, PLEDGED, Tracer, cost};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +24,9 @@ pub struct Args {
     /// How many seeds to run at once; one for each core if this is left out
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Leave `machines_are_never_set_back` off, as the defaults do. This adds 2^41 to the seed
+    #[arg(long)]
+    defaults: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -38,7 +41,8 @@ pub struct Args {
     cost: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    args.seed |= if args.defaults { PLEDGED } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,
         Args { trace: true, .. } => trace(&args),

@@ -44,6 +44,14 @@ impl Fixture {
         Self::start(hosts, |spec| spec)
     }
 
+    /// Its stores vote implicitly, so they are prepared from their replies on.
+    pub fn implicit(hosts: u32, adjust: impl FnOnce(Spec) -> Spec) -> Self {
+        Self::start(hosts, |mut spec| {
+            spec.settings.machines_are_never_set_back = Some(true);
+            adjust(spec)
+        })
+    }
+
     pub fn rigged(hosts: u32) -> Self {
         Self::start(hosts, |spec| Spec { rigged: true, ..spec })
     }

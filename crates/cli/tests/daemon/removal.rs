@@ -27,6 +27,7 @@ use crate::{
 fn with_replicas(count: u32, replicas: u32, coordinator_log: Option<bool>) -> Fixture {
     Fixture::start(count, |mut spec| {
         spec.settings.coordinator_log = coordinator_log;
+        spec.settings.machines_are_never_set_back = coordinator_log;
         Spec { hosts: Hosts::New { count, replicas: Some(replicas) }, ..spec }
     })
 }

@@ -139,7 +139,7 @@ fn metrics_keep_the_conventions_and_readiness_follows_the_majority() {
 
 #[test]
 fn metrics_name_the_group_that_a_restart_waits_for() {
-    let cluster = Fixture::plain(8);
+    let cluster = Fixture::implicit(8, |spec| spec);
     let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();
     let mut apart =
         (1..8).filter(|&it| !file.hosts[0].guardians.contains(&file.hosts[it as usize].name));

@@ -52,15 +52,18 @@ pub fn index(bank: HostId) -> usize {
 
 impl Fleet {
     pub async fn start(connections: usize) -> Self {
-        let settings = Settings {
+        Self::with_settings(connections, Self::settings()).await
+    }
+
+    pub fn settings() -> Settings {
+        Settings {
             // A host that is merely starved must not count as down.
             patience_ms: Some(2000),
             // So that votes are often followed by a checkpoint, and outcomes are soon forgotten.
             checkpoint_bytes: Some(1),
             outcome_retention_s: Some(5),
             ..Settings::default()
-        };
-        Self::with_settings(connections, settings).await
+        }
     }
 
     pub async fn with_settings(connections: usize, settings: Settings) -> Self {

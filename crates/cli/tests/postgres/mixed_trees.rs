@@ -56,7 +56,9 @@ async fn counts(txn: Caller) -> Result<[u64; 3]> {
 async fn all_three_commit_or_abort_together_whichever_host_then_loses_its_disk() {
     let _python = PYTHON.lock().await;
     let mut python = Command::new(orders::install().unwrap());
-    let fleet = Fleet::start(4).await;
+    let mut settings = Fleet::settings();
+    settings.machines_are_never_set_back = Some(true);
+    let fleet = Fleet::with_settings(4, settings).await;
     python.args(["-B", SERVICES, "bank"]).env("AMALGAM_SOCKET", fleet.cluster.socket(PYTHON_HOST));
     let _bank = python.kill_on_drop(true).spawn().unwrap();
     tokio::spawn(store::serve(fleet.cluster.socket(RUST), "relay", Durability::Recoverable, relay));

@@ -33,7 +33,7 @@ struct Stage {
 
 impl Stage {
     async fn new(adjust: impl FnOnce(&mut Spec)) -> Self {
-        let fleet = Fleet::start_with(8, &[], adjust).await;
+        let fleet = Fleet::implicit(8, adjust).await;
         let is_apart = |host: &HostId| !guardians(&fleet, BIRTH).contains(host);
         let participant = (1..8).find(is_apart).unwrap();
         let wire = Tripwire::new(fleet.path("wire"), fleet.cluster.socket(participant));
@@ -276,7 +276,7 @@ async fn a_server_that_decodes_every_record_starts_again_after_a_crash() {
         Ok(Meter(log))
     }
 
-    let fleet = Fleet::start(&[]).await;
+    let fleet = Fleet::implicit(4, |_| {}).await;
     let serving =
         tokio::spawn(server::serve(fleet.cluster.socket(1), "meter", Style::TwoPhase, recover));
     let unload = async || {

@@ -38,7 +38,7 @@ const READS: [(HostId, &str, &str); 3] =
     [(0, "disk", "get a"), (1, "disk", "get a"), (1, "memory", "get a")];
 
 async fn three_stores(options: fn(Durability) -> Options) -> Fleet {
-    let fleet = Fleet::start(&[]).await;
+    let fleet = Fleet::implicit(4, |_| {}).await;
     for host in [0, 1] {
         fleet.add_store(host, "disk", options(Durability::Recoverable)).await;
     }
@@ -83,7 +83,7 @@ const EIGHT: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 
 /// What it costs to write to so many of eight stores on host 1, once that trusts host 0.
 async fn cost_of_stores(options: Options, servers: u64, together: bool) -> Cost {
-    let fleet = Fleet::start(&[]).await;
+    let fleet = Fleet::implicit(4, |_| {}).await;
     for name in EIGHT {
         fleet.add_store(1, name, options).await;
     }

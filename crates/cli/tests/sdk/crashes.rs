@@ -4,7 +4,7 @@
 //! real processes behind tripwires. After each crash both servers are read at once, and must agree
 //! with each other, with `outcome`, and with whatever the owner was told.
 //!
-//! Every test runs on all four of the paths that a vote can take.
+//! Every test runs on all five of the paths that a vote can take.
 
 use std::time::Duration;
 
@@ -39,15 +39,18 @@ enum Votes {
 enum Protocol {
     CoordinatorLog,
     TwoPhaseCommit,
+    /// The same with pledges, as the default settings have it.
+    Pledged,
 }
 
 type Path = (Votes, Protocol);
 
-const PATHS: [Path; 4] = [
+const PATHS: [Path; 5] = [
     (Votes::Asked, Protocol::CoordinatorLog),
     (Votes::Offered, Protocol::CoordinatorLog),
     (Votes::Asked, Protocol::TwoPhaseCommit),
     (Votes::Offered, Protocol::TwoPhaseCommit),
+    (Votes::Offered, Protocol::Pledged),
 ];
 
 /// Whose frame is on its way. While the sink's ballot is, the source's host has voted.
@@ -110,7 +113,10 @@ struct Stage {
 impl Stage {
     async fn new((votes, protocol): Path) -> Self {
         println!("{votes:?}, {protocol:?}");
-        let fleet = Fleet::start(&[]).await;
+        let fleet = match protocol {
+            Protocol::Pledged => Fleet::start(&[]).await,
+            _ => Fleet::implicit(4, |_| {}).await,
+        };
         let wire = |host| Tripwire::new(fleet.path(&format!("{host}")), fleet.cluster.socket(host));
         let wires = [OWNER, SOURCE, SINK].map(wire);
         wires.iter().for_each(|wire| wire.strip_offers(votes == Votes::Asked));

@@ -35,6 +35,15 @@ impl Fleet {
         Self::start_with(ALL.len() as u32, services, |_| {}).await
     }
 
+    /// With no services. Stores may vote implicitly.
+    pub async fn implicit(size: u32, adjust: impl FnOnce(&mut Spec)) -> Self {
+        let adjust = |spec: &mut Spec| {
+            spec.settings.machines_are_never_set_back = Some(true);
+            adjust(spec);
+        };
+        Self::start_with(size, &[], adjust).await
+    }
+
     pub async fn start_with(size: u32, services: &[&str], adjust: impl FnOnce(&mut Spec)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut spec = Spec::new(BINARY, directory.path().join("cluster"), size);

@@ -87,6 +87,7 @@ impl Ledger {
                 }
                 Record::Trust(withdrawal) => drop(self.trusted.remove(&withdrawal.birth)),
                 Record::Released(released) => self.held.release(released.host, released.position),
+                Record::Pledge(_) => {}
             }
         }
     }

@@ -3,6 +3,7 @@
 use amalgam_wire::{HostId, Vote, peer::Ballot, record::Redo};
 use prost::Message;
 
+use super::pledges::Traffic;
 use crate::{Config, fencing::Fences};
 
 /// So much redo fits one decision.
@@ -63,6 +64,12 @@ impl Ballots {
     pub fn fenced(&self, fences: &Fences) -> Option<HostId> {
         let is_fenced = |it: &&Ballot| it.implicit() && fences.bar(it.host, it.branch);
         self.ballots.iter().find(is_fenced).map(|ballot| ballot.host)
+    }
+
+    /// Whether all calls and returns were received just as they were sent, as far as the ballots say.
+    pub fn balance(&self, own: Traffic) -> bool {
+        let mut sums = self.ballots.iter().map(|ballot| ballot.traffic);
+        sums.try_fold(own.0, |total, sum| Some(total.wrapping_add(sum?))).is_none_or(|it| it == 0)
     }
 
     /// The hosts that keep contended locks until they hear the outcome.

@@ -5,6 +5,9 @@
 //! it on to its ward, and doubts the ward: either the ward answers, or the guardians take over, and
 //! then their ledgers know. An objection takes the same way, so one that is cut off from the root alone
 //! can still have the transaction aborted.
+//!
+//! A birth host that was set back may have forgotten a commit, or may yet forget an abort. So it forces a
+//! [pledge](super::pledges) of an abort before it answers from memory.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,13 +15,14 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Outcome, TxnId,
-    local::{AskOutcome, Known},
+    Abort, HostId, Outcome, TxnId,
+    local::{AskOutcome, Finished, Known},
     peer::{Inquire, Verdict, Verdicts},
+    record::Ended,
 };
 
-use super::table::Table;
-use crate::{SessionId, Time, context::Context};
+use super::{owner, table::Table};
+use crate::{SessionId, Time, context::Context, replica::Ticket};
 
 /// After this long, whoever still cares has asked again.
 const QUESTION_LIFE: Duration = Duration::from_millis(500);
@@ -38,13 +42,17 @@ pub(super) struct Inquiries {
     /// What this turn has gathered for each host. A question says whether it is an objection too.
     questions: BTreeMap<HostId, BTreeMap<TxnId, bool>>,
     verdicts: BTreeMap<HostId, Vec<Verdict>>,
+    /// The aborts whose pledges are being forced.
+    pledging: BTreeMap<TxnId, Ticket>,
+    /// The requests to commit that wait for those, and since when.
+    refusals: BTreeMap<TxnId, ((SessionId, u64), Abort, Time)>,
     /// Guardians have been asked, and may not be the present ones.
     unanswered_until: Time,
 }
 
 impl Inquiries {
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.refusals.is_empty()
     }
 
     /// Whether a later roster might help some question.
@@ -74,11 +82,13 @@ impl Inquiries {
         let asker = Asker::Session(session, tag);
         if txn.birth >= cx.config.placement.hosts() {
             cx.refuse(session, tag, format!("there is no host {}", txn.birth));
-        } else if let Some(outcome) = table.outcome(cx, txn) {
+        } else if let Some(outcome) = self.outcome(cx, table, txn) {
             self.tell(cx, txn, asker, outcome);
         } else {
             self.keep(cx, txn, asker);
-            self.ask(cx, txn, true, false);
+            if !self.pledging.contains_key(&txn) {
+                self.ask(cx, txn, true, false);
+            }
         }
     }
 
@@ -94,7 +104,7 @@ impl Inquiries {
         }
         let objected = BTreeSet::from_iter(inquire.objected);
         for txn in inquire.txns {
-            if let Some(outcome) = table.outcome(cx, txn) {
+            if let Some(outcome) = self.outcome(cx, table, txn) {
                 self.tell(cx, txn, Asker::Peer(from), outcome);
             } else if txn.birth == cx.config.host {
                 self.keep(cx, txn, Asker::Peer(from));
@@ -112,11 +122,63 @@ impl Inquiries {
     pub fn answer_for(&mut self, cx: &mut Context, table: &Table, group: HostId) {
         let first = (TxnId { birth: group, term: 0, sequence: 0 }, Asker::Peer(0));
         let asked = self.waiting.range(first..).map(|(&(txn, _), _)| txn);
-        let known: Vec<_> = asked
-            .take_while(|txn| txn.birth == group)
-            .filter_map(|txn| Some((txn, table.outcome(cx, txn)?)))
-            .collect();
-        known.into_iter().for_each(|(txn, outcome)| self.tell_all(cx, txn, outcome));
+        for txn in Vec::from_iter(asked.take_while(|txn| txn.birth == group)) {
+            if let Some(outcome) = self.outcome(cx, table, txn) {
+                self.tell_all(cx, txn, outcome);
+            }
+        }
+    }
+
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        for (txn, _) in Vec::from_iter(self.pledging.extract_if(.., |_, force| *force <= done)) {
+            self.tell_all(cx, txn, Outcome::Aborted);
+            if let Some(((session, tag), abort, _)) = self.refusals.remove(&txn) {
+                owner::refuse(cx, session, tag, abort);
+            }
+        }
+    }
+
+    /// Answers a request to commit with an abort, once that is pledged.
+    pub fn refuse_commit(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        (session, tag): (SessionId, u64),
+        abort: Abort,
+    ) {
+        if cx.config.makes_pledges() && cx.replicas.own_ledger().outcome(txn) != Outcome::Aborted {
+            self.pledge(cx, txn);
+            self.refusals.insert(txn, ((session, tag), abort, cx.now));
+        } else {
+            owner::refuse(cx, session, tag, abort);
+        }
+    }
+
+    fn pledge(&mut self, cx: &mut Context, txn: TxnId) {
+        if self.pledging.len() < QUESTIONS_MAX && !self.pledging.contains_key(&txn) {
+            cx.out.count("pledges");
+            cx.replicas.write(Ended { txn, committed: false }.into());
+            self.pledging.insert(txn, cx.replicas.force());
+        }
+    }
+
+    /// What this host may say of a transaction at once.
+    fn outcome(&mut self, cx: &mut Context, table: &Table, txn: TxnId) -> Option<Outcome> {
+        let outcome = table.outcome(cx, txn)?;
+        let is_from_memory = txn.birth == cx.config.host
+            && cx.replicas.own_ledger().outcome(txn) == Outcome::Undecided;
+        if !is_from_memory || !cx.config.makes_pledges() {
+            return Some(outcome);
+        }
+        if outcome != Outcome::Aborted {
+            // If this host has forgotten that it gave out the id, a poll finds it out.
+            if table.get(txn).is_none() {
+                cx.replicas.confirm();
+            }
+            return Some(outcome);
+        }
+        self.pledge(cx, txn);
+        None
     }
 
     pub fn tell_all(&mut self, cx: &mut Context, txn: TxnId, outcome: Outcome) {
@@ -128,6 +190,11 @@ impl Inquiries {
     pub fn expire(&mut self, cx: &mut Context) {
         let expired: Vec<_> = self.waiting.extract_if(.., |_, at| *at <= cx.now).collect();
         expired.into_iter().for_each(|((txn, asker), _)| self.give_up(cx, txn, asker));
+        let (now, patience) = (cx.now, owner::patience(cx));
+        let overdue = self.refusals.extract_if(.., |_, (.., since)| now.since(*since) >= patience);
+        for (_, ((session, tag), ..)) in overdue {
+            cx.notify(session, Finished { tag, outcome: Outcome::Undecided.into(), abort: None });
+        }
     }
 
     pub fn flush(&mut self, cx: &mut Context) {

@@ -99,7 +99,7 @@ impl Manager {
 
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
-        let last = self.last_calls.entry(from).or_default();
+        let last = self.last_calls.entry((from, call.late)).or_default();
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller
@@ -129,7 +129,7 @@ impl Manager {
             self.admit(cx, Intake::Calls, is_crowded)?;
             self.table.insert(Branch::subordinate(cx.now, self.shared.next_stamp(), from, call));
         }
-        self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, call.late)?;
+        self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)?;
         self.commit_previous(cx, txn);
         Ok(())
     }
@@ -278,9 +278,11 @@ impl Manager {
     /// A link keeps its order: a probe arrives after its call, and the answer after any real return. So
     /// this fails no call that is merely slow.
     fn handle_probe(&self, cx: &mut Context, from: HostId, probe: Probe) {
+        let answered = self.shared.pledges.returns_to(from);
         for ProbedCall { txn, call } in probe.calls {
             let (caller, host) = (Caller::Peer { host: from, call }, cx.config.host);
-            if !self.table.get(txn).is_some_and(|branch| branch.calls().has_any_by(caller)) {
+            let has_it = |it: &Branch| it.calls().has_any_by(caller) || answered.contains(&call);
+            if !self.table.get(txn).is_some_and(has_it) {
                 let detail = format!("a call to host {host}, or its return, was lost");
                 caller.abort(cx, Abort::lost(host, detail));
             }

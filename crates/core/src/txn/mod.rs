@@ -12,6 +12,7 @@
 //! - **Outcomes.** A branch that misses its outcome makes [`inquiries`]. Old ones are [forgotten](forget).
 //! - **What an owner sees** is one state at every reply, by [`validation`] against [`era`]s. A call is
 //!   [`held`] until the host knows that it has not been replaced.
+//! - **A machine that is set back** must not break its word, so promises are first forced as [`pledges`].
 //! - **Other transports** carry calls as [`tokens`].
 //!
 //! What makes an implicit vote safe is in [`crate::fencing`]. Nothing here knows of load or contention.
@@ -26,6 +27,7 @@ mod inquiries;
 mod messages;
 mod owner;
 mod participants;
+mod pledges;
 mod proofs;
 mod records;
 mod recovery;
@@ -43,7 +45,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::table::Table;
 use self::{
     branch::Branch, era::Eras, forget::Forgetter, held::HeldCalls, inquiries::Inquiries,
-    owner::Owner, proofs::Proofs, tokens::Bearers,
+    owner::Owner, pledges::Pledges, proofs::Proofs, tokens::Bearers,
 };
 use crate::{
     SessionId, Time,
@@ -84,8 +86,9 @@ pub(crate) struct Manager {
     intake: Intake,
     /// Transactions born here that have aborted, until their owners have heard why.
     aborted: FxHashMap<TxnId, (SessionId, Abort)>,
-    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
-    last_calls: FxHashMap<HostId, Stamp>,
+    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat. Late calls
+    /// wait for their pledges, and so have an order of their own.
+    last_calls: FxHashMap<(HostId, bool), Stamp>,
     bearers: Bearers,
     forgetter: Forgetter,
     events: VecDeque<Event>,
@@ -102,6 +105,7 @@ struct Shared {
     calls: FxHashMap<u64, TxnId>,
     held: HeldCalls,
     proofs: Proofs,
+    pledges: Pledges,
     eras: Eras,
     inquiries: Inquiries,
 }
@@ -134,6 +138,8 @@ impl Manager {
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         self.shared.eras.handle_forced(cx, done);
         self.forgetter.handle_forced(cx, done);
+        self.shared.pledges.handle_forced(cx, &self.table, done);
+        self.shared.inquiries.handle_forced(cx, done);
         self.advance_branches(cx);
         self.handle_advanced(cx, cx.config.host);
     }
@@ -204,13 +210,16 @@ impl Manager {
     }
 
     pub fn leftovers(&self) -> impl Iterator<Item = String> {
-        let Shared { calls, held, proofs, eras, inquiries, .. } = &self.shared;
+        let Shared { calls, held, proofs, pledges, eras, inquiries, .. } = &self.shared;
         let others = [
             (calls.is_empty() && held.is_empty(), "a call"),
             (self.bearers.is_empty(), "a token's bearer"),
             (inquiries.is_empty(), "a question"),
             (
-                proofs.is_empty() && eras.is_idle() && self.forgetter.is_idle(),
+                proofs.is_empty()
+                    && pledges.is_empty()
+                    && eras.is_idle()
+                    && self.forgetter.is_idle(),
                 "a force or a confirmation",
             ),
         ];

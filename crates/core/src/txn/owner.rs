@@ -1,11 +1,23 @@
 //! The process that runs a transaction, as its root knows it.
 
+use std::time::Duration;
+
 use amalgam_wire::{
     Abort, Outcome, Secret,
     local::{Finished, Notice},
 };
 
-use crate::{SessionId, context::Context};
+use crate::{SessionId, context::Context, replica::Standing};
+
+const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
+const UNDECIDED_AFTER_MAX: Duration = Duration::from_secs(5);
+
+/// How long an owner waits for the log before it hears that there is no decision yet. That is soon if the
+/// host knows that it has no majority.
+pub(super) fn patience(cx: &Context) -> Duration {
+    let is_open = cx.replicas.standing() == Standing::Open || cx.is_reopening();
+    if is_open { UNDECIDED_AFTER_MAX } else { UNDECIDED_AFTER }
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Owner {

@@ -297,7 +297,7 @@ impl Manager {
         txn: TxnId,
     ) -> bool {
         if let Some(abort) = self.take_abort(session, txn) {
-            refuse(cx, session, tag, abort);
+            self.shared.inquiries.refuse_commit(cx, txn, (session, tag), abort);
         } else if !self.is_owner(session, txn) {
             cx.refuse(
                 session,

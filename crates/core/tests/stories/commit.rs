@@ -30,21 +30,31 @@ fn a_deep_tree_commits_and_a_reader_hears_no_more() {
 
 #[test]
 fn each_vote_costs_only_what_it_must() {
-    let cost_of = |vote| {
-        let mut stage = Stage::new(5);
-        let (owner, server) = (stage.owner(0), stage.server(1, "s"));
-        let forces = |stage: &Stage| [0, 1].map(|host| stage.counter(host, "forces"));
-        let before = forces(&stage);
-        let txn = stage.begin(owner);
-        stage.call(txn, &[owner, server]);
-        stage.commit(owner, txn);
-        stage.vote(server, vote);
-        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-        [0, 1].map(|host| forces(&stage)[host] - before[host])
-    };
+    let cost_of = |vote| forces_of(Stage::implicit(5), vote);
     assert_eq!(cost_of(Vote::ReadOnly), [0, 0]);
     assert_eq!(cost_of(Vote::Volatile), [1, 0]);
     assert_eq!(cost_of(Vote::Recoverable), [1, 1]);
+}
+
+#[test]
+fn and_where_machines_may_be_set_back_the_return_prepare_and_the_vote_each_take_a_force() {
+    let cost_of = |vote| forces_of(Stage::new(5), vote);
+    assert_eq!(cost_of(Vote::ReadOnly), [1, 2]);
+    assert_eq!(cost_of(Vote::Volatile), [2, 2]);
+    assert_eq!(cost_of(Vote::Recoverable), [2, 2]);
+}
+
+/// On the birth host and on the voter's.
+fn forces_of(mut stage: Stage, vote: Vote) -> [u64; 2] {
+    let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+    let forces = |stage: &Stage| [0, 1].map(|host| stage.counter(host, "forces"));
+    let before = forces(&stage);
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.commit(owner, txn);
+    stage.vote(server, vote);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    [0, 1].map(|host| forces(&stage)[host] - before[host])
 }
 
 /// Seed 3011380.

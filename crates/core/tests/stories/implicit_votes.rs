@@ -7,7 +7,7 @@ use crate::stage::{Process, Stage, hears};
 
 /// Stores on hosts 4 and 8, which share no guardian with each other or with host 0.
 fn two_stores() -> (Stage, Process, [Process; 2]) {
-    let mut stage = Stage::new(12);
+    let mut stage = Stage::implicit(12);
     let (owner, stores) = (stage.owner(0), [4, 8].map(|host| stage.server(host, "store")));
     (stage, owner, stores)
 }
@@ -184,7 +184,7 @@ fn large_redo_is_forced_by_its_own_host_while_its_return_travels() {
 
 #[test]
 fn redo_that_does_not_fit_the_decision_is_forced_by_its_own_host() {
-    let mut stage = Stage::new(12);
+    let mut stage = Stage::implicit(12);
     let owner = stage.owner(0);
     let stores = Vec::from_iter((4..12).map(|host| stage.server(host, "store")));
     stage.redo_bytes = 3900;
@@ -277,7 +277,7 @@ fn a_chained_transaction_asks_every_host_whose_locks_it_has_inherited() {
 
 #[test]
 fn one_setting_requires_plain_two_phase_commit_of_everybody() {
-    let mut stage = Stage::with(8, |config| config.coordinator_log = false);
+    let mut stage = Stage::implicit_with(8, |config| config.coordinator_log = false);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.transact(owner, &[store]);
     assert_eq!(["votes_plain", "trust_grants"].map(|name| stage.counter(4, name)), [1, 0]);

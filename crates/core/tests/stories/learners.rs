@@ -12,7 +12,7 @@ use crate::stage::{Process, Stage, hears};
 
 /// A transaction that is ready to commit, and has waited for a lock in the store.
 fn after_a_wait(store_host: HostId) -> (Stage, Process, Process, TxnId) {
-    after_a_wait_on(Stage::new(12), store_host)
+    after_a_wait_on(Stage::implicit(12), store_host)
 }
 
 fn after_a_wait_on(mut stage: Stage, store_host: HostId) -> (Stage, Process, Process, TxnId) {
@@ -43,7 +43,7 @@ fn it_lets_go_before_the_root_knows() {
 
 #[test]
 fn a_host_with_cold_locks_costs_no_packet_more() {
-    let mut stage = Stage::new(12);
+    let mut stage = Stage::implicit(12);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
@@ -99,7 +99,8 @@ fn a_decision_that_reaches_the_log_in_a_later_term_is_not_announced() {
 fn it_takes_a_majority_of_any_number_of_replicas() {
     for replicas in 1..=6 {
         for holders in 1..=replicas {
-            let stage = Stage::with(13, |config| config.placement = Placement::ring(13, replicas));
+            let stage =
+                Stage::implicit_with(13, |config| config.placement = Placement::ring(13, replicas));
             let (mut stage, owner, store, txn) = after_a_wait_on(stage, 6);
             stage.lose(move |from, to, it| {
                 from == 0 && to >= holders && is_append(it) || matches!(it, Message::Commit(_))
@@ -161,7 +162,7 @@ fn a_learner_that_restarts_before_the_root_knows_waits_for_its_redo() {
 
 #[test]
 fn a_learner_deep_in_the_tree_tells_those_below_it() {
-    let mut stage = Stage::new(12);
+    let mut stage = Stage::implicit(12);
     let (owner, [above, learner, below]) =
         (stage.owner(0), [4, 5, 6].map(|host| stage.server(host, "store")));
     stage.contended.push(learner);

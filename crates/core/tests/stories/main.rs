@@ -25,5 +25,6 @@ mod set_back;
 mod stage;
 mod stalls;
 mod survival;
+mod two_histories;
 mod views;
 mod witnesses;

@@ -11,7 +11,7 @@ use crate::stage::Stage;
 const SERVERS: [&str; 2] = ["plain", "store"];
 
 fn with_replicas(replicas: u32) -> Stage {
-    Stage::with(8, |config| config.placement = Placement::ring(8, replicas))
+    Stage::implicit_with(8, |config| config.placement = Placement::ring(8, replicas))
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn the_vote_of_an_old_copy_is_soon_refused_and_the_copy_stops() {
 
 #[test]
 fn unless_its_successor_keeps_the_store_closed_and_then_collects_the_commit() {
-    let mut stage = Stage::new(8);
+    let mut stage = Stage::implicit(8);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.lose(|from, to, _| from == 4 && to < 4);
@@ -101,7 +101,7 @@ fn a_read_lock_that_came_by_a_second_path_needs_proof_too() {
 fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
     for name in SERVERS {
         // Only a lease lets the old copy serve the call at all.
-        let mut stage = Stage::with(8, |config| config.machines_never_freeze = true);
+        let mut stage = Stage::implicit_with(8, |config| config.machines_never_freeze = true);
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         for _ in 0..2 {
             stage.pass_ms(200);

@@ -88,7 +88,7 @@ fn the_best_log_counts_and_a_ward_that_was_missing_starts_from_nothing() {
 
 #[test]
 fn a_commit_that_only_a_learner_knew_of_is_kept() {
-    let mut stage = Stage::new(8);
+    let mut stage = Stage::implicit(8);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.contended.push(store);
     let txn = stage.work(owner, &[store], Vote::Recoverable);

@@ -11,7 +11,7 @@ use amalgam_wire::{
 use crate::stage::{Process, Stage, hears};
 
 fn one_store() -> (Stage, Process, Process) {
-    let mut stage = Stage::new(12);
+    let mut stage = Stage::implicit(12);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     (stage, owner, store)
 }
@@ -171,7 +171,7 @@ fn the_guardians_of_a_dead_birth_host_take_over_and_answer() {
 
 /// Host 0 is silent, and its links do not break.
 fn restart_beside_a_silent_birth_host(has_been_taken_over: bool) -> (Stage, Process) {
-    let mut stage = Stage::with(12, |config| config.patience = Duration::from_secs(1));
+    let mut stage = Stage::implicit_with(12, |config| config.patience = Duration::from_secs(1));
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.transact(owner, &[store]);
     stage.pass_ms(1000);
@@ -253,7 +253,7 @@ fn a_host_that_stopped_in_order_waits_for_nobody() {
 
 #[test]
 fn nor_does_one_that_has_long_had_no_call_from_there() {
-    let mut stage = Stage::with(12, |config| config.trust_idle = Duration::from_secs(3));
+    let mut stage = Stage::implicit_with(12, |config| config.trust_idle = Duration::from_secs(3));
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.transact(owner, &[store]);
     stage.pass_ms(3100);
@@ -346,7 +346,8 @@ fn a_server_never_finds_a_commit_above_a_record_whose_end_was_lost() {
 
 #[test]
 fn nothing_is_forgotten_while_a_host_has_yet_to_collect_it() {
-    let mut stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+    let mut stage =
+        Stage::implicit_with(12, |config| config.outcome_retention = Duration::from_secs(1));
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     let txn = stage.transact(owner, &[store]);
     stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));

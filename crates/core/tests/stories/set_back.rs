@@ -236,9 +236,7 @@ fn a_ward_that_is_set_back_beside_a_lost_disk_loses_nothing_while_all_are_in_rea
     assert_nothing_lost(&mut stage, server, 3, "");
 }
 
-// Known issue: journal/bug-set-back-forgets-what-was-not-logged.md
 #[test]
-#[should_panic(expected = "its owner never asked to commit")]
 fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one() {
     let (mut stage, snapshot, _) = twins(|_, _| {});
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));

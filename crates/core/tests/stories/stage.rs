@@ -79,6 +79,18 @@ impl Stage {
         Self::with(hosts, |_| {})
     }
 
+    /// The site has given its word that no machine is set back, so stores vote implicitly.
+    pub fn implicit(hosts: u32) -> Self {
+        Self::implicit_with(hosts, |_| {})
+    }
+
+    pub fn implicit_with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
+        Self::with(hosts, |config| {
+            config.machines_are_never_set_back = true;
+            adjust(config);
+        })
+    }
+
     pub fn with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
         let config = |host| {
             let mut config = Config::new(host, Placement::ring(hosts, 4));
@@ -189,6 +201,16 @@ impl Stage {
         let at = host as usize;
         (self.hosts[at], self.disks[at]) = (snapshot.hosts[at].take(), snapshot.backup(host));
         self.may_be_overruled = Some(host);
+    }
+
+    /// What the network holds back passes, and whatever follows from it is held back in turn.
+    pub fn hop(&mut self) {
+        for (from, to, message) in std::mem::take(&mut self.lost) {
+            if let Some(host) = &mut self.hosts[to as usize] {
+                host.handle(self.now, Input::Message(from, message));
+            }
+        }
+        self.settle();
     }
 
     /// The host starts again from this disk and this map.

@@ -260,3 +260,34 @@ fn a_veto_that_may_rest_on_a_mix_is_not_passed_on() {
     let heard = scene.returned();
     assert_eq!(heard, Err(Reason::Failure), "the owner hears a verdict on the old x and the new y");
 }
+
+/// Host 0 notices nothing, since its link to host 4 was idle.
+#[test]
+fn a_reader_is_not_shown_what_was_written_after_its_host_was_set_back() {
+    let (mut scene, mut snapshot) = (Scene::having_read_x(), Stage::new(HOSTS));
+    let _ = (snapshot.owner(0), snapshot.server(4, "x"));
+    scene.stage.set_back(4, snapshot);
+    let writer = scene.stage.owner(12);
+    let txn = scene.stage.begin(writer);
+    scene.stage.send_call(writer, None, txn, scene.x);
+    assert_eq!(scene.stage.next(scene.x), None, "it serves as if nobody held the lock");
+
+    scene.stage.pass_ms(RESTART_MS);
+    scene.x = scene.stage.server(4, "x");
+    write_both(&mut scene.stage, scene.x, scene.y);
+    scene.read_y();
+    assert_eq!(scene.returned(), Err(Reason::Failure));
+}
+
+// Known issue: journal/bug-processes-that-are-set-back.md
+#[test]
+#[should_panic(expected = "it is shown the new y beside the old x")]
+fn a_reader_that_is_set_back_with_its_host_is_not_shown_what_followed_its_own_abort() {
+    let (mut scene, snapshot) = (Scene::having_read_x(), Scene::having_read_x());
+    scene.stage.ask(scene.reader, amalgam_wire::local::Cancel { txn: scene.txn });
+    assert!(!scene.stage.ended(scene.x));
+    write_both(&mut scene.stage, scene.x, scene.y);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.read_y();
+    assert!(scene.returned().is_err(), "it is shown the new y beside the old x");
+}

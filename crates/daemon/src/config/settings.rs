@@ -38,6 +38,8 @@ pub struct Settings {
     pub trust_idle_s: Option<u64>,
     /// See [`Config::machines_never_freeze`].
     pub machines_never_freeze: Option<bool>,
+    /// See [`Config::machines_are_never_set_back`].
+    pub machines_are_never_set_back: Option<bool>,
     /// See [`Config::disks_are_never_restored`].
     pub disks_are_never_restored: Option<bool>,
 }
@@ -64,6 +66,7 @@ impl Settings {
                 .unwrap_or(default.coordinator_log && is_replicated),
             trust_idle: self.trust_idle_s.map_or(default.trust_idle, Duration::from_secs),
             machines_never_freeze: self.machines_never_freeze.unwrap_or_default(),
+            machines_are_never_set_back: self.machines_are_never_set_back.unwrap_or_default(),
             disks_are_never_restored: self
                 .disks_are_never_restored
                 .unwrap_or(default.disks_are_never_restored),

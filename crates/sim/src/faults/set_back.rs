@@ -46,21 +46,21 @@ impl World {
         let back_at = self.now() + self.dice.span(ms(150), ms(1000));
         let stopped_at = back_at + self.dice.span(ms(5), ms(1000));
         self.cut_power(id, back_at);
-        // Its next transaction would get the id of one that it has forgotten.
-        // Known issue: journal/bug-set-back-forgets-what-was-not-logged.md
+        // Its next transaction would get the id of one that it has forgotten, and the judges know each by
+        // its id. The stories of two histories have owners that live on.
         for process in self.machines[id].processes.clone() {
             if !matches!(self.processes[process].role, Role::Server(_)) {
                 self.kill_process(process, stopped_at + ms(1));
             }
         }
         self.run_until(Time(back_at.0 - 1));
-        // A vote that it has not logged leaves no trace in its group. That is the same known issue.
+        // A site that says that this never happens is safe only if the host has logged something since.
         let last_at = |world: &Self, replica| {
             let daemon = world.machine_of(replica).daemon.as_ref();
             daemon.and_then(|it| it.host.replicas().state(host)).map_or(0, |it| it.last.index)
         };
         let ahead = guardians.iter().filter(|&&it| last_at(self, it) > last_at(&twin, host) + 2);
-        if ahead.count() <= guardians.len() / 2 {
+        if self.mix.config.machines_are_never_set_back && ahead.count() <= guardians.len() / 2 {
             return self.work_until = self.now();
         }
         let is_killed = self.dice.chance(500) || !owners.is_empty();

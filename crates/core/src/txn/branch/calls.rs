@@ -24,6 +24,7 @@ use crate::{
         held::Invocation,
         lost_its_part, not_open,
         owner::refuse,
+        pledges::Traffic,
         unreachable,
     },
 };
@@ -40,12 +41,26 @@ impl Branch {
     }
 
     /// Another host calls. The root cannot commit until that call returns, so an earlier vote no longer binds.
-    pub fn accept_call(&mut self, cx: &Context, is_late: bool) -> Result<(), Abort> {
-        self.is_late |= is_late;
+    pub fn accept_call(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        call: &peer::Call,
+    ) -> Result<(), Abort> {
+        // A caller that was set back may not know that the owner has asked to commit, or whose id this is.
+        let is_stray = self.is_late && !call.late || self.chain.is_chained != call.is_chained();
+        if is_stray && self.failure().is_none() {
+            cx.out.count("stray_calls");
+            return Err(crate::txn::already_ended());
+        }
+        self.is_late |= call.late;
         match &self.state {
             State::Active | State::Preparing { .. } => {}
             State::Prepared => self.enter(cx.now, State::Active),
             _ => return Err(self.failure().cloned().unwrap_or_else(crate::txn::already_ended)),
+        }
+        if cx.config.makes_pledges() {
+            self.traffic.note_received(Traffic::of_call(from, call));
         }
         Ok(())
     }
@@ -92,29 +107,37 @@ impl Branch {
             return self.fail_call(cx, shared, caller, unreachable(host));
         }
         let (is_last, payload) = (payload.is_none().then_some(true), payload.unwrap_or_default());
-        if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
+        let room = shared.pledges.check_room(cx);
+        if let Err(abort) = room.and_then(|()| cx.reserve(Recipient::Peer(host), payload.len())) {
             return self.fail_call(cx, shared, caller, abort);
         }
         let Some(call) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
         let Self { txn, age, is_late: late, .. } = *self;
         let (timeout_ms, era, marks) =
             (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
-        cx.send(
-            host,
-            peer::Call {
-                call,
-                txn,
-                age,
-                timeout_ms,
-                service,
-                payload,
-                late,
-                era,
-                marks,
-                redeems,
-                is_last,
-            },
-        );
+        let is_chained = self.chain.is_chained.then_some(true);
+        let call = peer::Call {
+            call,
+            txn,
+            age,
+            timeout_ms,
+            service,
+            payload,
+            late,
+            era,
+            marks,
+            redeems,
+            is_chained,
+            is_last,
+        };
+        if cx.config.makes_pledges() {
+            self.traffic.note_sent(Traffic::of_call(cx.config.host, &call));
+        }
+        if late {
+            self.pledge = shared.pledges.send(cx, txn, host, call);
+        } else {
+            cx.send(host, call);
+        }
     }
 
     /// Calls a server of this host, once the host knows that it has not been replaced.
@@ -155,7 +178,8 @@ impl Branch {
             self.currency = Currency::Unproved;
         }
         // The force for a new birth host runs while the server works.
-        if !self.is_root() && cx.config.coordinator_log && cx.servers[server].coordinator_log {
+        if !self.is_root() && cx.config.uses_coordinator_log() && cx.servers[server].coordinator_log
+        {
             let is_new = cx.trust.grant(cx.now, txn, &cx.peers, &mut cx.replicas);
             cx.out.add("trust_grants", is_new.into());
         }
@@ -257,6 +281,9 @@ impl Branch {
         if let Some(Answer::Aborted(abort)) = returned.result.answer {
             return self.fail_call(cx, shared, caller, abort);
         }
+        if cx.config.makes_pledges() {
+            self.traffic.note_received(Traffic::of_return(from, returned.call, &returned.result));
+        }
         let joined =
             returned.ballots.iter().find(|it| it.host == from && it.superior == cx.config.host);
         let taken = joined
@@ -293,15 +320,24 @@ impl Branch {
         if let Some(abort) = self.failure() {
             return caller.abort(cx, abort.clone());
         }
-        if let Err(abort) = caller.reserve(cx, &result) {
+        if let Err(abort) = shared.pledges.check_room(cx).and_then(|()| caller.reserve(cx, &result))
+        {
             return self.fail_call(cx, shared, caller, abort);
         }
         match caller {
             Caller::Peer { host, call } => {
+                if cx.config.makes_pledges() {
+                    self.traffic.note_sent(Traffic::of_return(cx.config.host, call, &result));
+                }
                 let ballots = self.vote_unasked(cx, shared);
                 let vouchers = if self.is_late { Vec::new() } else { self.view.vouchers().into() };
                 let (era, marks) = (shared.eras.present(), cx.marks.of(self.txn));
-                cx.send(host, Return { call, result, ballots, era, vouchers, marks });
+                let returned = Return { call, result, ballots, era, vouchers, marks };
+                if returned.vouchers.iter().any(|it| it.host == cx.config.host) {
+                    self.pledge = shared.pledges.send(cx, self.txn, host, returned);
+                } else {
+                    cx.send(host, returned);
+                }
             }
             Caller::Session { within: None, .. } if !self.is_late => {
                 self.view.show(cx, self.txn, caller, result);
@@ -459,7 +495,12 @@ impl Branch {
         } else {
             let voucher = self.voucher(cx, shared);
             self.view.note_shown(0, voucher);
-            shared.eras.send(cx, asker, Vouched { txn: self.txn, voucher, proof: vouch.proof });
+            let vouched = Vouched { txn: self.txn, voucher, proof: vouch.proof };
+            if cx.config.makes_pledges() {
+                self.pledge = shared.pledges.send(cx, self.txn, asker, vouched);
+            } else {
+                shared.eras.send(cx, asker, vouched);
+            }
         }
         true
     }

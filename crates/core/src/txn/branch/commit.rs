@@ -138,7 +138,8 @@ impl Branch {
         for below in self.subordinates.iter_mut().filter(|below| hosts.contains(&below.host)) {
             below.is_awaited = true;
             let (txn, branch, hosts) = (self.txn, below.stamp, hosts.clone());
-            cx.send(below.host, Prepare { txn, branch, round, hosts, heir });
+            let prepare = Prepare { txn, branch, round, hosts, heir };
+            self.pledge = shared.pledges.send(cx, txn, below.host, prepare);
         }
         self.participants.ask(cx, self.ending(Outcome::Undecided), &self.calls);
         self.advance(cx, shared);
@@ -206,7 +207,13 @@ impl Branch {
     /// call has given it more to do, it answers without a vote.
     fn vote(&mut self, cx: &mut Context, shared: &mut Shared, may_vote_implicitly: bool) {
         let mut basis = None;
-        if self.has_all_votes() {
+        if self.has_all_votes() && cx.config.makes_pledges() {
+            // The force of its pledge will take its records along, and show that this copy is current.
+            if !self.awaits_subordinates() {
+                self.records.log_prepared(cx, self.txn, Vec::new());
+                basis = Some(Basis::Plain);
+            }
+        } else if self.has_all_votes() {
             basis = self.secure(cx, shared, may_vote_implicitly);
             if basis.is_none() {
                 return;
@@ -217,7 +224,8 @@ impl Branch {
             if basis.is_none() {
                 self.enter(cx.now, State::Active);
             }
-            cx.send(superior, Voted { txn: self.txn, round: self.round, ballots });
+            let voted = Voted { txn: self.txn, round: self.round, ballots };
+            self.pledge = shared.pledges.send(cx, self.txn, superior, voted);
         }
     }
 
@@ -250,7 +258,9 @@ impl Branch {
     /// Whether an implicit vote would be safe. One that stands for no locks needs no trust.
     fn trusted(&self, cx: &Context) -> Trusted {
         match self.currency {
-            _ if !cx.config.coordinator_log || !self.participants.all_use_coordinator_log() => {
+            _ if !cx.config.uses_coordinator_log()
+                || !self.participants.all_use_coordinator_log() =>
+            {
                 Trusted::No
             }
             Currency::Irrelevant => Trusted::Yes,
@@ -282,6 +292,7 @@ impl Branch {
             contended: self.participants.is_contended().then_some(true),
             last_calls: self.participants.last_calls(&cx.servers),
             logged: cx.trust.logged(&cx.replicas),
+            traffic: cx.config.makes_pledges().then_some(self.traffic.0),
         };
         self.ballots.send_with(own)
     }
@@ -311,6 +322,11 @@ impl Branch {
         if let Some(host) = self.ballots.fenced(&cx.fences) {
             cx.out.count("votes_fenced");
             return self.fail(cx, shared, lost_its_part(host));
+        }
+        if cx.config.makes_pledges() && !self.ballots.balance(self.traffic) {
+            cx.out.count("trees_of_two_histories");
+            let detail = "one of its hosts was set back, and has forgotten a call";
+            return self.fail(cx, shared, Abort::new(Reason::Failure, detail));
         }
         // No lock is taken from here on, so those who only read need not wait for the force.
         let staying = self.ballots.paths_to(Ballot::needs_outcome);
@@ -447,8 +463,9 @@ impl Branch {
     }
 
     /// Whether it waits for its own group.
-    pub(super) fn is_proving(&self) -> bool {
+    pub(super) fn is_proving(&self, cx: &Context) -> bool {
         match self.state {
+            _ if self.pledge.is_some_and(|force| force > cx.replicas.forced()) => true,
             State::Preparing { .. } => {
                 !self.is_root() && !self.participants.is_any_voting() && !self.awaits_subordinates()
             }
@@ -502,6 +519,7 @@ impl Branch {
         if self.is_root() {
             heir.ballots = self.ballots.without_votes();
         }
+        heir.chain.is_chained = true;
         (heir.chain.previous, self.chain.next) = (Some(self.txn), Some(next));
         Ok(heir)
     }

@@ -15,7 +15,12 @@ use crate::{
     peers::Health,
     replica::Standing,
     servers::ServerId,
-    txn::{Shared, already_ended, participants::Ending, unreachable},
+    txn::{
+        Shared, already_ended,
+        owner::{self, Owner},
+        participants::Ending,
+        unreachable,
+    },
 };
 
 /// A branch that moved this recently is left alone.
@@ -30,10 +35,6 @@ const ASK_WHILE_WORKING: Duration = Duration::from_secs(1);
 /// How long a branch asks the whole birth group in vain before it gives up. A blocker asks it at once,
 /// and may be in a cycle that no root is left to break, so this is well within the 3 s for that.
 const GROUP_SILENCE_MAX: Duration = Duration::from_secs(1);
-/// How long an owner waits for a decision before it hears that there is none yet: when the host
-/// knows that it has no majority, and at most.
-const UNDECIDED_AFTER: Duration = Duration::from_millis(500);
-const UNDECIDED_AFTER_MAX: Duration = Duration::from_secs(5);
 
 impl Inquiry {
     fn is_in_vain(&self) -> bool {
@@ -103,6 +104,13 @@ impl Branch {
         let is_final = it.is_final();
         let is_from_above = self.superior() == Some(from);
         match self.state {
+            // The superior may have been set back, and have forgotten that it voted or decided to commit.
+            State::Prepared | State::Objecting(_) if is_from_above && cx.config.makes_pledges() => {
+                if self.failure().is_none() {
+                    self.object(cx, it.abort);
+                }
+                shared.inquiries.ask(cx, self.txn, false, true);
+            }
             State::Prepared | State::Objecting(_) if is_from_above => {
                 self.abort(cx, shared, it.abort, is_final)
             }
@@ -148,6 +156,13 @@ impl Branch {
         }
         if let Role::Root(owner) = &mut self.role {
             note_abort(cx, txn, &abort);
+            // The log has already settled a decision, and a reader has changed nothing either way.
+            if let Owner::Waiting { session, tag } = *owner
+                && !matches!(self.state, State::Deciding { .. } | State::Confirming(_))
+            {
+                shared.inquiries.refuse_commit(cx, txn, (session, tag), abort.clone());
+                *owner = Owner::Gone;
+            }
             owner.tell_outcome(cx, Outcome::Aborted, Some(&abort));
         }
         self.chain.orphaned = self.chain.next.map(|_| abort.clone().into());
@@ -255,7 +270,8 @@ impl Branch {
             // not voted has no part in one.
             _ => {
                 cx.out.count("aborted_on_asking");
-                self.abort(cx, shared, already_ended(), false);
+                let known = self.failure().filter(|_| cx.config.makes_pledges()).cloned();
+                self.abort(cx, shared, known.unwrap_or_else(already_ended), false);
             }
         }
     }
@@ -291,8 +307,7 @@ impl Branch {
             State::Committed if is_overdue => self.finish(cx),
             State::Committed | State::Ended(_) => {}
             State::Deciding { .. } => {
-                let is_open = cx.replicas.standing() == Standing::Open || cx.is_reopening();
-                if still >= if is_open { UNDECIDED_AFTER_MAX } else { UNDECIDED_AFTER } {
+                if still >= owner::patience(cx) {
                     self.give_up_on_decision(cx);
                 }
             }
@@ -321,7 +336,7 @@ impl Branch {
         let failure = |detail: String| Some(Abort::new(Reason::Failure, detail));
         if self.failure().is_some() {
             None
-        } else if self.is_proving()
+        } else if self.is_proving(cx)
             && cx.replicas.standing() == Standing::NoMajority
             && !cx.is_reopening()
         {

@@ -26,10 +26,10 @@ use std::{collections::BTreeSet, time::Duration};
 use amalgam_wire::{Abort, HostId, Stamp, TxnId, inspect, local::InDoubt, peer};
 
 use super::{
-    ballots::Ballots, call::Calls, owner::Owner, participants::Participants, proofs::Proof,
-    records::Records, tally::Tally, validation::View,
+    ballots::Ballots, call::Calls, owner::Owner, participants::Participants, pledges::Traffic,
+    proofs::Proof, records::Records, tally::Tally, validation::View,
 };
-use crate::{SessionId, Time, context::Context, ledger::Open, servers::ServerId};
+use crate::{SessionId, Time, context::Context, ledger::Open, replica::Ticket, servers::ServerId};
 
 /// A subordinate outlives the root's deadline by this much, so that the root gives the reason.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
@@ -56,6 +56,9 @@ pub(super) struct Branch {
     ballots: Ballots,
     records: Records,
     currency: Currency,
+    traffic: Traffic,
+    /// The force for which its last message that binds it had to wait.
+    pledge: Option<Ticket>,
     view: View,
     inquiry: Inquiry,
     tally: Tally,
@@ -128,6 +131,8 @@ struct Inquiry {
 /// new transaction, whose tree is copied as Prepare goes down, with the same stamps.
 #[derive(Default)]
 struct Chain {
+    /// It has a previous one, if not on this host.
+    is_chained: bool,
     previous: Option<TxnId>,
     next: Option<peer::Heir>,
     /// The next one has aborted here, so the locks are not kept for it.
@@ -162,7 +167,10 @@ impl Branch {
     /// The host becomes a subordinate of the first that calls it.
     pub fn subordinate(now: Time, stamp: Stamp, superior: HostId, call: &peer::Call) -> Self {
         let deadline = now + Duration::from_millis(call.timeout_ms.into()) + DEADLINE_SLACK;
-        Self::new(now, call.txn, stamp, call.age, Role::Subordinate { superior }, deadline)
+        let mut branch =
+            Self::new(now, call.txn, stamp, call.age, Role::Subordinate { superior }, deadline);
+        branch.chain.is_chained = call.is_chained();
+        branch
     }
 
     /// An earlier run may have voted for it. It may as well not have, and then the transaction could run
@@ -194,6 +202,8 @@ impl Branch {
             ballots: Ballots::default(),
             records: Records::default(),
             currency: Currency::Irrelevant,
+            traffic: Traffic::default(),
+            pledge: None,
             view: View::default(),
             inquiry: Inquiry::default(),
             tally: Tally::default(),
@@ -398,7 +408,7 @@ impl Branch {
             called_servers: self.calls.servers().map(|it| cx.servers[it].name.clone()).collect(),
             called_hosts: self.calls.host_of_each().collect(),
             tokens: self.calls.tokens() as u32,
-            proving: self.is_proving(),
+            proving: self.is_proving(cx),
             unanswered: self.inquiry.unanswered > 1,
             birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
         }

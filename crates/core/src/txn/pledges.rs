@@ -1,0 +1,137 @@
+//! What keeps a machine that is set back with its memory from breaking its word.
+//!
+//! Such a machine lives two histories from one snapshot, and the second knows nothing of the first. Its
+//! group finds it out only if the first had an entry committed (`replica/group/fork.rs`). So a message that
+//! binds its sender takes three steps, as in the *output commit* of rollback recovery: the branch acts as if
+//! it had been sent, its checksum is forced as a *pledge*, and only then does it leave. If the snapshot came
+//! before the first step, the second history gets nothing forced or confirmed unless it repeats that very
+//! pledge. If it came later, that history is bound too, and can only send the message again.
+//!
+//! - **A vote** is pledged, so no host forgets one. There are no implicit votes.
+//! - **Prepare** is pledged, so branches prepare in only one history, and a commit of their id is their own.
+//! - **A late call** is pledged, since it alone may reopen a prepared branch.
+//! - **A voucher** is pledged, also in a return, so no host forgets a lock that an owner relies on.
+//! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
+//!   branch takes no other word for it.
+//!
+//! Other calls and returns are not pledged, so a branch may have met both histories. [`Traffic`] shows that
+//! before the root decides.
+
+use std::collections::BTreeSet;
+
+use amalgam_wire::{
+    Abort, CallResult, HostId, Reason, Stamp, TxnId,
+    peer::{Call, Message},
+    record::Pledge,
+};
+use crc32c::{crc32c, crc32c_append};
+
+use super::{call::Caller, table::Table};
+use crate::{
+    context::{Awaiting, Context},
+    replica::Ticket,
+};
+
+/// With this much waiting, no more calls or returns join it.
+const BYTES_MAX: usize = 64 << 20;
+
+/// The messages that wait for their pledges.
+#[derive(Default)]
+pub(super) struct Pledges {
+    held: Awaiting<(TxnId, HostId, Message)>,
+    bytes: usize,
+}
+
+impl Pledges {
+    /// Sends a message that binds this host. Gives the force for which it waits, if any.
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        to: HostId,
+        message: impl Into<Message>,
+    ) -> Option<Ticket> {
+        let message = message.into();
+        if !cx.config.makes_pledges() {
+            cx.send(to, message);
+            return None;
+        }
+        let mut bytes = to.to_le_bytes().to_vec();
+        message.encode(&mut bytes);
+        cx.out.count("pledges");
+        cx.replicas.write(Pledge { checksum: crc32c(&bytes) }.into());
+        let force = cx.replicas.force();
+        self.bytes += message.encoded_len();
+        self.held.push(force, (txn, to, message));
+        Some(force)
+    }
+
+    /// A branch that has ended meanwhile has aborted, and has nothing more to say.
+    pub fn handle_forced(&mut self, cx: &mut Context, table: &Table, done: Ticket) {
+        while let Some((txn, to, message)) = self.held.pop_done(done) {
+            self.bytes -= message.encoded_len();
+            if table.get(txn).is_none() {
+                continue;
+            }
+            // The link may have filled up meanwhile.
+            if let Message::Return(returned) = &message
+                && let caller = (Caller::Peer { host: to, call: returned.call })
+                && let Err(abort) = caller.reserve(cx, &returned.result)
+            {
+                caller.abort(cx, abort);
+            } else {
+                cx.send(to, message);
+            }
+        }
+    }
+
+    /// The calls of that host whose returns wait here.
+    pub fn returns_to(&self, caller: HostId) -> BTreeSet<Stamp> {
+        let call = |(_, to, message): &(_, _, _)| match message {
+            Message::Return(returned) if *to == caller => Some(returned.call),
+            _ => None,
+        };
+        self.held.iter().filter_map(call).collect()
+    }
+
+    /// Gives the abort for a transaction that would add too much.
+    pub fn check_room(&self, cx: &Context) -> Result<(), Abort> {
+        if self.bytes <= BYTES_MAX {
+            return Ok(());
+        }
+        let detail = format!("too much waits for the log of host {}", cx.config.host);
+        Err(Abort::new(Reason::Overload, detail))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+}
+
+/// The checksums of the calls and returns that a branch has sent, less those of the ones that it has received.
+/// Over a whole tree they add up to nothing, unless some host has forgotten one, or has sent two versions of it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Traffic(pub u32);
+
+impl Traffic {
+    pub fn of_call(caller: HostId, call: &Call) -> Self {
+        Self::of(caller, call.call, [call.service.as_bytes(), &call.payload])
+    }
+
+    pub fn of_return(callee: HostId, call: Stamp, result: &CallResult) -> Self {
+        Self::of(callee, call, [&prost::Message::encode_to_vec(result)[..]])
+    }
+
+    fn of<'a>(sender: HostId, call: Stamp, parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let name = [sender.into(), call.term, call.sequence].map(u64::to_le_bytes);
+        Self(parts.into_iter().fold(crc32c(name.as_flattened()), crc32c_append))
+    }
+
+    pub fn note_sent(&mut self, message: Self) {
+        self.0 = self.0.wrapping_add(message.0);
+    }
+
+    pub fn note_received(&mut self, message: Self) {
+        self.0 = self.0.wrapping_sub(message.0);
+    }
+}
