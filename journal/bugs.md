@@ -42,7 +42,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | S8 | [A service could pass `log_mib` by moving its tail past an open transaction's records](bug-records-behind-the-tail.md) | fixed |
 | G1 | [Two old disks beside a silent replica lost a confirmed commit](bug-two-old-disks.md) | fixed |
 | G2 | [One restored host revived an epoch that had ended, and then overwrote the true replicas](bug-restored-host-revives-an-ended-epoch.md) | fixed |
-| G3 | [A machine that is set back with its memory forgets what it had promised without logging it](bug-set-back-forgets-what-was-not-logged.md) | **open** |
+| G3 | [A machine that was set back with its memory forgot what it had promised without logging it](bug-set-back-forgets-what-was-not-logged.md) | fixed |
 | G3 | [A machine that was set back to a snapshot with its memory lost commits for good](bug-set-back-machine-overwrites-commits.md) | fixed |
 | G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](bug-old-copy-beside-a-bad-disk.md) | fixed |
 | G4 | [`fleet replace` succeeded while a member that could go on with the old machine lacked its decree](bug-replace-beside-a-member-that-is-away.md) | fixed |
@@ -193,6 +193,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |
 |  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
+|  | [An owner that is set back with its machine can be shown a mix, and does its work again](bug-processes-that-are-set-back.md) | **open** |
 |  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |

@@ -47,10 +47,15 @@ fn write_trace(directory: &Path, hosts: u16, mut lines: Vec<Value>) {
 
 /// Replays `lines`, and returns the history once the checker has passed it.
 fn replay(hosts: u16, lines: Vec<Value>) -> History {
+    replay_with("", hosts, lines)
+}
+
+fn replay_with(flags: &str, hosts: u16, lines: Vec<Value>) -> History {
     let directory = tempfile::tempdir().unwrap();
     write_trace(directory.path(), hosts, lines);
-    let args = "replay trace.jsonl --history history.jsonl --data data --note-groups";
-    succeeded(amalgam(directory.path(), args).output().unwrap());
+    let args =
+        format!("replay trace.jsonl --history history.jsonl --data data --note-groups {flags}");
+    succeeded(amalgam(directory.path(), &args).output().unwrap());
     checked(History::load(&[directory.path().join("history.jsonl")]).unwrap())
 }
 

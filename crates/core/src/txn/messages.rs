@@ -99,7 +99,8 @@ impl Manager {
 
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
-        let last = self.last_calls.entry((from, call.late)).or_default();
+        let last =
+            self.last_calls.entry((from, call.late && cx.config.makes_pledges())).or_default();
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller

@@ -496,3 +496,34 @@ fn former_members_that_are_restored_to_just_after_a_reopening_revive_nothing() {
     let states = states(&mut stage, &[1, 2, 6]);
     assert!(states.values().all(|it| it.at_gate), "they have revived an epoch that has ended");
 }
+
+#[test]
+fn backups_from_between_a_reopening_and_its_first_entry_revive_nothing() {
+    const MEMBERS: [HostId; 4] = [0, 1, 2, 6];
+    let mut stage = Stage::new(10);
+    stage.lose(|from, to, _| [0, 3].contains(&from) || [0, 3].contains(&to));
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.lose(|_, _, _| true);
+    stage.may_be_overruled = Some(0);
+    stage.publish(roster, &Vec::from_iter(0..10));
+    stage.pass_ms(1000);
+    let backups = MEMBERS.map(|host| stage.backup(host));
+    stage.heal();
+    stage.pass_ms(3000);
+    for (from, to) in [(1, 7), (2, 8), (6, 9)] {
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+        stage.pass_ms(1000);
+    }
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 7, 8, 9]);
+    let txn = commit(&mut stage);
+
+    stage.lose(|from, to, _| MEMBERS.contains(&from) != MEMBERS.contains(&to));
+    MEMBERS.into_iter().for_each(|host| stage.crash(host));
+    MEMBERS.into_iter().zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.pass_ms(5000);
+    assert!(!stage.status(0).open, "it serves from an epoch that has ended");
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}

@@ -49,7 +49,7 @@ impl Branch {
     ) -> Result<(), Abort> {
         // A caller that was set back may not know that the owner has asked to commit, or whose id this is.
         let is_stray = self.is_late && !call.late || self.chain.is_chained != call.is_chained();
-        if is_stray && self.failure().is_none() {
+        if is_stray && cx.config.makes_pledges() && self.failure().is_none() {
             cx.out.count("stray_calls");
             return Err(crate::txn::already_ended());
         }
