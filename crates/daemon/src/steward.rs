@@ -182,6 +182,7 @@ impl Steward {
                     return Ok(Some(format!("{replicas} replicas took the word")));
                 }
             }
+            Some(Action::Refounded(it)) => host.assure_refounded(now, it.group, it.epoch),
             Some(Action::Refound(it)) => {
                 let state = host.replicas().state(it.group);
                 ensure!(

@@ -1,7 +1,8 @@
-//! Which replica `amalgam fleet refound` chooses, while some are still fetching records.
+//! Which replica `amalgam fleet refound` chooses while some are still fetching records, and what it leaves behind.
 
 use std::time::Duration;
 
+use amalgam_daemon::operator::Fleet;
 use amalgam_lab::{
     cluster::Spec,
     faults::{Applied, Fault},
@@ -15,7 +16,7 @@ use anyhow::{Context, bail, ensure};
 
 use crate::{
     fixture::*,
-    fleet::{fleet, refused},
+    fleet::{fleet, gives_up, members, refused},
 };
 
 const PIECES: usize = 128;
@@ -98,4 +99,65 @@ fn nor_does_it_choose_an_empty_replica_while_a_member_is_silent() {
     cluster.heal(cluster.apply(Fault::Wipe, &[0, 1, 2]).unwrap()).unwrap();
     (0..3).for_each(|host| _ = eventually(|| cluster.status(host)));
     refused(cluster.directory(), "refound 0 --accept-data-loss", "last copy would be on hosts 3");
+}
+
+/// The leader refuses at first, since it has not missed anybody yet.
+#[test]
+fn the_last_resort_looks_again_and_finds_members_that_were_only_starting() {
+    let cluster = Fixture::plain(6);
+    cluster.deposit(0, &[0]);
+    let starting = members(&fleet(cluster.directory(), "show --wait"), 0)[1..3].to_vec();
+    let down = cluster.apply(Fault::Kill, &starting).unwrap();
+    let mut operator = Fleet::open(cluster.layout().clone(), LIMIT, |_| ()).unwrap();
+    cluster.heal(down).unwrap();
+    fleet(cluster.directory(), "show --wait");
+    cluster.deposit(0, &[0]);
+    let refusal = operator.refound(0, None).err().expect("it has founded a sound group anew");
+    assert_says(format!("{refusal:#}"), "has a majority, so nothing need be lost");
+}
+
+#[test]
+fn what_the_last_resort_has_lost_is_kept_through_restarts_until_it_is_discarded() {
+    let cluster = Fixture::plain(7);
+    let directory = cluster.directory();
+    let group = members(&fleet(directory, "show --wait"), 0);
+    let (keeper, laggard) = (group[1], group[3]);
+    let away = cluster.apply(Fault::Kill, &[laggard]).unwrap();
+    (0..3).for_each(|_| _ = cluster.deposit(0, &[0]));
+    let lost = cluster.apply(Fault::Kill, &group[..3]).unwrap();
+    cluster.heal(away).unwrap();
+    eventually(|| cluster.status(laggard));
+    fleet(directory, &format!("refound 0 --from {laggard} --accept-data-loss"));
+    cluster.heal(lost).unwrap();
+
+    let keeps =
+        format!("host {keeper} keeps a copy of the log of host 0 that may hold lost commits");
+    let await_show = |is_kept: bool| {
+        eventually(|| {
+            cluster.status(keeper)?;
+            let (_, said) = amalgam(directory, &["fleet", "show", "--dir", "."]);
+            ensure!(said.contains(&keeps) == is_kept, "{said}");
+            Ok(said)
+        })
+    };
+    await_show(true);
+    refused(directory, &format!("discard 0 --on {keeper}"), "Nothing was changed");
+    refused(directory, &format!("discard 4 --on {keeper} --accept-data-loss"), "has set no copy");
+    cluster.heal(cluster.apply(Fault::Kill, &[keeper]).unwrap()).unwrap();
+    await_show(true);
+
+    let discard = format!("discard 0 --on {keeper} --accept-data-loss");
+    fleet(directory, &discard);
+    cluster.heal(cluster.terminate(keeper).unwrap()).unwrap();
+    assert_says(await_show(false), format!("host {} keeps a copy", group[2]).as_str());
+    refused(directory, &discard, "has set no copy");
+}
+
+#[test]
+fn a_regrouping_waits_for_a_replica_that_is_catching_up() {
+    let cluster = cluster_with_papers();
+    let slow = rebuild_slowly(&cluster, &[3]);
+    gives_up(cluster.directory(), "regroup", "is catching up");
+    cluster.heal(slow).unwrap();
+    assert_eq!(fleet(cluster.directory(), "regroup")["misplaced"], 0);
 }

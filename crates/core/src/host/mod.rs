@@ -138,6 +138,11 @@ impl Host {
         self.cx.replicas.handle_reopening(now, order, &mut self.cx.out);
     }
 
+    /// See [`Replicas::assure_refounded`].
+    pub fn assure_refounded(&mut self, now: Time, group: HostId, epoch: u64) {
+        self.cx.replicas.assure_refounded(now, group, epoch, &mut self.cx.out);
+    }
+
     /// The last resort: see [`Replicas::refound`].
     pub fn refound(
         &mut self,

@@ -138,6 +138,16 @@ impl Replicas {
         members.map(|group| usize::from(group.assure(word, turn))).sum()
     }
 
+    /// The same word about disks, but only for the epoch that a last resort has just begun. Its gates would
+    /// otherwise wait for a ward that is gone.
+    pub fn assure_refounded(&mut self, now: Time, group: HostId, epoch: u64, out: &mut Outbox) {
+        let is_meant = |it: &&mut Group| it.roster().epoch == epoch && !it.is_halted;
+        if let Some(group) = find(&mut self.groups, group).filter(is_meant) {
+            let word = Assurance { no_disk_was_restored: true, old_machines_are_off: false };
+            group.assure(word, &mut self.shared.turn(now, out));
+        }
+    }
+
     /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.
     pub fn state(&self, group: HostId) -> Option<ReplicaState> {
         let group = self.groups.iter().find(|it| it.store.group == group && !it.is_apprentice())?;

@@ -5,7 +5,7 @@ use std::{thread, time::Duration};
 
 use amalgam_wire::{
     HostId,
-    fleet::{Refound, Replica, State},
+    fleet::{Refound, Refounded, Replica, State},
 };
 use anyhow::{Context, Result, bail, ensure};
 
@@ -79,8 +79,14 @@ impl Fleet {
         })?;
         (self.narrate)(&lost);
         self.wait(|fleet| {
-            let is_back = fleet.group(ward).is_ok_and(|it| it.epoch > before && it.has_majority());
-            (!is_back).then(|| format!("the new members are copying the log of host {ward}"))
+            let group = fleet.group(ward).ok().filter(|it| it.epoch > before);
+            if let Some(group) = group.as_ref().filter(|it| !it.has_majority()) {
+                let word = Refounded { group: ward, epoch: group.epoch };
+                let members = group.members.iter().filter(|&&host| fleet.reply(host).is_some());
+                fleet.tell(members.map(|&host| (host, Some(word.into()))));
+            }
+            (!group.is_some_and(|it| it.has_majority()))
+                .then(|| format!("the new members are copying the log of host {ward}"))
         })?;
         Ok((plan, lost))
     }
