@@ -16,4 +16,4 @@ A host that is shut out cannot ask, so if its history is too long it is sent onl
 One optional field. The names of all decrees still share one frame with a page, which bounds a cluster at about 500,000 changes.
 
 ## Tests
-`a_host_can_be_told_the_map_however_often_it_has_changed` and `pages_of_decrees_add_up_to_the_map_and_a_removed_host_is_still_told_why`. No test has real daemons page.
+`a_host_can_be_told_the_map_however_often_it_has_changed` and `pages_of_decrees_add_up_to_the_map_and_a_removed_host_is_still_told_why`. With pages of 100 bytes, the tests of rotations and of hosts that missed many changes passed on real daemons.

@@ -13,3 +13,6 @@ It refuses that too.
 
 ## Tests
 `init_overwrites_no_key_of_an_authority`.
+
+## An independent check
+The test fails without the refusal. A lone key and a lone `cluster.changes` were left as they were. A lone `authority.pem`, which every host has, is replaced, and so is a link to a key that is not there; no key is lost by either.

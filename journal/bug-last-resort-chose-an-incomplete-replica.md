@@ -24,4 +24,4 @@ An operator may have to wait for a fetch, or to choose. The operator's protocol 
 The first reproducers keep every piece.
 
 ## An independent check
-The first test fails without the ranking, and all three reproducers keep every piece. The one that gives the hosts 0.1 s to start was refused without loss; with `--accept-data-loss` the command now looks a second time after 3 s, as it did for an idle leader. To wait while survivors fetch from each other [did not always help](bug-one-lost-record-stopped-all-fetching.md).
+The first test fails without the ranking, and all three reproducers keep every piece. The one that gives the hosts 0.1 s to start was refused without loss; with `--accept-data-loss` the command now looks a second time after 3 s, as it did for an idle leader (`the_last_resort_looks_again_and_finds_members_that_were_only_starting`). To wait while survivors fetch from each other [did not always help](bug-one-lost-record-stopped-all-fetching.md).

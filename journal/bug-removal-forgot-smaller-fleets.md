@@ -17,3 +17,6 @@ In that case `remove` does its work and then fails, until some of those hosts ar
 
 ## Tests
 `a_removal_minds_the_majority_of_a_fleet_that_has_grown_since`. It shows the command's answer, and forges no message.
+
+## An independent check
+The test fails if only the present size is counted. By reading, hosts that were removed since only make an old map's majority larger, so no size is missed. The keys of several removed hosts are [another matter](bug-several-removed-keys.md).

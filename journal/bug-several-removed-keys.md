@@ -22,4 +22,4 @@ A new kind of decree, which earlier builds cannot read, of about 100 bytes for e
 A host that the operator did not reach is not heard in its groups until gossip brings it the seal, about half a second later. Rosters and the replicas' messages gained an optional field each.
 
 ## Tests
-`a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` passes since the host has the seal before it answers the operator. `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas`, and the stories in `seals`.
+`a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` passes since the host has the seal before it answers the operator. `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas`, and the stories in `seals`. The first reproducer passes.

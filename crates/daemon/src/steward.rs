@@ -216,7 +216,13 @@ fn troubles(host: &Host, status: &Status) -> Vec<String> {
     let awaited = status.awaited_groups.iter();
     let awaited = awaited.map(|it| format!("its stores wait for the log of host {it}"));
     let full = host.replicas().is_short_of_space().then(|| "its disk is full".into());
-    awaited.chain(full).collect()
+    // The ward may have passed its gate, and then does not say why its guardians wait.
+    let replicas = host.replicas();
+    let groups = replicas.reports().into_iter().map(|report| report.roster.group);
+    let stalls = groups.filter(|_| replicas.awaits_operator()).filter_map(|group| {
+        Some(format!("as a replica of the log of host {group}, {}", replicas.stall(group)?))
+    });
+    awaited.chain(full).chain(stalls).collect()
 }
 
 fn replicas(host: &Host) -> Vec<Replica> {

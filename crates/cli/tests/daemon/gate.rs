@@ -14,7 +14,10 @@ use amalgam_lab::{
 use amalgam_wire::HostId;
 use anyhow::{Context, ensure};
 
-use crate::{fixture::*, fleet::fleet};
+use crate::{
+    fixture::*,
+    fleet::{fleet, refused},
+};
 
 fn wait_until_it_says(cluster: &Fixture, host: HostId, words: &str) {
     eventually(|| {
@@ -206,6 +209,7 @@ fn a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_
         cluster.heal(cluster.apply(Fault::Rollback(backups), restored).unwrap()).unwrap();
         laggard.into_iter().for_each(|it| cluster.heal(it).unwrap());
         wait_until_it_says(&cluster, 0, "on host 0 and host 1 and host 2 did");
+        refused(directory, "show", "waits for an operator");
         match restored.len() {
             2 => _ = fleet(directory, "vouch --no-disk-was-restored --on 2"),
             _ => _ = fleet(directory, "refound 0 --accept-data-loss"),
