@@ -17,7 +17,7 @@ So a wait that is too many is refused by the next sweep, and not as it begins. N
 
 They also bound the sweeper's longest turn, which had been 374 ms at 433,000 waits. In a test build on a busy machine, seven shapes of up to that size now took 8 to 121 ms in their longest turn, and 1.8 s at most in all. A host counts as down after 1 s.
 
-The limits count work and not time. Hosts that are short of processor time can be late below them.
+The limits count work and not time. Hosts that are short of processor time [can be late below them](bug-knots-on-starved-hosts.md), and on such hosts the first reproducer still fails.
 
 ## What it costs
 Beyond the first limit, members of real cycles end as `overload` and not as `deadlock`, and more of them than victims would have. The peers' protocol has changed.

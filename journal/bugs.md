@@ -95,6 +95,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H8 | [One transaction with very many calls stopped its callee's daemon](bug-wide-calls.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](bug-wide-waits.md) | fixed |
 | H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](bug-knots-have-no-limit.md) | fixed |
+| H9 | [On hosts that are short of processor time, a knot within the limit can outlast 3 s](bug-knots-on-starved-hosts.md) | **open** |
 | H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](bug-large-knots.md) | fixed |
 | H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |

@@ -212,6 +212,14 @@ mod tests {
         assert!(turns < 550, "too many turns for 3 s: {turns}");
     }
 
+    // Known issue: journal/bug-knots-on-starved-hosts.md
+    #[test]
+    #[should_panic(expected = "too many turns for 3 s")]
+    fn so_is_one_within_the_limit_on_a_third_of_a_core() {
+        let (_, turns) = sweep(&random_knot(32_000, 2), &BTreeSet::from_iter(0..32_000));
+        assert!(3 * turns < 700, "too many turns for 3 s: {turns}");
+    }
+
     #[test]
     fn so_is_a_crowd_of_upgrades() {
         let mut random = SmallRng::seed_from_u64(1);
