@@ -11,7 +11,7 @@ Such a chain is the sign of lock thrashing, and for the next 200 ms all new work
 
 ## The fix
 One chain now means nothing to such an owner. Once a second blocker has given the sign, it waits in admission, where it holds nothing, until the signs end (`contention/thrashing.rs`). It then begins unmarked, as backlog, under a limit that starts at what is under way.
-It is marked only if the signs have gone on for 2 s, or for a quarter of its timeout.
+It waits for a quarter of its timeout at most, and is marked only once the signs have gone on for 2 s.
 
 Merely marking it later had been tried, and jammed the hot keys for good. So does holding it back without the limit, since all who waited then fall upon those keys at once.
 
@@ -28,9 +28,12 @@ Such owners wait up to 2 s to begin, and then for the backlog, even if they need
 
 After each pause at keys within their limit, p99 was back to normal no later than before. With 16 retries the run was the same to the last figure.
 
+Keys that stay past their limit still turn such owners away, and now lose more of them. The trace of the audit's `healthy_contention` shows both sides in `sim-load`. With round trips of 3 ms it had 398 `overload`s, and now has none, with a p99 of 2.2 s
+against 0.3. With 5 ms, where its keys cannot serve the load, 3,013 of 8,000 never commit, against 2,068. On real processes that shared five cores with other work, that scenario still failed in all six runs: with 4 `overload`s against 879 in the calmest pair, and with thousands on both sides in the two worst.
+
 ## Tests
 `work_without_tries_to_spare_is_marked_only_when_thrashing_lasts`, `a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield`, `work_without_tries_to_spare_waits_out_a_stall_and_then_begins_unmarked_and_few_at_a_time`,
-`work_without_tries_to_spare_is_marked_and_no_longer_held_once_thrashing_has_lasted` and `thrashing_takes_only_a_quarter_of_an_owners_time`. `hot_keys_recover_from_a_pause_even_if_no_owner_can_yield` passes unchanged.
+`work_without_tries_to_spare_is_marked_and_no_longer_held_once_thrashing_has_lasted` and `an_owner_in_a_hurry_is_held_for_a_quarter_of_its_time_at_most_and_is_not_marked_for_that`. `hot_keys_recover_from_a_pause_even_if_no_owner_can_yield` passes unchanged.
 
 Two stories demanded the bug itself, the mark on such an owner after one chain. `a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash` now looks for the same sign on an owner that can yield, and
 `a_blocker_with_tries_to_spare_marks_new_work_once_it_has_long_been_stuck` demands that only that owner is marked. The fourth test above demands the mark on the other, for both kinds of blocker.

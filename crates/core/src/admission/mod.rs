@@ -165,7 +165,7 @@ impl Admission {
             let lacks_budget = must_pay && !is_backlog && !self.retries.can_afford(false);
             if thrashing.holds_back(cx.now)
                 && !begin.can_yield()
-                && cx.now < applicant.hold_ends_by()
+                && cx.now + EPOCH < applicant.hold_ends_by()
             {
                 cx.out.add("begins_held", (!is_held).into());
                 self.enqueue(cx.now + EPOCH, Applicant { is_held: true, ..applicant });

@@ -35,11 +35,19 @@ impl Thrashing {
 
     /// Whether a transaction that begins now is marked.
     pub(super) fn marks(self, now: Time, can_yield: bool) -> bool {
-        now < self.until && (can_yield || self.only_blocker.is_none())
+        if can_yield { now < self.until } else { self.is_wide(now) && self.has_lasted(now) }
     }
 
     /// Whether work that cannot yield had better wait to begin.
     pub fn holds_back(self, now: Time) -> bool {
-        self.marks(now, false) && now.since(self.since) < HOLD_TIME_MAX
+        self.is_wide(now) && !self.has_lasted(now)
+    }
+
+    fn is_wide(self, now: Time) -> bool {
+        now < self.until && self.only_blocker.is_none()
+    }
+
+    fn has_lasted(self, now: Time) -> bool {
+        now.since(self.since) >= HOLD_TIME_MAX
     }
 }

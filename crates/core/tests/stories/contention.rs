@@ -282,15 +282,18 @@ fn work_without_tries_to_spare_is_marked_and_no_longer_held_once_thrashing_has_l
 }
 
 #[test]
-fn thrashing_takes_only_a_quarter_of_an_owners_time() {
-    let mut stage = Stage::new(8);
-    let stuck = blockers(&mut stage, 10, false);
-    thrash(&mut stage, &stuck);
-    let owner = stage.owner(0);
-    stage.ask(owner, Begin { tag: 1, timeout_ms: 400, age: None, can_yield: None });
-    assert_eq!(stage.next(owner), None);
-    stage.pass_ms(150);
-    hears!(stage, owner, Begun);
+fn an_owner_in_a_hurry_is_held_for_a_quarter_of_its_time_at_most_and_is_not_marked_for_that() {
+    for (timeout_ms, held_ms) in [(400, 100), (20, 0)] {
+        let mut stage = Stage::new(8);
+        let (stuck, server) = (blockers(&mut stage, 10, false), stage.server(7, "s"));
+        thrash(&mut stage, &stuck);
+        let owner = stage.owner(0);
+        stage.ask(owner, Begin { tag: 1, timeout_ms, age: None, can_yield: None });
+        stage.pass_ms(held_ms);
+        let txn = hears!(stage, owner, Begun).txn;
+        stage.send_call(owner, None, txn, server);
+        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::empty());
+    }
 }
 
 #[test]
