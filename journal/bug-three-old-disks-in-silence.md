@@ -19,4 +19,5 @@ Two bad disks beside a laggard that has rebooted now wait for the operator, alth
 ## Tests
 `a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of`, and on real processes `a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_resort`.
 `two_old_disks_beside_a_laggard_without_proof_wait_for_a_word_about_it` replaces the test of the alert. It demands the wait where that demanded the alert, and as before that nothing is lost.
+The audit's `two_restored_beside_a_silent_third` now demands the wait too, and vouches for the laggard alone.
 The simulator's judge excuses the new wait only in a group that has had a bad disk or a new member. The first reproducer passes.

@@ -70,6 +70,11 @@ def two_restored_beside_a_silent_third(seed):
                     harms.restore(cluster.machines[host], copy)
                 outage.start([old, other, behind])
                 await asyncio.sleep(6)
+                # Three disks without proof lack commits, which is what three restored ones would show.
+                outage.start([knowing])
+                shown = (await cluster.order("show", "--wait")).stdout
+                cluster.expect("whether the group waits for an operator", True, "waits for an operator" in shown)
+                await cluster.fleet("vouch", "--no-disk-was-restored", "--on", behind)
                 await outage.end()
 
     return trace, script
