@@ -3,7 +3,7 @@
 New. Open.
 
 ## How it showed
-A commit can vanish if a group has a bad disk and, at the same time, a machine that was set back to a snapshot with its memory, or a clone with the same machine id, name, network card and paths that runs beside its original.
+A commit can vanish if a group has a bad disk and, at the same time, a machine that was set back to a snapshot with its memory by a hypervisor that shows no generation, or a clone with the same machine id, name, network card and paths that runs beside its original.
 The gate's model and a story in memory show it.
 
 ## The cause
@@ -11,8 +11,9 @@ Such a machine has all the proof that a healthy one has: it has passed the gate,
 the fourth.
 
 ## The fix
-The three cannot tell this from one bad disk beside a dead host, where promise 2 demands that they go on: every bit that they hold is the same. So it needs proof from outside the machine's image, such as the generation
-id that some hypervisors show to a guest. That was not tried. [A clone with another name or network card](bug-clone-with-the-same-machine-id.md) is told apart. `amalgam fleet replace` rules out the clone, since it voids the old certificate.
+The three cannot tell this from one bad disk beside a dead host, where promise 2 demands that they go on: every bit that they hold is the same. So it needs proof from outside the machine's image.
+[The hypervisor's generation](bug-hypervisor-generation-was-ignored.md) now gives that for snapshots and clones with memory, where the kernel shows one. No fix exists for a machine that is shown nothing, or for a
+clone that boots with the same id, name and card: the count does not tell machines apart. [A clone with another name or network card](bug-clone-with-the-same-machine-id.md) is told apart. `amalgam fleet replace` rules out the clone, since it voids the old certificate.
 
 ## Tests
 `a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.

@@ -11,6 +11,8 @@ A story in memory shows it. The missing members keep their copies aside and rais
 Both survivors are, bit for bit, what they were when the snapshot was taken. So the command sees what it would have seen had the other two died at that moment, when it loses nothing.
 
 ## The fix
+A survivor whose [hypervisor shows a generation](bug-hypervisor-generation-was-ignored.md) starts again at the gate, and is refused without the word. Elsewhere:
+
 Nothing that the survivors hold can tell the two apart, so the command could only demand `--no-disk-was-restored` every time. That was not done: it moves the loss to a false word, and makes the word a habit where it matters most, after a reboot.
 It is still left to try, for sites that do not rule snapshots out.
 

@@ -162,6 +162,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
+|  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |

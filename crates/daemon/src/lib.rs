@@ -11,6 +11,7 @@ mod disk;
 mod durably;
 mod event_loop;
 mod examine;
+mod generation;
 mod guard;
 mod links;
 pub mod machine;

@@ -4,6 +4,9 @@
 //! file `machine` is in that directory. It names this machine and the marker, whose name stems from the
 //! cluster, the host and the place of its log. So a copy of the directory, here or elsewhere, finds
 //! no marker, and a file that names another.
+//!
+//! A snapshot with memory carries both. So the [generation](crate::generation) is kept in the marker's file,
+//! and a machine whose generation has changed counts as another.
 
 use std::{
     env,
@@ -29,6 +32,7 @@ use prost::Message;
 use crate::{
     HostConfig, certificate, clock,
     durably::{self, SECRET},
+    generation::Generation,
 };
 
 /// The extension of a link to the host's config, by which [`sweep`] tells that the host is gone.
@@ -44,6 +48,7 @@ pub(crate) struct Machine {
     /// None if this machine has no place for it.
     marker: Option<File>,
     stored: Option<Marker>,
+    generation: Option<Generation>,
     file: PathBuf,
     /// What that file holds, unless the host is a replacement.
     name: String,
@@ -60,25 +65,34 @@ impl Machine {
     /// Tells a host that has just recovered what the machine knows.
     pub fn recall(config: &HostConfig, host: &mut Host) -> Result<Self> {
         let path = marker_path(&config.tls.authority, config.host, &config.log)?;
+        let (file, name) = (config.cluster_file.with_file_name("machine"), name_of(&path));
+        let generation = Generation::read(config.vmclock.as_ref())?;
+        let earlier = fs::read(&path).ok().and_then(|bytes| decode_generation(&bytes));
+        if earlier.is_some() && earlier != generation.as_ref().map(|it| it.count) {
+            tracing::warn!("this machine has been set back or cloned, and counts as a replacement");
+            remove_durably(&file).and_then(|()| remove(&path))?;
+        }
         let marker = open(&path, config).inspect_err(|error| {
             tracing::warn!("there is no marker, so each restart counts as a reboot: {error:#}");
             // One that stays would prove a backup from before this run.
             _ = remove(&path);
         });
-        let (file, name) = (config.cluster_file.with_file_name("machine"), name_of(&path));
         let is_replacement = fs::read_to_string(&file).ok().as_ref() != Some(&name);
         let found = marker.as_ref().ok().and_then(|_| decode(&fs::read(&path).ok()?));
         host.recall(found.as_ref(), is_replacement)
             .with_context(|| format!("the marker is {}", path.display()))?;
-        Ok(Self { marker: marker.ok(), stored: None, file, name, is_replacement })
+        Ok(Self { marker: marker.ok(), stored: None, generation, file, name, is_replacement })
     }
 
     /// To be called after each turn, before any of its outputs is carried out.
     pub fn store(&mut self, replicas: &Replicas) -> Result<()> {
+        self.generation.as_ref().map_or(Ok(()), Generation::check)?;
         if let Some(file) = &self.marker {
             let marker = replicas.marker();
             if self.stored.as_ref() != Some(&marker) {
-                file.write_all_at(&encode(&marker), 0).context("cannot write the marker")?;
+                let count = self.generation.as_ref().map(|it| it.count);
+                let bytes = [encode(&marker), encode_generation(count)].concat();
+                file.write_all_at(&bytes, 0).context("cannot write the marker")?;
                 self.stored = Some(marker);
             }
         }
@@ -87,10 +101,7 @@ impl Machine {
         }
         self.is_replacement = !self.is_replacement;
         if self.is_replacement {
-            // Unlike a write, this works on a full disk.
-            remove(&self.file)
-                .and_then(|()| File::open(self.file.with_file_name("."))?.sync_all())?;
-            return Ok(());
+            return Ok(remove_durably(&self.file)?);
         }
         if let Err(error) = durably::write(&self.file, &self.name, SECRET) {
             tracing::warn!("after a reboot this host will count as a replacement: {error:#}");
@@ -128,6 +139,11 @@ pub fn sweep() {
 /// Does to a marker what a reboot does.
 pub fn lose_marker(marker: &Path) -> io::Result<()> {
     remove(marker).and_then(|()| remove(&marker.with_extension(OWNER)))
+}
+
+/// Unlike a write, this works on a full disk.
+fn remove_durably(path: &Path) -> io::Result<()> {
+    remove(path).and_then(|()| File::open(path.with_file_name("."))?.sync_all())
 }
 
 fn remove(path: &Path) -> io::Result<()> {
@@ -208,6 +224,18 @@ fn encode(marker: &Marker) -> Vec<u8> {
 fn decode(bytes: &[u8]) -> Option<Marker> {
     let marker = Marker::decode_length_delimited(bytes.get(4..)?).ok()?;
     bytes.starts_with(&encode(&marker)).then_some(marker)
+}
+
+/// It follows the marker, with a checksum of its own. Zeros say that there is none.
+fn encode_generation(count: Option<u64>) -> Vec<u8> {
+    let Some(count) = count.map(u64::to_le_bytes) else { return vec![0; 12] };
+    [&count[..], &crc32c::crc32c(&count).to_le_bytes()].concat()
+}
+
+fn decode_generation(bytes: &[u8]) -> Option<u64> {
+    let rest = &bytes[encode(&decode(bytes)?).len()..];
+    let count = u64::from_le_bytes(*rest.first_chunk()?);
+    rest.starts_with(&encode_generation(Some(count))).then_some(count)
 }
 
 #[cfg(test)]

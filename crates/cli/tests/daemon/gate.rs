@@ -217,3 +217,50 @@ fn a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_
         assert_eq!(cluster.balance(0), 3);
     }
 }
+
+/// Writes a file that stands in for the hypervisor's page, and gives it to the host at its next start.
+fn show_generation(cluster: &Fixture, host: HostId, count: u64) {
+    let mut page = [0; 112];
+    page[..4].copy_from_slice(b"VCLK");
+    page[24..32].copy_from_slice(&(1u64 << 8).to_le_bytes());
+    page[104..].copy_from_slice(&count.to_le_bytes());
+    let (device, config) =
+        (cluster.layout().host(host).join("vmclock"), cluster.layout().config(host));
+    let mut device = fs::File::options().write(true).create(true).truncate(false).open(device);
+    std::io::Write::write_all(device.as_mut().unwrap(), &page).unwrap();
+    let text = fs::read_to_string(&config).unwrap();
+    if !text.contains("vmclock") {
+        fs::write(config, format!("vmclock = \"vmclock\"\n{text}")).unwrap();
+    }
+}
+
+#[test]
+fn a_daemon_stops_once_the_hypervisor_shows_another_generation() {
+    let cluster = Fixture::plain(4);
+    cluster.during(Fault::Kill, &[0], || show_generation(&cluster, 0, 7));
+    cluster.deposit(0, &[0]);
+    show_generation(&cluster, 0, 8);
+    assert!(cluster.begin(0).is_err(), "it has answered");
+    assert_says(cluster.wait_for_exit(), "has been set back or cloned");
+    cluster.heal(cluster.apply(Fault::Kill, &[0]).unwrap()).unwrap();
+    assert_eq!(cluster.balance(0), 1);
+}
+
+#[test]
+fn a_machine_that_goes_back_with_its_marker_to_another_generation_vouches_for_no_empty_disk() {
+    let cluster = Fixture::plain(4);
+    cluster.during(Fault::Kill, &[1], || show_generation(&cluster, 1, 7));
+    let earlier = snapshot(&cluster, &[1]);
+    let laggard = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.deposit(2, &[2]);
+    let keeper = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let wiped = cluster.apply(Fault::Wipe, &[2]).unwrap();
+    let reverted = cluster.apply(Fault::Revert(earlier), &[1]).unwrap();
+    show_generation(&cluster, 1, 8);
+    [reverted, laggard, wiped].into_iter().for_each(|fault| cluster.heal(fault).unwrap());
+    for host in [1, 2] {
+        wait_until_it_says(&cluster, host, "waits for host 0");
+    }
+    cluster.heal(keeper).unwrap();
+    assert_eq!(cluster.balance(2), 1);
+}

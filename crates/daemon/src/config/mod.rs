@@ -40,6 +40,7 @@ pub struct HostConfig {
     pub socket: PathBuf,
     pub(crate) listen: SocketAddr,
     pub(crate) metrics: Option<SocketAddr>,
+    pub(crate) vmclock: Option<PathBuf>,
     pub(crate) tls: TlsFiles,
     pub(crate) settings: Settings,
     pub(crate) access: Access,
@@ -57,6 +58,7 @@ struct ConfigFile {
     socket: PathBuf,
     listen: Option<SocketAddr>,
     metrics: Option<SocketAddr>,
+    vmclock: Option<PathBuf>,
     tls: TlsFiles,
     #[serde(default)]
     settings: Settings,
@@ -94,6 +96,7 @@ impl HostConfig {
             socket: base.join(file.socket),
             listen: file.listen.unwrap_or(cluster.hosts[host as usize].address),
             metrics: file.metrics,
+            vmclock: file.vmclock.map(|it| base.join(it)),
             tls: TlsFiles {
                 authority,
                 certificate: base.join(file.tls.certificate),
