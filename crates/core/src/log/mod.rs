@@ -249,8 +249,9 @@ impl SharedLog {
     /// Gives up the segments below this one. They are reused once all frames appended so far are
     /// durable and all reads asked so far are done; until then a crash may bring them back.
     pub fn release_below(&mut self, segment: u64) {
-        assert!(!self.is_reading_back(), "a release of segments that may not have been read");
         let floor = segment.min(self.head());
+        let is_read = self.reads_back_at().is_none_or(|unread| floor <= unread);
+        assert!(is_read, "a release of segments that may not have been read");
         if floor > self.marks.floor {
             let restart_point = floor.max(self.marks.restart_point);
             self.move_marks(Marks { floor, restart_point, ..self.marks });
@@ -301,6 +302,21 @@ impl SharedLog {
     /// Whether recovery skipped some frames, and [`Self::poll_read_back`] has yet to show them all.
     pub fn is_reading_back(&self) -> bool {
         self.readback.as_ref().is_some_and(|readback| !readback.is_over())
+    }
+
+    /// The first segment that the readback has not shown in full, while that lasts.
+    pub fn reads_back_at(&self) -> Option<u64> {
+        self.readback.as_ref().filter(|it| !it.is_over()).map(Readback::segment)
+    }
+
+    /// Reads back one more segment at once. It is for a start, before the first [`Self::flush`].
+    pub fn read_back_now(&mut self, storage: &mut impl Storage) -> Result<(), Fatal> {
+        if let Some(readback) = &mut self.readback
+            && let Some(Work::Readback(read)) = readback.start_read(&self.segments)
+        {
+            readback.handle_read(read.execute(storage)?);
+        }
+        Ok(())
     }
 
     /// The next of all frames from the floor to where the log ended at the start, if it has been read.

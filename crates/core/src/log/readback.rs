@@ -39,6 +39,11 @@ impl Readback {
         self.next > self.end.segment && self.frames.is_empty()
     }
 
+    /// The first segment of which it has yet to show a frame.
+    pub fn segment(&self) -> u64 {
+        self.frames.front().map_or(self.next, |(location, _)| location.segment)
+    }
+
     /// Whether a frame can be taken, or a read started.
     pub fn has_work(&self) -> bool {
         !self.frames.is_empty() || self.can_read()
@@ -52,7 +57,8 @@ impl Readback {
     pub fn start_read(&mut self, segments: &Segments) -> Option<Work> {
         self.can_read().then(|| {
             self.is_reading = true;
-            let file = segments.file(self.next).expect("nothing is released during a readback");
+            let file =
+                segments.file(self.next).expect("nothing is released before it is read back");
             let (identity, segment_bytes) = (segments.identity(), segments.segment_bytes());
             let (segment, end) = (self.next, self.end);
             Work::Readback(SegmentRead { identity, file, segment, segment_bytes, end })

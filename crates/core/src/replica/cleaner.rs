@@ -20,6 +20,7 @@ use super::{
     disk::{Disk, Reader},
     find,
     group::Group,
+    store::{Indexer, is_overgrown},
 };
 use crate::{Config, Time};
 
@@ -134,6 +135,27 @@ impl Cleaner {
         if self.rests_with.is_none() || self.pass.is_some() || turn.disk.needs_room() {
             self.clean(groups, turn);
             self.plan_save(groups, turn);
+        }
+    }
+
+    /// Begins a pass over what the readback has left behind, if the log cannot wait for its end.
+    pub fn follow_readback(
+        &mut self,
+        indexer: &mut Indexer,
+        groups: &mut [Group],
+        turn: &mut Turn,
+    ) {
+        let (None, Some(stride)) = (&self.pass, self.restart_segments) else { return };
+        let (oldest, disk) = (*turn.disk.log.segments().start(), &turn.disk);
+        let horizon = indexer.complete_below(disk).unwrap_or(oldest);
+        let horizon = horizon.min(disk.first_hole.unwrap_or(u64::MAX));
+        if horizon >= oldest + stride
+            && !disk.log.is_plain(oldest)
+            && is_overgrown(stride, disk, turn.directory, groups.iter().map(|it| &it.store))
+        {
+            groups.iter_mut().for_each(|group| indexer.hand_over(&mut group.store));
+            self.pass = Some(Pass::begin(horizon, groups, turn));
+            turn.out.count("cleanings_during_readbacks");
         }
     }
 

@@ -190,10 +190,9 @@ impl Disk {
         bytes + 64 <= self.limits.frame_bytes
     }
 
-    /// When the next step of bulk copying may start; none while two still wait for an fsync, or while
-    /// the readback may yet find on this disk what would be fetched.
+    /// When the next step of bulk copying may start; none while two still wait for an fsync.
     pub fn bulk_at(&self) -> Option<Time> {
-        (self.bulk_steps.len() < 2 && !self.log.is_reading_back()).then_some(self.bulk_at)
+        (self.bulk_steps.len() < 2).then_some(self.bulk_at)
     }
 
     pub fn note_bulk(&mut self, now: Time, bytes: usize, last_frame: Location) {

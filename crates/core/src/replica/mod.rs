@@ -132,12 +132,18 @@ impl Replicas {
         stores.iter().for_each(|store| store.note_end(&mut disk));
         // Only a replica that has others can be mended.
         disk.ends.is_wanted = !config.placement.guardians(config.host).is_empty();
+        let mut indexer = disk.log.is_reading_back().then(|| Indexer::new(config, &stores));
+        if let Some(indexer) = &mut indexer
+            && store::is_overgrown(config.restart_segments, &disk, &directory, stores.iter())
+        {
+            indexer.read_now(2 * config.restart_segments + 1, &mut disk, storage)?;
+        }
         let reopened = directory.news_in_map();
         let refuted = stores.iter().filter(|it| directory.is_refuted(&it.promises.roster));
         let refuted = Vec::from_iter(refuted.map(|it| it.promises.roster.group));
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
-            indexer: disk.log.is_reading_back().then(|| Indexer::new(config, &stores)),
+            indexer,
             groups: stores.into_iter().map(|store| Group::recovered(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             stalled_reads: Vec::new(),
@@ -274,7 +280,11 @@ impl Replicas {
         if self.put_off.is_none() {
             self.flush_replicas(now, out);
         }
-        self.cleaner.flush(&mut self.groups, &mut self.shared.turn(now, out));
+        let turn = &mut self.shared.turn(now, out);
+        if let Some(indexer) = &mut self.indexer {
+            self.cleaner.follow_readback(indexer, &mut self.groups, turn);
+        }
+        self.cleaner.flush(&mut self.groups, turn);
         self.scrubber.flush(&self.groups, &mut self.shared.turn(now, out));
         self.start_if_cleaned(now, out);
         self.shared.disk.flush(now, out);

@@ -5,6 +5,7 @@ use amalgam_core::{
     replica::{Replicas, Standing},
 };
 use amalgam_wire::{HostId, Outcome, record::Data};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
     stories::open,
@@ -134,9 +135,7 @@ fn a_host_that_never_lives_to_the_end_of_a_readback_still_cleans_its_log() {
     }
 }
 
-// Known issue: journal/bug-overgrown-log-delays-a-vote.md
 #[test]
-#[should_panic(expected = "it read its whole log before it could vote")]
 fn what_a_guardian_reads_before_it_votes_does_not_grow_with_its_garbage() {
     let mut world = with_archive(10);
     for _ in 0..80 {
@@ -151,5 +150,26 @@ fn what_a_guardian_reads_before_it_votes_does_not_grow_with_its_garbage() {
             "it read its whole log before it could vote: {segments} segments"
         );
         (0..100).for_each(|_| _ = world.force(1));
+    }
+}
+
+#[test]
+fn cleaning_during_a_readback_loses_no_record() {
+    for seed in 0..4 {
+        let mut world = with_archive(10);
+        world.rng = SmallRng::seed_from_u64(seed);
+        for _ in 0..60 {
+            world.kill(world.runs[3]);
+            world.start_with_slow_readback(3);
+            (0..world.rng.random_range(0..200)).for_each(|_| _ = world.force(1));
+        }
+        assert!(world.count("cleanings_during_readbacks") > 0);
+        world.pass(ms(70_000));
+        assert!(world.process(3).replicas.is_caught_up());
+
+        world.kill(world.runs[3]);
+        let groups = Replicas::examine(&world.config(3), world.shelf.get_mut(&3).unwrap());
+        assert!(groups.unwrap().unwrap().iter().all(|it| it.incomplete_servers.is_empty()));
+        assert!(world.count("records_fetched") < 40, "it had the archive on its own disk");
     }
 }

@@ -68,7 +68,8 @@ impl Backfill {
             return Some(self.due_at);
         }
         let has_room = !disk.log.is_cramped(0) || store.has_holes() && disk.is_held_by_hole();
-        Some(disk.bulk_at().filter(|_| has_room)?.max(self.due_at))
+        // The readback may yet find on this disk what would be fetched.
+        Some(disk.bulk_at().filter(|_| has_room && !disk.log.is_reading_back())?.max(self.due_at))
     }
 }
 

@@ -27,7 +27,7 @@ use amalgam_wire::{
 };
 use prost::Message;
 
-pub use self::recovery::{Indexer, init, join, recover, replay};
+pub use self::recovery::{Indexer, init, is_overgrown, join, recover, replay};
 use self::{gaps::Gaps, index::Index};
 use super::{
     disk::{Disk, data_in},
@@ -212,13 +212,18 @@ impl Store {
         self.has_holes = false;
     }
 
-    /// Takes the index as it was at the start, and adds what has happened since.
-    fn complete_index(&mut self, at_start: Index, spares: Vec<Data>, disk: &mut Disk) {
-        let later = std::mem::replace(&mut self.index, at_start);
+    /// Takes records that the readback has found, unless it has later places for them.
+    fn add_older(&mut self, older: Index) {
+        let later = std::mem::replace(&mut self.index, older);
         self.index.extend(later);
         for (server, stream) in self.ledger.streams() {
             self.index.drop_below(server, stream.tail);
         }
+    }
+
+    /// Takes the index as it was at the start, and adds what has happened since.
+    fn complete_index(&mut self, at_start: Index, spares: Vec<Data>, disk: &mut Disk) {
+        self.add_older(at_start);
         self.gaps = Gaps::between(&self.index, &self.ledger);
         (self.awaits_index, self.has_holes) = (false, disk.first_hole.is_some());
         let has_new_spares = !spares.is_empty();

@@ -53,7 +53,11 @@ pub fn join(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
 /// empty or damaged starts again from nothing, and says so until it is rebuilt.
 pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<Recovered, Fatal> {
     let mut replayed = replay(config, storage, Start::RestartPoint);
-    if matches!(&replayed, Ok(Some(recovered)) if is_overgrown(config, recovered)) {
+    // Plain segments do not say where a replica began, so only all of them show whose a record is.
+    if let Ok(Some((disk, directory, stores))) = &replayed
+        && disk.log.is_plain(*disk.log.segments().start())
+        && is_overgrown(config.restart_segments, disk, directory, stores.iter())
+    {
         replayed = replay(config, storage, Start::Floor);
     }
     if let Err(Fatal::Damaged(why)) = &replayed {
@@ -79,13 +83,18 @@ pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<Recovered,
         .ok_or(Fatal::Damaged("a new log cannot be read back".into()))
 }
 
-/// Nothing is cleaned during a readback. So the log of a host that keeps stopping before its end would
-/// grow for ever, and each readback be longer than the last. Such a log is read at once.
-fn is_overgrown(config: &Config, (disk, directory, stores): &Recovered) -> bool {
-    let live = stores.iter().map(Store::named_bytes);
+/// The log of a host that keeps stopping before the end of its readback would grow for ever, and each
+/// readback be longer than the last. So such a log is cleaned as far as it has been read.
+pub fn is_overgrown<'a>(
+    restart_segments: u64,
+    disk: &Disk,
+    directory: &Directory,
+    stores: impl Iterator<Item = &'a Store>,
+) -> bool {
+    let live = stores.map(Store::named_bytes);
     let live = live.fold(directory.live_bytes(), u64::saturating_add);
     // The cleaner lets as much be garbage as is live, and a busy one lags a little.
-    let usual = 2 * (live / disk.limits.frame_bytes as u64) + 4 * config.restart_segments;
+    let usual = 2 * (live / disk.limits.frame_bytes as u64) + 4 * restart_segments;
     let (oldest, newest) = disk.log.segments().into_inner();
     disk.log.is_reading_back() && newest - oldest > 2 * usual
 }
@@ -239,6 +248,51 @@ impl Indexer {
                 replay.store.group = name;
                 self.replays.insert(name, replay);
             }
+        }
+    }
+
+    /// Reads so many segments at once, so that even a run that is soon over gets to clean some.
+    pub fn read_now(
+        &mut self,
+        segments: u64,
+        disk: &mut Disk,
+        storage: &mut impl Storage,
+    ) -> Result<(), Fatal> {
+        let until = disk.log.segments().start() + segments;
+        while disk.log.reads_back_at().is_some_and(|segment| segment < until) {
+            disk.log.read_back_now(storage)?;
+            self.step(disk, &mut Outbox::default())?;
+        }
+        Ok(())
+    }
+
+    /// The segment below which it has found every record, while the readback lasts.
+    pub fn complete_below(&self, disk: &Disk) -> Option<u64> {
+        let undecided = self.replays.values().flat_map(|replay| {
+            replay.store.unapplied.iter().chain(&replay.unsettled).map(|(_, at)| at.segment)
+        });
+        let unread = disk.log.reads_back_at()?;
+        Some(undecided.fold(unread.min(disk.log.restart_point()), u64::min))
+    }
+
+    /// Gives a store the records that it has found so far, so that the cleaner keeps them.
+    pub fn hand_over(&mut self, store: &mut Store) {
+        // A copy that was set aside had its group's name until then.
+        let mut asides = self.asides.values();
+        let name = match asides.clone().find(|&&(_, name)| name == store.group_at_start) {
+            Some(&(group, name)) if asides.find(|it| it.0 == group) == Some(&(group, name)) => {
+                group
+            }
+            Some(_) => return,
+            None if asides.any(|&(group, _)| group == store.group_at_start) => return,
+            None => store.group_at_start,
+        };
+        if let Some(replay) = self.replays.get_mut(&name).filter(|_| store.awaits_index) {
+            let mut found = std::mem::take(&mut replay.store.index);
+            if let Some(Place { segment, offset }) = store.promises.made_at {
+                found.drop_before(Location { segment, offset, len: 0 });
+            }
+            store.add_older(found);
         }
     }
 
