@@ -72,10 +72,8 @@ impl Replicas {
 
     /// Starts the replicas once the disk has room, or the cleaner can win none back.
     pub(super) fn start_if_cleaned(&mut self, now: Time, out: &mut Outbox) {
-        let log = &self.shared.disk.log;
-        let is_cleaning =
-            self.indexer.is_some() || self.cleaner.is_busy() || log.is_making_room(now);
-        if let Some(recalled) = self.put_off.take_if(|_| !is_cleaning || !log.is_cramped(0)) {
+        let must_wait = self.is_cleaning(now) && self.shared.disk.log.is_cramped(0);
+        if let Some(recalled) = self.put_off.take_if(|_| !must_wait) {
             self.start_replicas(now, recalled, false, out);
         }
     }

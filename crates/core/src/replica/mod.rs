@@ -242,7 +242,7 @@ impl Replicas {
         message: GroupMessage,
         out: &mut Outbox,
     ) {
-        if self.put_off.is_some() {
+        if self.put_off.is_some() || self.has_no_room_for(now, &message) {
             return;
         }
         self.follow_rosters(now, out);
@@ -342,6 +342,25 @@ impl Replicas {
             groups.chain(self.groups.iter().map(|it| it.dismissal_at(self.shared.directory.grace)));
         let others = [self.writer.wake_at(), self.cleaner.wake_at(disk), disk.log.wake_at()];
         groups.filter(|_| self.put_off.is_none()).chain(others).flatten().min()
+    }
+
+    /// Whether the cleaner may yet win room back.
+    fn is_cleaning(&self, now: Time) -> bool {
+        self.indexer.is_some() || self.cleaner.is_busy() || self.shared.disk.log.is_making_room(now)
+    }
+
+    /// Each start of another replica, and each new term, takes a promise. While the cleaner needs all the
+    /// room that is left, such news is lost like any message, and comes again.
+    fn has_no_room_for(&self, now: Time, message: &GroupMessage) -> bool {
+        let is_news = |Group { store, .. }: &Group| {
+            let mut incarnations = message.incarnations.iter().zip(&store.promises.incarnations);
+            store.group == message.group
+                && (message.term > store.promises.term
+                    || incarnations.any(|(told, known)| told > known))
+        };
+        self.shared.disk.is_down_to_one_pass()
+            && self.is_cleaning(now)
+            && self.groups.iter().any(is_news)
     }
 
     fn index_read_back(&mut self, out: &mut Outbox) {

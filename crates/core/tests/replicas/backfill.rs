@@ -1,7 +1,7 @@
 //! Replicas that have the ledger, but not yet the records that it names.
 
 use amalgam_core::{log::MemoryStorage, replica::Standing};
-use amalgam_wire::{HostId, Outcome, replica::Body};
+use amalgam_wire::{HostId, Outcome, record::Data, replica::Body};
 
 use crate::{
     stories::open,
@@ -185,6 +185,41 @@ fn an_empty_answer_about_one_gap_is_no_reason_to_fill_another_from_spares() {
     world.pass(ms(20));
     world.inject(1, 2, question);
     world.pass(ms(20));
+    assert_eq!(world.count("spares_taken"), 0);
+
+    world.weather.withholds = None;
+    world.pass(ms(5000));
+    assert!(!world.process(1).replicas.state(0).unwrap().lacks_records);
+}
+
+#[test]
+fn a_holder_that_is_still_reading_its_log_is_no_reason_to_fill_a_gap_from_spares() {
+    let mut world = open(0, 4);
+    world.restart_segments = Some(1);
+    world.kill_daemon(world.runs[2]);
+    world.start(2);
+    // These keep the cleaner from copying the later records beyond the restart point.
+    for lsn in 0..60 {
+        let data = vec![7; 1600].into();
+        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+    }
+    world.cut_off(3);
+    world.outrun_laggards();
+    world.force(10);
+    world.weather.cuts.clear();
+    world.kill(world.runs[1]);
+    world.outrun_laggards();
+    world.weather.withholds = Some(|from, _, body| from == 1 && matches!(body, Body::Fetch(_)));
+    world.start(1);
+    world.pass(ms(1000));
+
+    world.kill_daemon(world.runs[2]);
+    world.readback_delay = ms(60_000);
+    world.start(2);
+    world.weather.withholds =
+        Some(|from, to, body| from == 1 && to != 2 && matches!(body, Body::Fetch(_)));
+    world.pass(ms(10_000));
+    assert!(world.count("fetches_in_vain") > 0);
     assert_eq!(world.count("spares_taken"), 0);
 
     world.weather.withholds = None;

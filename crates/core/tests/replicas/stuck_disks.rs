@@ -131,6 +131,32 @@ fn any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve() {
     assert_outlives_full_disks(20, 20, 0);
 }
 
+/// Each start of a guardian makes the others write promises.
+#[test]
+fn a_crash_loop_of_its_guardians_leaves_a_full_disk_its_reserve() {
+    for seed in 0..4 {
+        let mut world = open(seed, 4);
+        let storage = &mut world.processes.get_mut(&world.runs[0]).unwrap().storage;
+        storage.set_capacity(Some(20 * u64::from(SEGMENT_BYTES)));
+        world.weather.slow_disks.insert(0, ms(10));
+        for first in (0..8).map(|round| round * RECORDS) {
+            world.turn(world.runs[0], |Process { replicas, ward, .. }, _| {
+                (first..first + RECORDS).for_each(|lsn| replicas.write(record("busy", lsn).into()));
+                replicas.write(Tail { server: "busy".into(), lsn: first, kept_bytes: 0 }.into());
+                ward.force(replicas);
+            });
+            for _ in 0..60 {
+                world.pass(ms(10));
+                world.kill_daemon(world.runs[3]);
+                world.start(3);
+            }
+            assert!(world.finish_force().is_some(), "seed {seed} stays full at record {first}");
+        }
+        world.pass(ms(5000));
+        assert!(!world.process(0).replicas.is_short_of_space(), "seed {seed} stays full");
+    }
+}
+
 // Known issue: journal/bug-no-room-for-a-checkpoint.md
 #[test]
 #[should_panic(expected = "stays full")]

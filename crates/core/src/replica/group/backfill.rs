@@ -139,6 +139,10 @@ impl Group {
                 return;
             }
         }
+        let own = |(server, lsn): &(String, Lsn)| self.store.unproven_checksum(server, *lsn);
+        let may_have_another = fetched.may_have()
+            || fetched.unproven.is_some()
+                && fetched.unproven != backfill.wanted.as_ref().and_then(own);
         let count = fetched.records.len() as u64;
         if self.store.fill_first_gap(turn.now, fetched.records, turn.disk) {
             (backfill.holder, backfill.is_waiting) = (Some(from), false);
@@ -149,8 +153,9 @@ impl Group {
             // Perhaps it has the same gap. Or it does not know that the record is committed, or we
             // that it is needed no more: it takes a leader to settle those.
             turn.out.count("fetches_in_vain");
-            backfill.lacking.extend([from, self.seat].into_iter().filter(|&seat| seat != WARD));
-            if backfill.lacking.len() >= self.answers_needed() {
+            let lacking = [self.seat].into_iter().chain((!may_have_another).then_some(from));
+            backfill.lacking.extend(lacking.filter(|&seat| seat != WARD));
+            if !may_have_another && backfill.lacking.len() >= self.answers_needed() {
                 self.take_spares(turn);
             }
             self.try_next_holder(turn.now);

@@ -48,13 +48,19 @@ impl Group {
         let Fetch { id, server, from, until } = request;
         let reader = Reader::Puller { group: self.store.group, seat, id };
         if turn.disk.read(reader, &server, self.store.index.run(&server, from..until)).is_none() {
-            self.send_fetched(seat, id, Vec::new(), turn);
+            let may_have = self.store.awaits_index().then_some(true);
+            let unproven = self.store.unproven_checksum(&server, from);
+            self.send(seat, Fetched { may_have, unproven, ..self.fetched(id, turn) }, turn);
         }
     }
 
     pub fn send_fetched(&mut self, to: Seat, id: u64, records: Vec<Data>, turn: &mut Turn) {
+        self.send(to, Fetched { records, ..self.fetched(id, turn) }, turn);
+    }
+
+    fn fetched(&self, id: u64, turn: &Turn) -> Fetched {
         let has_all_at = self.is_caught_up(turn.disk).then_some(self.store.applied.index);
-        self.send(to, Fetched { id, records, has_all_at }, turn);
+        Fetched { id, has_all_at, ..Fetched::default() }
     }
 
     pub(super) fn expire_copies(&mut self, now: Time) {

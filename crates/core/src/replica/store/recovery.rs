@@ -157,9 +157,7 @@ pub fn replay(
         Condition::Sound => {
             let mut disk = Disk::new(log, last);
             let save = disk.log.begin_save();
-            if let Some(salvager) = &salvager {
-                salvager.finish(&mut replays, &mut disk)?;
-            }
+            let has_saved = salvager.map_or(Ok(false), |it| it.finish(&mut replays, &mut disk))?;
             let own = replays.remove(&config.host);
             // The crash may have come before a new replica's promises.
             let exists = |it: &Replay| {
@@ -185,7 +183,7 @@ pub fn replay(
                     directory.write(store.promises.roster.group, &mut disk);
                 }
             }
-            if salvager.is_some() {
+            if has_saved {
                 directory.save_beyond(u64::MAX, &mut disk);
                 disk.log.end_save(save);
             }

@@ -106,28 +106,30 @@ impl Salvager {
         Ok(())
     }
 
-    /// Saves what is left of each replica. It refuses if that would let go of one, since the files of
+    /// Saves what is left of each replica, and says whether it had to. It refuses if that would let go of one, since the files of
     /// a log that is given up are kept.
     pub(super) fn finish(
         &self,
         replays: &mut BTreeMap<HostId, Replay>,
         disk: &mut Disk,
-    ) -> Result<(), Fatal> {
+    ) -> Result<bool, Fatal> {
         let is_unknown =
             |it: &Replay| !it.has_promises || !it.has_ledger && it.store.promises.aside.is_some();
         let is_any_lost = replays.values().any(is_unknown)
             || self.named.iter().any(|group| !replays.contains_key(group))
             || !self.changed.is_empty();
-        let Some(hole) = self.last_hole.filter(|_| !is_any_lost) else {
+        // A read that failed may have succeeded this time.
+        let Some(hole) = self.last_hole else { return Ok(false) };
+        if is_any_lost {
             return Err(Fatal::Damaged("a replica cannot be salvaged".into()));
-        };
+        }
         for (group, replay) in replays {
             if !std::mem::replace(&mut replay.has_ledger, true) {
                 replay.store.restore(&Snapshot::default(), Ledger::default());
             }
             replay.store.salvage(hole, self.ends.get(group).copied(), disk);
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use amalgam_wire::{Lsn, record::Data, replica::Copies};
 use prost::Message;
 
-use super::{Disk, Store};
+use super::{Disk, Store, data_in};
 use crate::Time;
 
 impl Store {
@@ -18,6 +18,14 @@ impl Store {
         let Some((server, lsns)) = self.first_gap().cloned() else { return false };
         let spares = self.spares_for(&server, lsns).cloned().collect();
         self.fill_first_gap(now, spares, disk)
+    }
+
+    /// That of a record which it has in an entry that is not applied, or as a spare.
+    pub fn unproven_checksum(&self, server: &str, lsn: Lsn) -> Option<u32> {
+        let mut records = self.unapplied().filter_map(|entry| data_in(entry.batch)).flatten();
+        let found = records.find(|data| data.server == server && data.lsn == lsn);
+        let spare = self.spares.get(&(server.to_owned(), lsn));
+        spare.or(found.as_ref()).map(|data| crc32c::crc32c(&data.encode_to_vec()))
     }
 
     pub(super) fn add_spares(&mut self, records: impl IntoIterator<Item = Data>) {
