@@ -14,7 +14,7 @@ use std::{
 
 use amalgam_core::{
     Outbox, Output, Placement, Time,
-    log::MemoryStorage,
+    log::{MemoryStorage, Storage},
     replica::{Replicas, Standing},
 };
 use amalgam_wire::{HostId, Outcome};
@@ -49,6 +49,8 @@ const RARE_PATHS: [&str; 14] = [
 enum Spoiling {
     OneAtATime,
     TwoWipedAtOnce,
+    /// That may be more than a group can mend, but never a reason to lose anything in silence.
+    AllDamagedAtOnce,
 }
 
 struct Fuzzer {
@@ -72,7 +74,7 @@ impl Fuzzer {
         let shapes = [(4, 4), (5, 4), (4, 4), (3, 3), (4, 4), (2, 2), (4, 3), (1, 1)];
         let (hosts, replicas) = match spoiling {
             Spoiling::OneAtATime => shapes[seed as usize % shapes.len()],
-            Spoiling::TwoWipedAtOnce => (4, 4),
+            Spoiling::TwoWipedAtOnce | Spoiling::AllDamagedAtOnce => (4, 4),
         };
         Self::run_in(world_of(seed, hosts, replicas), seed, spoiling, fetch_delay)
     }
@@ -85,7 +87,7 @@ impl Fuzzer {
             backups: BTreeMap::new(),
             victims: BTreeSet::new(),
             restarts: Vec::new(),
-            flips_bits: seed % 5 < 2,
+            flips_bits: seed % 5 < 2 || spoiling == Spoiling::AllDamagedAtOnce,
             idler: hosts,
         };
         (fuzzer.world.fetch_delay, fuzzer.world.readback_delay) = (fetch_delay, fetch_delay / 8);
@@ -154,6 +156,7 @@ impl Fuzzer {
                 let process = world.processes.get(&run);
                 self.backups.extend(process.map(|process| (host, process.storage.clone())));
             }
+            _ if self.spoiling == Spoiling::AllDamagedAtOnce => self.damage_all(),
             _ if hosts > 1 => self.spoil(host, run),
             _ => {}
         }
@@ -207,6 +210,31 @@ impl Fuzzer {
         world.start_from(host, storage);
     }
 
+    /// Damage that passes for a torn tail would make an old disk, so each gets one flaw that shows.
+    fn damage_all(&mut self) {
+        if !self.world.processes.values().all(|it| it.replicas.is_caught_up()) {
+            return;
+        }
+        for host in 0..4 {
+            self.crash(host);
+            let world = &mut self.world;
+            let (config, mut disk) = (world.config(host), world.shelf[&host].clone());
+            let is_sound =
+                |disk: &MemoryStorage| Replicas::examine(&config, &mut disk.clone()).is_ok();
+            let (file, len) = disk.list().unwrap().into_iter().choose(&mut world.rng).unwrap();
+            let offset = world.rng.random_range(0..=len);
+            match world.rng.random_range(0..5) {
+                0 => disk.remove(file).unwrap(),
+                1 => disk.truncate(file, offset),
+                _ => disk.flip_random_bit(world.rng.random()),
+            }
+            if is_sound(&world.shelf[&host]) && !is_sound(&disk) {
+                world.shelf.insert(host, disk);
+                world.has_flipped_bits = true;
+            }
+        }
+    }
+
     /// The guardians would make up for a sound disk that recovery took for damaged, and hide it.
     fn rehearse_restart(&mut self) {
         let world = &mut self.world;
@@ -251,6 +279,10 @@ impl Fuzzer {
             );
         }
         world.pass(ms(3000));
+        let is_mended = world.processes.values().all(|it| it.replicas.is_caught_up());
+        if self.spoiling == Spoiling::AllDamagedAtOnce && !is_mended {
+            return;
+        }
         for host in hosts.clone() {
             let Process { replicas, ward, .. } = world.process(host);
             assert_eq!(replicas.standing(), Standing::Open, "host {host}");
@@ -323,6 +355,19 @@ fn four_replicas_survive_two_wiped_disks() {
     let fails =
         |&seed: &u64| panic::catch_unwind(|| Fuzzer::run(seed, Spoiling::TwoWipedAtOnce)).is_err();
     assert_eq!(seeds().step_by(4).filter(fails).collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn nothing_forced_is_lost_in_silence_when_every_disk_is_damaged() {
+    let (mut mended, mut failed) = (0, Vec::new());
+    for seed in seeds().step_by(2) {
+        match panic::catch_unwind(|| Fuzzer::run(seed, Spoiling::AllDamagedAtOnce)) {
+            Ok(world) => mended += world.count("replicas_mended"),
+            Err(_) => failed.push(seed),
+        }
+    }
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    assert!(mended > 0);
 }
 
 /// Replicas then have gaps for most of the run, and vote and acknowledge all the same.
