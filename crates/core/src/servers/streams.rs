@@ -37,6 +37,8 @@ struct Cursor {
     checkpoint_bytes: u64,
     /// Twice what it last said was live, since a crash may cut one checkpoint short, and all redo since.
     reserve_bytes: u64,
+    /// What it last said was live, or 0.
+    live_bytes: u64,
     /// The one that it has been asked for.
     checkpoint: Option<Checkpoint>,
     /// It has been closed for going over so many bytes, as its checkpoint may after the quota was lowered.
@@ -97,7 +99,7 @@ impl Streams {
 
     pub fn note_live_bytes(&mut self, cx: &Context, session: SessionId, bytes: u64) {
         if let Some(cursor) = self.cursors.get_mut(&session) {
-            cursor.reserve_bytes = bytes.saturating_mul(2);
+            (cursor.live_bytes, cursor.reserve_bytes) = (bytes, bytes.saturating_mul(2));
             // That may bring on a checkpoint, which would only stall the host unless it fits.
             if bytes < cursor.checkpoint_bytes && bytes <= cx.replicas.room_for_records() {
                 cursor.checkpoint_bytes = bytes;
@@ -158,7 +160,11 @@ impl Streams {
     ) -> Result<(), Violation> {
         let limit = self.quota;
         let cursor = self.cursor(session)?;
-        let quota = cursor.share_of_disk(cx).filter(|it| it.0 < limit.0).unwrap_or(limit);
+        // A full disk takes no tail either, so redo must leave room there for the next checkpoint too. If
+        // the last was so large that no redo would be let in, it must at least leave room for the others.
+        let disk = cursor.share_of_disk(cx);
+        let keeps_room = |it: &Quota| it.0 < limit.0 && cursor.checkpoint_bytes < it.0 / 16 * 7;
+        let quota = disk.filter(keeps_room).unwrap_or(limit);
         if lsn != cursor.next {
             return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
         }
@@ -166,13 +172,10 @@ impl Streams {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
         let chunks = cursor.checkpoint.as_ref().map_or(0, |it| it.written_bytes);
-        let is_refused = txn.is_some()
-            && !quota.has_room_for_redo(
-                data.len() as u64,
-                cursor.used_bytes(),
-                chunks,
-                cursor.reserve_bytes,
-            );
+        let (bytes, used) = (data.len() as u64, cursor.used_bytes());
+        let is_over_quota = !quota.has_room_for_redo(bytes, used, chunks, cursor.reserve_bytes);
+        let is_over_disk = disk.is_some_and(|it| !it.has_room_for_redo(bytes, used, chunks, 0));
+        let is_refused = txn.is_some() && (is_over_quota || is_over_disk);
         if is_refused {
             // It still takes its number, since the server has counted it.
             data.clear();
@@ -192,8 +195,11 @@ impl Streams {
             record.void = is_refused || !txns.note_record(cx, server, txn, &record);
             if is_refused {
                 let (name, host) = (&cursor.server, cx.config.host);
-                let why =
-                    if quota.0 < limit.0 { "its disk is too small" } else { "limits.log_mib" };
+                let why = if quota.0 < limit.0 || !is_over_quota {
+                    "its disk is too small"
+                } else {
+                    "limits.log_mib"
+                };
                 let detail = format!("{name:?} on host {host} has no room in the log ({why})");
                 let abort = Abort::new(Reason::Overload, detail);
                 txns.refuse_record(cx, server, txn, abort.clone());
@@ -204,7 +210,9 @@ impl Streams {
                     it.is_way_cleared = true;
                     txns.abort_writers(cx, server, &abort);
                 }
-                cursor.ask_for_checkpoint(cx, session, quota);
+                if is_over_quota {
+                    cursor.ask_for_checkpoint(cx, session, quota);
+                }
             }
         }
         cx.replicas.write(record.into());
@@ -353,6 +361,7 @@ impl Cursor {
             kept_bytes,
             checkpoint_bytes: kept_bytes,
             reserve_bytes: u64::MAX,
+            live_bytes: 0,
             checkpoint: None,
             outgrown_bytes,
             forces: 0,
@@ -365,15 +374,13 @@ impl Cursor {
         self.bytes.saturating_add(records.saturating_mul(RECORD_OVERHEAD_BYTES))
     }
 
-    /// A full disk takes no tail either, so redo must leave room there for the next checkpoint too. None
-    /// if that fits in the log's reserve, or if the last was so large that no redo would be let in.
+    /// What it has on this disk, and could still have. None while a checkpoint would fit in the log's reserve.
     fn share_of_disk(&self, cx: &Context) -> Option<Quota> {
         if self.bytes < u64::from(cx.config.segment_bytes) {
             return None;
         }
         let on_disk = stream(cx, &self.server)?.bytes;
-        let quota = Quota(on_disk.saturating_add(cx.replicas.room_for_records()));
-        (self.checkpoint_bytes < quota.0 / 16 * 7).then_some(quota)
+        Some(Quota(on_disk.saturating_add(cx.replicas.room_for_records())))
     }
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.
@@ -386,7 +393,11 @@ impl Cursor {
     }
 
     fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
-        if self.checkpoint.is_none() && quota.0 > self.outgrown_bytes {
+        // One that does not fit could neither end nor be given up, and would stall the host.
+        let fits = || {
+            self.live_bytes <= cx.replicas.room_for_records().max(cx.config.segment_bytes.into())
+        };
+        if self.checkpoint.is_none() && quota.0 > self.outgrown_bytes && fits() {
             self.checkpoint = Some(Checkpoint::default());
             cx.notify(session, CheckpointWanted {});
         }

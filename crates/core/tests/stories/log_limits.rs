@@ -106,3 +106,30 @@ fn redo_leaves_that_room_after_a_restart_too() {
     write(&mut stage, server, 58..160, Some(txn));
     assert_checkpoint_fits(&mut stage, server);
 }
+
+/// No second copy of its data fits. It is refused in the end, and nobody else is.
+#[test]
+fn a_server_that_is_too_large_for_a_checkpoint_does_not_fill_the_disks() {
+    let mut stage = on_small_disks();
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..60, None);
+    // The first ends a checkpoint that was asked for on the way, and the second makes all of it count.
+    (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    let call = hears!(stage, server, Invoke).call;
+    let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(480_000));
+    stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.send_call(owner, None, txn, server);
+    write(&mut stage, server, 60..160, Some(txn));
+    stage.pass_ms(3000);
+    assert!(!stage.host(0).replicas().is_short_of_space(), "the disks are full");
+    assert_eq!(stage.returned(owner), Err(Reason::Overload));
+    let mut notices = std::iter::from_fn(|| stage.next(server));
+    assert!(!notices.any(|it| matches!(it, local::Notice::CheckpointWanted(_))));
+
+    let (owner, other) = (stage.owner(0), stage.server(0, "other"));
+    stage.transact(owner, &[other]);
+}
