@@ -14,3 +14,6 @@ The id changes, and those who lack the record are counted anew, whenever the fir
 
 ## Tests
 `an_empty_answer_about_one_gap_is_no_reason_to_fill_another_from_spares`. It shows that the spares are taken, and stages no fork.
+
+## An independent check
+By reading, no answer about one gap counts for another. But an empty answer from a holder that was still reading its log [counted too](bug-spares-taken-during-a-readback.md), which a test showed and is fixed.

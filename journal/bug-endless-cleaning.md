@@ -13,3 +13,6 @@ A pass wins back more than all that it may have to save.
 
 ## Tests
 `a_host_that_guards_hundreds_of_idle_groups_finishes_cleaning`, which is unchanged, fails with format 5 unless it has this fix.
+
+## An independent check
+By reading, a pass that is not for want of room always wins back more than it saves. The test still passes with the further frames of format 6.

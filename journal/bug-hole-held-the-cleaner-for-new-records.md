@@ -13,3 +13,6 @@ Only records that the ledger named when the daemon started held the cleaner back
 
 ## Tests
 `a_hole_among_records_that_were_dropped_does_not_keep_a_guardian_from_catching_up`, and `a_guardian_wins_back_old_records_while_it_fetches_the_new_ones` for a sound disk.
+
+## An independent check
+The rule could not survive a restart, and has been replaced. Both tests pass unchanged with the new one.

@@ -13,3 +13,6 @@ What the server says is live counts if it is less, and fits on the disk. Both st
 
 ## Tests
 `redo_leaves_that_room_after_a_restart_too`. It shares the staging of `redo_leaves_room_on_a_small_disk_for_the_next_checkpoint`, which moved unchanged into functions.
+
+## An independent check
+By reading, the rule stayed off if what is live no longer fitted when the server first said so. Its redo then [filled the disks](bug-large-server-filled-the-disk.md), which a test showed for a large server and is fixed.

@@ -13,3 +13,6 @@ A pass that has begun always goes on.
 
 ## Tests
 `a_log_wins_back_its_garbage_on_a_disk_that_is_too_small_for_it` showed it, with disks of 18 segments.
+
+## An independent check
+By reading, every pass that is due is run. The tests with full disks and restarts, which fail if time stands still, showed no spin with 100 seeds in place of 10.

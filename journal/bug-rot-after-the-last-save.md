@@ -24,4 +24,4 @@ A start that salvages reads all of its log before it listens.
 ## Tests
 `rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing`, `the_loss_of_another_file_on_each_host_loses_nothing`, `damaged_logs_are_pieced_together_through_any_number_of_crashes`,
 `a_commit_that_is_rotten_on_every_disk_is_not_passed_over` and `logs_whose_ends_are_lost_wait_for_the_last_resort_which_keeps_all_before`.
-The replicas' fuzzer has `nothing_forced_is_lost_in_silence_when_every_disk_is_damaged`. `an_unknown_format_is_refused` now tries format 7.
+The replicas' fuzzer has `nothing_forced_is_lost_in_silence_when_every_disk_is_damaged`. The first reproducer passes in all three forms, and also if it deletes the four files. `an_unknown_format_is_refused` now tries format 7.
