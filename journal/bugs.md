@@ -85,6 +85,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
 | H3 | [A disk that filled once stayed full for ever, although most of it was garbage](bug-full-for-ever.md) | fixed |
+| H3 | [A server that was too large for a checkpoint filled the disks for everybody](bug-large-server-filled-the-disk.md) | fixed |
 | H3 | [A checkpoint that does not fit on the disks stalls their groups](bug-no-room-for-a-checkpoint.md) | **open** |
 | H3 | [Redo took the room on the disks that the next checkpoint needed](bug-redo-filled-the-disk.md) | fixed |
 | H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](bug-starved-pings.md) | fixed |
@@ -131,7 +132,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H20 | [The unit stopped restarting a daemon that had failed for five seconds](bug-unit-gives-up.md) | fixed |
 | H21 | [A host that lacked over 8 MiB of changes to the map could never be told them](bug-decrees-outgrow-a-frame.md) | fixed |
 | H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](bug-holder-without-a-branch-has-no-detour.md) | fixed |
-| H21 | [A log that is mostly garbage is read whole before its host votes](bug-overgrown-log-delays-a-vote.md) | **open** |
+| H21 | [A log that was mostly garbage was read whole before its host voted](bug-overgrown-log-delays-a-vote.md) | fixed |
 | H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
 | H21 | [Cycles through a host that is far slower than the rest can stand for over 3 s](bug-slow-hosts-delay-their-cycles.md) | **open** |
 | H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](bug-slow-roots-answered-in-vain.md) | fixed |
@@ -216,6 +217,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
 |  | [Round trips that were long only at times kept a host of a wide fleet at a fraction of its load](bug-slow-start-under-changing-round-trips.md) | fixed |
 |  | [With one replica, a lightly loaded wide fleet took its idle time for a full network](bug-slow-start-without-guardians.md) | fixed |
+|  | [A replica filled a gap from spares although the holder only had yet to find the record](bug-spares-taken-during-a-readback.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
