@@ -160,6 +160,16 @@ fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
     }
 }
 
+#[test]
+fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
+    let workload =
+        Workload { retries: 0, hottest_rate: 200.0, ..Workload::new(16, 6, 2400.0, 8.0, 1) };
+    let conditions = Conditions { tail: Duration::from_millis(8), ..wide(None) };
+    let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+    let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done)))).count();
+    assert!(commits > stories.len() / 2, "{commits} of {} commit", stories.len());
+}
+
 /// Two faults fill for a moment a network that carries the usual load with ease.
 #[test]
 fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {

@@ -143,13 +143,13 @@ impl Admission {
         self.queue.retain(|_, applicant| applicant.session != session);
     }
 
-    /// Begins the next transaction that may.
+    /// Begins the next transaction that may, and says when it asked to.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         txns: &mut Manager,
         thrashing: Thrashing,
-    ) -> Option<(TxnId, Begin)> {
+    ) -> Option<(TxnId, Begin, Time)> {
         while txns.roots() < cx.config.transactions_max
             && !cx.is_reopening()
             && let Some(place) = self.next(cx.now)
@@ -186,7 +186,7 @@ impl Admission {
                 if must_pay && (!is_backlog || self.retries.can_afford(true)) {
                     self.retries.pay_for(txn);
                 }
-                return Some((txn, begin));
+                return Some((txn, begin, since));
             }
         }
         None

@@ -62,10 +62,10 @@ struct Blocker {
 }
 
 impl Contention {
-    pub fn handle_begun(&mut self, cx: &mut Context, txn: TxnId, begin: Begin) {
+    pub fn handle_begun(&mut self, cx: &mut Context, txn: TxnId, begin: Begin, asked_at: Time) {
         let mut marks = Marks::empty();
         marks.set(Marks::CAN_YIELD, begin.can_yield());
-        marks.set(Marks::THRASHING, self.thrashing.marks(cx.now, begin.can_yield()));
+        marks.set(Marks::THRASHING, self.thrashing.marks(cx.now, asked_at, begin.can_yield()));
         marks.set(Marks::RETRY, begin.age.is_some());
         marks.set(Marks::BACKLOG, admission::is_old(cx.now, begin));
         self.add(cx, txn, marks);

@@ -33,9 +33,14 @@ impl Thrashing {
         self.until = now + SIGN_TIME;
     }
 
-    /// Whether a transaction that begins now is marked.
-    pub(super) fn marks(self, now: Time, can_yield: bool) -> bool {
-        if can_yield { now < self.until } else { self.is_wide(now) && self.has_lasted(now) }
+    /// Whether a transaction that begins now, and asked to at `asked_at`, is marked. One that has waited out
+    /// earlier runs is too, or a backlog would feed each new run until it has lasted.
+    pub(super) fn marks(self, now: Time, asked_at: Time, can_yield: bool) -> bool {
+        let has_waited = now.since(asked_at) >= HOLD_TIME_MAX;
+        match can_yield {
+            true => now < self.until,
+            false => self.is_wide(now) && (self.has_lasted(now) || has_waited),
+        }
     }
 
     /// Whether work that cannot yield had better wait to begin.

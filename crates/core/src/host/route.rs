@@ -330,10 +330,10 @@ impl Host {
                 if txn.birth == self.cx.config.host {
                     self.admission.handle_ended(self.cx.now, txn, age, abort.as_ref());
                 }
-            } else if let Some((txn, begin)) =
+            } else if let Some((txn, begin, asked_at)) =
                 self.admission.poll(&mut self.cx, &mut self.txns, self.contention.thrashing())
             {
-                self.contention.handle_begun(&mut self.cx, txn, begin);
+                self.contention.handle_begun(&mut self.cx, txn, begin, asked_at);
             } else {
                 return any;
             }
