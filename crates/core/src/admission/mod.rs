@@ -171,8 +171,8 @@ impl Admission {
                 self.enqueue(cx.now + EPOCH, Applicant { is_held: true, ..applicant });
             } else if is_held {
                 self.limit.impose();
-                let due = since.min(backlog_time(cx.now));
-                self.enqueue(due, Applicant { is_held: false, ..applicant });
+                // The hold earns it no more turns, or the backlog would crowd the locks again.
+                self.enqueue(backlog_time(cx.now), Applicant { is_held: false, ..applicant });
             } else if (is_doomed || lacks_budget && !is_old) && cx.now < applicant.pause_ends_by() {
                 let due = self.retries.again(cx.now).min(applicant.pause_ends_by());
                 self.enqueue(due, applicant);
