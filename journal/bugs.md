@@ -160,6 +160,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](bug-false-alert-of-old-disks.md) | fixed |
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
+|  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |

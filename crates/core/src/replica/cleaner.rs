@@ -148,8 +148,8 @@ impl Cleaner {
         let (None, Some(stride)) = (&self.pass, self.restart_segments) else { return };
         let (oldest, disk) = (*turn.disk.log.segments().start(), &turn.disk);
         let horizon = indexer.complete_below(disk).unwrap_or(oldest);
-        let horizon = horizon.min(disk.first_hole.unwrap_or(u64::MAX));
         if horizon >= oldest + stride
+            && disk.first_hole.is_none()
             && !disk.log.is_plain(oldest)
             && is_overgrown(stride, disk, turn.directory, groups.iter().map(|it| &it.store))
         {

@@ -229,6 +229,44 @@ fn logs_whose_ends_are_lost_wait_for_the_last_resort_which_keeps_all_before() {
     assert_recovers(&mut world, 7);
 }
 
+#[test]
+fn records_that_the_last_resort_gave_up_do_not_pass_for_those_that_take_their_names() {
+    let mut world = after_power_loss(12, 500);
+    harm_each_disk(&mut world, [4; 4], FLIP);
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 3000);
+    let now = world.now;
+    world.turn(world.runs[3], |it, _| {
+        it.replicas.refound(now, 0, vec![0, 1, 2, 3], &mut it.out).unwrap()
+    });
+    assert_recovers(&mut world, 4);
+
+    // With a restart in between, or without, host 3 misses the new records and takes a later ledger.
+    for (lsns, restarts) in [(4..8, false), (8..12, true)] {
+        world.cut_off(3);
+        for lsn in lsns.clone() {
+            let data = value(100 + lsn).into();
+            world.force_record(Data {
+                server: "archive".into(),
+                lsn,
+                txn: None,
+                data,
+                void: false,
+            });
+        }
+        (0..500).for_each(|_| _ = world.force(0));
+        if restarts {
+            world.kill(world.runs[3]);
+            world.start(3);
+        }
+        world.weather.cuts.clear();
+        idle(&mut world, 3000);
+        let disk = &mut world.process(3).storage.clone();
+        assert!(world.process(3).replicas.is_caught_up());
+        lsns.for_each(|lsn| assert!(!places(disk, 100 + lsn).is_empty(), "{lsn} is the old one"));
+    }
+}
+
 // Known issue: journal/bug-rot-in-fresh-promises.md
 #[test]
 #[should_panic(expected = "has not recovered")]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use amalgam_wire::{Lsn, record::Data};
 
-use crate::log::Location;
+use crate::{ledger::Ledger, log::Location};
 
 /// At least what a record takes on disk besides its data and its server's name.
 const OVERHEAD_BYTES: u64 = 52;
@@ -80,6 +80,14 @@ impl Index {
         for (server, slots) in &mut self.streams {
             let dropped = slots.extract_if(.., |_, slot| slot.location < place);
             self.live_bytes -= dropped.map(|(_, slot)| slot.cost(server)).sum::<u64>();
+        }
+    }
+
+    /// Forgets the records that this ledger has not come to.
+    pub fn drop_beyond(&mut self, ledger: &Ledger) {
+        for (server, slots) in &mut self.streams {
+            let dropped = slots.split_off(&ledger.stream(server).map_or(0, |it| it.next));
+            self.live_bytes -= dropped.values().map(|slot| slot.cost(server)).sum::<u64>();
         }
     }
 

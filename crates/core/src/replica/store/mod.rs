@@ -126,7 +126,7 @@ impl Store {
         self.drop_unapplied(0);
         let Promises { made_at, gave_up_at, .. } = self.promises;
         let promises = Promises { made_at, gave_up_at, ..promises };
-        self.loose.clear();
+        self.leave_epoch_for(&promises.roster);
         (self.promises, self.promises_checksum) = (promises.clone(), checksum_of(&promises));
         self.write(Entered { promises }, disk);
         self.note_end(disk);

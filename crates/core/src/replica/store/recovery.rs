@@ -337,6 +337,7 @@ pub(super) fn dispatch(
         }
         Content::Entered(Entered { promises }) => {
             replay.store.drop_unapplied(0);
+            replay.store.leave_epoch_for(&promises.roster);
             replay.visit_promises(promises, directory)?;
         }
         Content::Entry(entry) if (1..NUMBER_MAX).contains(&entry.index) => {

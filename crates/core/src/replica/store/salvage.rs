@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use amalgam_wire::{
     HostId,
     replica::{
-        Content, End, Ends, Entry, Loose, NumberedEntry, Point, Position, Salvage, Snapshot,
+        Content, End, Ends, Entry, Loose, NumberedEntry, Point, Position, Roster, Salvage, Snapshot,
     },
 };
 use bytes::Bytes;
@@ -162,6 +162,14 @@ impl Store {
     pub fn end_salvage(&mut self) {
         self.promises.salvage = None;
         self.loose.clear();
+    }
+
+    /// The last resort gives up what was salvaged from beyond a hole, and new records will take those names.
+    pub(super) fn leave_epoch_for(&mut self, next: &Roster) {
+        self.loose.clear();
+        if self.promises.salvage.is_some() && next.founded != self.promises.roster.founded {
+            self.index.drop_beyond(&self.ledger);
+        }
     }
 
     pub(super) fn write_loose(&mut self, disk: &mut Disk) {
