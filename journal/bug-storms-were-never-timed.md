@@ -14,12 +14,13 @@ The judges knew one time only: when the last fault had struck. And a storm seldo
 it and some one majority of the birth group have been well and linked, even if the birth host keeps failing. A cycle is owed its end 3 s after its servers, and its members'
 hosts and the links between those. The earlier judges stay, since they also count the time at a gate.
 
-A new last season, the *harassment*, keeps striking for 6.5 s beside a majority that it spares. It comes after all others, so each seed takes its old course until then.
+A new last season, the *harassment*, keeps striking for 6.5 s beside a majority that it spares. It closes a cycle there, and mostly strikes the birth host for good while its locks are abroad.
+It comes after all others, so each seed takes its old course until then.
 
 A message that noise loses or delays counts as trouble on its link. So loss on a transaction's own links still excuses it, until that ends.
 
 ## What it costs
-A seed takes about a third longer.
+The new season adds about a fifth to the transactions of a range of seeds.
 
 ## Tests
-The planted bugs `stranger-delays-inquiry` and `stranger-stops-detector`.
+The planted bugs `stranger-delays-takeover` and `stranger-stops-detector`. Few seeds catch them: about one in 2,000, and one in 200.

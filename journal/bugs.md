@@ -161,6 +161,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
+|  | [In a gridlock beside hosts that are 400 ms slower than the rest, a cycle can stand for 3 s](bug-gridlock-beside-slow-hosts.md) | **open** |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
@@ -213,6 +214,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
 |  | [Damage to the promises that three disks have just made stalls their group](bug-rot-in-fresh-promises.md) | **open** |
+|  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
@@ -227,6 +229,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
+|  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
 

@@ -23,8 +23,15 @@ pub fn gate_quorum(replicas: usize) -> usize {
 impl World {
     /// Runs until nobody has anything left to do or to hold.
     pub fn expect_rest(&mut self, within: Duration) {
-        let limit = self.now() + within;
+        self.await_rest(within);
+        self.truth.spares_tokens = false;
+    }
+
+    fn await_rest(&mut self, within: Duration) {
+        let (halfway, limit) = (self.now() + within / 2, self.now() + within);
         loop {
+            // Otherwise bad luck with its own transport could keep an errand from ever committing.
+            self.truth.spares_tokens = self.now() >= halfway;
             let cleanings = self.cleanings();
             self.run_until(self.now() + LOOK_INTERVAL);
             self.judge_timeliness();
@@ -129,7 +136,7 @@ impl World {
     }
 
     /// A disk may hold a few times what its servers' records take, but no more however old it is.
-    fn disk_bytes_max(&self, daemon: &Host) -> u64 {
+    pub fn disk_bytes_max(&self, daemon: &Host) -> u64 {
         let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
         let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
         let live = ledgers.map(|ledger| {

@@ -237,6 +237,20 @@ fn a_key_at_three_times_its_limit_sheds_the_excess_and_is_normal_two_seconds_aft
 }
 
 #[test]
+fn a_lasting_rush_keeps_the_lock_at_work_and_turns_nobody_away_before_it_is_far_behind() {
+    let (mut key, mut is_shedding) = (HotKey::default(), false);
+    for turn in 0..6000 {
+        let behind_ms = 5 * (key.asked_in.len() - key.served);
+        let (let_in, waited_ms) = key.turn([FRESH; 3]);
+        if let_in.contains(&false) && !std::mem::replace(&mut is_shedding, true) {
+            assert!(behind_ms >= 1500, "it sheds when it is {behind_ms} ms behind");
+        }
+        assert!(waited_ms < 9000, "served too late at {turn}");
+    }
+    assert!(is_shedding);
+}
+
+#[test]
 fn after_a_rush_fresh_work_is_quick_while_retries_get_what_is_left() {
     for fresh in [FRESH, Marks::CAN_YIELD] {
         let mut key = HotKey::default();

@@ -82,7 +82,7 @@ impl Courier {
         let to = Address::Server(cx.jobs[parcel.job].host, cx.jobs[parcel.job].service);
         let order = Order { token, job: parcel.job, sender: cx.process, is_forged: false };
         cx.deeds.push(Deed::Post(to, Post::Request(order)));
-        if cx.truth.healthy_since.is_none() {
+        if cx.truth.may_lose_tokens() {
             let patience = cx.dice.span(ms(4), ms(2000));
             cx.after(patience, tag);
         }

@@ -156,21 +156,40 @@ fn nor_while_the_heads_of_its_queues_keep_giving_up() {
     assert!(gridlock.longest_deadlock < PROMISED, "{gridlock:?}");
 }
 
+fn assert_no_cycle_lasts(seed: u64, trouble: Trouble) {
+    let gridlock = troubled_gridlock(seed, 8, 2_400, Duration::from_millis(30), 14, trouble);
+    assert!(gridlock.waits > 1_000 && gridlock.victims > 100, "too tame: {gridlock:?}");
+    assert!(
+        gridlock.longest_deadlock < PROMISED,
+        "a cycle stood, {trouble:?}, seed {seed}: {gridlock:?}"
+    );
+}
+
+const SLOW_HOSTS: Trouble = Trouble::SlowHosts(Duration::from_millis(400));
+
 #[test]
 fn nor_amid_faults() {
-    let slow = Trouble::SlowHosts(Duration::from_millis(400));
-    for trouble in [Trouble::Loss, Trouble::CutLink, Trouble::DyingSweepers, slow] {
-        let gridlock = troubled_gridlock(1, 8, 2_400, Duration::from_millis(30), 14, trouble);
-        assert!(gridlock.waits > 1_000 && gridlock.victims > 100, "too tame: {gridlock:?}");
-        assert!(gridlock.longest_deadlock < PROMISED, "{trouble:?}: {gridlock:?}");
+    for trouble in [Trouble::Loss, Trouble::CutLink, Trouble::DyingSweepers] {
+        (1..=3).for_each(|seed| assert_no_cycle_lasts(seed, trouble));
     }
+    assert_no_cycle_lasts(1, SLOW_HOSTS);
+}
+
+// Known issue: journal/bug-gridlock-beside-slow-hosts.md
+#[test]
+#[should_panic(expected = "a cycle stood")]
+fn nor_beside_slow_hosts_whatever_the_seed() {
+    (2..=20).for_each(|seed| assert_no_cycle_lasts(seed, SLOW_HOSTS));
 }
 
 #[test]
 fn nor_when_messages_are_both_lost_and_slow() {
-    let gridlock = troubled_gridlock(4, 8, 2_400, Duration::from_millis(50), 20, Trouble::Loss);
-    assert!(gridlock.waits > 10_000 && gridlock.victims > 500, "too tame: {gridlock:?}");
-    assert!(gridlock.longest_deadlock < PROMISED, "{gridlock:?}");
+    for seed in 1..=6 {
+        let gridlock =
+            troubled_gridlock(seed, 8, 2_400, Duration::from_millis(50), 20, Trouble::Loss);
+        assert!(gridlock.waits > 10_000 && gridlock.victims > 500, "too tame: {gridlock:?}");
+        assert!(gridlock.longest_deadlock < PROMISED, "seed {seed}: {gridlock:?}");
+    }
 }
 
 #[test]

@@ -30,8 +30,29 @@ impl World {
     }
 
     pub(super) fn mend_disk(&mut self, id: MachineId) {
-        self.machines[id].disk.set_capacity(None);
+        let quota_bytes = self.machines[id].quota_bytes;
+        self.machines[id].disk.set_capacity(quota_bytes);
         self.machines[id].disk.fail_after(None);
+    }
+
+    /// A disk with a quota has no more room than the judge `Rest` allows it for its records.
+    pub fn keep_quota(&mut self, id: MachineId) {
+        let (now, machine) = (self.now(), &self.machines[id]);
+        let (Some(quota_bytes), Some(daemon)) = (machine.quota_bytes, &machine.daemon) else {
+            return;
+        };
+        let (host, is_short) = (machine.host, daemon.host.replicas().is_short_of_space());
+        let room_bytes = quota_bytes.saturating_sub(machine.disk.used_bytes());
+        if room_bytes < 2 * u64::from(self.mix.config.segment_bytes) {
+            let quota_bytes = quota_bytes.max(self.disk_bytes_max(&daemon.host));
+            self.machines[id].quota_bytes = Some(quota_bytes);
+            self.machines[id].disk.set_capacity(Some(quota_bytes));
+        }
+        // The quota may have grown since the disk refused it a file.
+        if is_short {
+            self.health.note_full_disk(host, now);
+            self.count("sim_quotas_reached", 1);
+        }
     }
 
     pub(super) fn back_up_a_disk(&mut self) {

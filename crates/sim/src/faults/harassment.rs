@@ -1,6 +1,6 @@
 //! Faults that never let up, beside a majority that they spare. A storm is mostly over, or has struck
 //! everybody, before a decision could be late. Here the daemons also pay for their work and their packets,
-//! and now and then a crowd asks for more than they can do.
+//! a disk may have a quota, and now and then a crowd asks for more than they can do.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use amalgam_wire::HostId;
 
 use super::Kind;
 use crate::{
-    actors::Role,
+    actors::{Job, JobId, Role, Script, Service},
     dice::{Permille, ms, us},
     world::World,
 };
@@ -17,6 +17,11 @@ use crate::{
 /// Long enough for a decision to be late that was due in its first second.
 const HARASSMENT: Duration = ms(6500);
 const CROWDS: Permille = 200;
+const QUOTAS: Permille = 500;
+/// No workload uses these.
+const CYCLE_KEYS: [u8; 2] = [130, 131];
+const ORPHAN_KEY: u8 = 132;
+const DAWDLE: Duration = ms(60);
 const BLOWS: [Kind; 11] = [
     Kind::KillDaemon,
     Kind::StopDaemon,
@@ -41,6 +46,7 @@ impl World {
             let any = self.dice.below(spared.len() as u32) as usize;
             spared.swap_remove(self.dice.pick(&[0, any]));
         }
+        spared.retain(|it| hosts.contains(it));
         let mut targets = hosts.clone();
         targets.retain(|it| !spared.contains(it) && (*it == ward || self.dice.chance(800)));
         self.count("sim_harassments", 1);
@@ -62,28 +68,60 @@ impl World {
             }
         }
 
-        let calm = self.dice.span(ms(20), ms(500));
-        self.run_until(self.now() + calm);
-        if targets.contains(&ward) && self.dice.chance(600) {
-            targets.retain(|&it| it != ward);
-            (self.nemesis.horizon, self.nemesis.standing) = (end, true);
-            let kind = self.dice.pick(&Kind::STANDING);
-            self.strike(kind, self.current[ward as usize]);
+        // The fault model bears one full disk in a group of four.
+        if spared.len() >= 3 && self.dice.chance(QUOTAS) {
+            let id = self.current[self.dice.pick(&hosts) as usize];
+            self.machines[id].quota_bytes = Some(0);
+            self.keep_quota(id);
         }
-        self.harass(&targets, end);
+
+        let mut kinds = vec![Kind::KillDaemon; self.dice.below(3) as usize];
+        kinds.extend((0..self.dice.spread(1, 8)).map(|_| self.dice.pick(&BLOWS)));
+        let gap = self.dice.span(ms(100), ms(1000));
+        let ward_dies = targets.contains(&ward) && self.dice.chance(700);
+        targets.retain(|&it| it != ward || !ward_dies);
+        let first_round = self.now() + self.dice.span(ms(250), ms(1000));
+        self.harass(&targets, &kinds, gap, first_round);
+        self.close_a_cycle(&spared);
+        if ward_dies {
+            self.strike_with_locks_abroad(ward, &spared, end);
+        }
+        self.harass(&targets, &kinds, gap, end);
+        self.nemesis.struck_at = self.now();
     }
 
-    fn harass(&mut self, targets: &[HostId], end: Time) {
+    fn harass(&mut self, targets: &[HostId], kinds: &[Kind], gap: Duration, end: Time) {
         (self.nemesis.horizon, self.nemesis.standing) = (end, false);
-        let (gap, kinds) = (self.dice.span(ms(50), ms(1000)), self.dice.spread(1, 8));
-        let kinds = Vec::from_iter((0..kinds).map(|_| self.dice.pick(&BLOWS)));
         while self.now() < end && !targets.is_empty() && self.truth.violation().is_none() {
-            let (kind, target) = (self.dice.pick(&kinds), self.dice.pick(targets));
+            let (kind, target) = (self.dice.pick(kinds), self.dice.pick(targets));
             self.strike(kind, self.current[target as usize]);
             let gap = self.dice.about(gap);
             self.run_until(end.min(self.now() + gap));
         }
         self.run_until(end);
-        self.nemesis.struck_at = self.now();
+    }
+
+    fn close_a_cycle(&mut self, spared: &[HostId]) {
+        let cells = CYCLE_KEYS.map(|key| (self.dice.pick(spared), key));
+        for order in [[0, 1], [1, 0]] {
+            let stages = order.map(|at| self.slow_write(cells[at]));
+            let birth = self.dice.pick(spared);
+            self.send_messenger(birth, Script::plain(stages.into()));
+        }
+    }
+
+    /// The ward fails for good, most likely while another host has voted for one of its transactions.
+    fn strike_with_locks_abroad(&mut self, ward: HostId, spared: &[HostId], end: Time) {
+        let cells = [self.dice.pick(spared), ward].map(|host| (host, ORPHAN_KEY));
+        let stages = cells.map(|cell| self.slow_write(cell));
+        self.send_messenger(ward, Script::plain(stages.into()));
+        self.run_until(self.now() + DAWDLE * 3 / 2);
+        (self.nemesis.horizon, self.nemesis.standing) = (end, true);
+        let kind = self.dice.pick(&Kind::STANDING);
+        self.strike(kind, self.current[ward as usize]);
+    }
+
+    fn slow_write(&mut self, (host, key): (HostId, u8)) -> Vec<JobId> {
+        vec![self.jobs.add(Job { dawdle: DAWDLE, ..Job::plain(host, Service::Stock, key, true) })]
     }
 }

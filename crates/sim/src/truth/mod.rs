@@ -97,6 +97,8 @@ pub struct Truth {
     pub healthy_since: Option<Time>,
     /// The one host that is an exception to that.
     pub outcast: Option<HostId>,
+    /// The applications' own transport is well, although the hosts may not be.
+    pub spares_tokens: bool,
     /// When a clock last jumped or was set.
     pub clock_leapt_at: Option<Time>,
     /// For each group, when the clock of one of its replicas last jumped while its daemon ran.
@@ -130,6 +132,10 @@ impl Truth {
 
     pub fn violation(&self) -> Option<&Violation> {
         self.violation.get()
+    }
+
+    pub fn may_lose_tokens(&self) -> bool {
+        self.healthy_since.is_none() && !self.spares_tokens
     }
 
     /// A token has got a process into a transaction.

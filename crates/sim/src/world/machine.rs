@@ -39,6 +39,8 @@ pub struct Machine {
     has_forgotten: bool,
     /// Some operation of its disk has been made to fail, or to find no room.
     pub disk_harmed: bool,
+    /// What its disk may hold when no fault has filled it.
+    pub quota_bytes: Option<u64>,
     /// What each fsync takes longer, and until when.
     pub slowness: (Duration, Time),
     pub clock: Clock,
@@ -104,6 +106,7 @@ impl World {
             was_set_back: false,
             has_forgotten: false,
             disk_harmed: false,
+            quota_bytes: None,
             slowness: (Duration::ZERO, Time(0)),
             clock: Clock::new(EPOCH, 1000),
             clock_has_leapt: false,
@@ -245,6 +248,7 @@ impl World {
     /// Notes when a disk has been rebuilt, and when a copy of a host takes over from the others.
     pub(super) fn note_progress(&mut self, id: MachineId) {
         self.note_rebuilt_newcomer(id);
+        self.keep_quota(id);
         let machine = &self.machines[id];
         let Some(daemon) = &machine.daemon else { return };
         let (host, run, replicas) = (machine.host, daemon.run, daemon.host.replicas());

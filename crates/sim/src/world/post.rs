@@ -30,7 +30,7 @@ impl World {
     }
 
     fn has_mishap(&mut self, txn: TxnId) -> bool {
-        let has_mishap = self.truth.healthy_since.is_none() && self.dice.chance(MISHAPS);
+        let has_mishap = self.truth.may_lose_tokens() && self.dice.chance(MISHAPS);
         if has_mishap {
             self.truth.mishandle_token(txn);
         }
