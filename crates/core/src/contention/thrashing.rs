@@ -2,7 +2,7 @@
 //!
 //! Work that can yield loses little by being turned away from a lock, so one sign is enough to mark it.
 //! Any other would be lost. It pays no heed to a single chain, and otherwise waits to begin, which is
-//! all that the queues need to drain after a stall. Only if the signs outlast that is it marked too.
+//! all that the queues need to drain after a stall. Only if the signs outlast that, or it has long waited already, is it marked too.
 
 use std::time::Duration;
 
