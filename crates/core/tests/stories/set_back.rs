@@ -1,8 +1,8 @@
 //! A machine is set back to a snapshot with its memory. Host 0 has hosts 1 to 3 as its guardians.
 
 use amalgam_wire::{
-    HostId, Outcome, Vote,
-    local::{Force, Notice, Write},
+    HostId, Outcome, TxnId, Vote,
+    local::{Checkpoint, Force, Notice, Write},
     peer::Message,
 };
 
@@ -250,4 +250,102 @@ fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one()
     stage.heal();
     stage.pass_ms(15_000);
     assert!(!stage.ended(other), "its owner never asked to commit");
+}
+
+/// A transaction of host 0 that has written at a store on host 4, and a snapshot from just after `prologue`.
+fn at_work(
+    prologue: impl Fn(&mut Stage, Process, Process, TxnId),
+) -> (Stage, Stage, [Process; 3], TxnId) {
+    let [(stage, processes, txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(8);
+        let (owner, local, store) =
+            (stage.owner(0), stage.server(0, "s"), stage.server(4, "store"));
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
+        prologue(&mut stage, owner, local, txn);
+        (stage, [owner, local, store], txn)
+    });
+    (stage, snapshot, processes, txn)
+}
+
+/// Host 0 calls the store after it was set back, and dies before its guardians have heard it.
+fn assert_no_call_reopens(
+    mut stage: Stage,
+    snapshot: Stage,
+    from: Process,
+    store: Process,
+    txn: TxnId,
+) {
+    stage.lose(|from, to, _| from == 0 && to != 4);
+    stage.set_back(0, snapshot);
+    stage.send_call(from, None, txn, store);
+    stage.crash(0);
+    stage.pass_ms(5000);
+    assert!(stage.ended(store));
+}
+
+#[test]
+fn a_call_of_the_other_history_does_not_reopen_a_branch_that_has_committed() {
+    let (mut stage, snapshot, [owner, _, store], txn) = at_work(|_, _, _, _| {});
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_no_call_reopens(stage, snapshot, owner, store, txn);
+}
+
+#[test]
+fn nor_does_a_late_call() {
+    let (mut stage, snapshot, [owner, local, store], txn) = at_work(|stage, owner, local, txn| {
+        stage.call(txn, &[owner, local]);
+        stage.commit(owner, txn);
+    });
+    stage.vote(local, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_no_call_reopens(stage, snapshot, local, store, txn);
+}
+
+#[test]
+fn a_transaction_with_the_id_of_a_forgotten_heir_is_no_news_of_a_commit() {
+    let (mut stage, snapshot, [owner, _, store], txn) = at_work(|_, _, _, _| {});
+    stage.lose(|_, _, it| matches!(it, Message::Voted(_)));
+    stage.ask(owner, Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
+    cut_off(&mut stage, &[1, 2, 3]);
+    stage.set_back(0, snapshot);
+    let other = stage.begin(owner);
+    stage.send_call(owner, None, other, store);
+    assert_eq!(stage.counter(4, "commits_learned_from_heirs"), 0);
+    stage.heal();
+    stage.pass_ms(10_000);
+    assert_eq!((stage.outcome(4, txn), stage.status(4).transactions), (Outcome::Aborted, 0));
+}
+
+#[test]
+fn an_abort_that_cannot_be_pledged_frees_only_those_who_have_not_voted() {
+    let (mut stage, _, [owner, _, store], txn) = at_work(|_, _, _, _| {});
+    let mute = stage.server(5, "mute");
+    stage.call(txn, &[owner, mute]);
+    stage.commit(owner, txn);
+    hears!(stage, mute, Prepare);
+    cut_off(&mut stage, &[1, 2]);
+    stage.pass_ms(8000);
+    assert!(!stage.ended(mute));
+    assert_eq!((stage.finished(owner), stage.next(store)), (Ok(Outcome::Undecided), None));
+    assert_eq!(stage.status(4).in_doubt.len(), 1);
+    stage.heal();
+    stage.pass_ms(2000);
+    assert!(!stage.ended(store) && stage.is_idle());
+}
+
+#[test]
+fn a_branch_that_prepared_in_one_history_has_no_part_in_the_commit_of_the_other() {
+    let (mut stage, snapshot, [owner, _, _], txn) = at_work(|_, _, _, _| {});
+    let other = stage.server(5, "store");
+    stage.offer(other, txn, Vote::Recoverable);
+    stage.call(txn, &[owner, other]);
+    stage.lose(|from, to, it| [from, to] == [0, 4] || matches!(it, Message::Voted(_)));
+    stage.commit(owner, txn);
+    stage.heal();
+    stage.set_back(0, snapshot);
+    stage.commit(owner, txn);
+    stage.pass_ms(10_000);
+    assert!(!stage.ended(other), "the decision did not count its vote");
 }
