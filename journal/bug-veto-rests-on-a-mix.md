@@ -1,16 +1,15 @@
-# A veto can rest on a mix
+# A veto could rest on a mix
 
-W16. Open.
+W16. Fixed.
 
 ## How it showed
-After a transaction has lost a lock on some host, a server may veto it because of values that never stood together. The owner hears `vetoed` with that text, which `transact` does not retry.
+After a transaction had lost a lock on some host, a server could veto it because of values that never stood together. The owner heard `vetoed` with that text, which `transact` does not retry.
 
 ## The cause
-An abort carries no era, and the root passes it on without validating it.
+Only replies to the owner were validated, and an abort was passed on as it came.
 
 ## The fix
-No fix has been tried yet. [Keeping handlers from seeing a mix](bug-handler-sees-a-mix.md) would end this too. By itself it needs the era in aborts and objections, and a root that validates before
-it reports a veto, and says `failure` if a lock was lost.
+[No handler is shown a mix](bug-handler-sees-a-mix.md) any more, so no veto can rest on one. That includes PostgreSQL's deferred checks, which run in a last call.
 
 ## Tests
-`a_veto_that_may_rest_on_a_mix_is_not_passed_on` is expected to fail.
+`a_veto_that_may_rest_on_a_mix_is_not_passed_on`. It used to insist that the doomed call reach its server, which is itself the mix. Now the server vetoes if it is called, and the assertion is the same.

@@ -1,5 +1,7 @@
 # What a doomed transaction reads
 
+Since this entry, [handlers are covered too](bug-handler-sees-a-mix.md). Any host now validates, and a repeated request goes back the way that its voucher came.
+
 ## The problem
 Our judges asked that every *committed* transaction be serializable. An independent check read the promises as they are worded, and
 looked at the replies to those that later abort. A reader whose lock was given away behind a cut saw a mix (11 to 18 of 480, when aimed
@@ -53,7 +55,7 @@ A healthy fleet sends the same 29.635 packets for each transaction as before. A 
 ## Confirm
 Eras show that the replies are one state, but not that it is the present one: an old copy whose clock stood still is consistent and stale. So an owner can ask for
 a validation in which each host also polls its group, and `transact` does so before it passes on an error of the application. That holds the locks for two
-more round trips. [The guarantees](../docs/guarantees.md#what-an-owner-is-shown) say what is still not promised, above all what a handler sees.
+more round trips. [The guarantees](../docs/guarantees.md#what-an-owner-is-shown) say what is still not promised.
 
 ## How we know
 The judge `Views` looks for a place among the commits for every attempt that aborted. `crates/models` explores a reader and a chain of two writers through three

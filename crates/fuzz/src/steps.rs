@@ -97,7 +97,13 @@ impl Heckler {
             6 => peer::Dismiss { txn }.into(),
             7 => peer::Heard { txn }.into(),
             8 => peer::Finish { txn }.into(),
-            9 => peer::Abort { txn, abort, is_final: Some(rng.random()) }.into(),
+            9 => peer::Abort {
+                txn,
+                abort,
+                is_final: Some(rng.random()),
+                is_pending: Some(rng.random()),
+            }
+            .into(),
             10 => peer::Objection { txn, abort }.into(),
             11 => {
                 let outcome = OUTCOMES[rng.random_range(0..4)].into();
@@ -105,7 +111,11 @@ impl Heckler {
             }
             12 => {
                 let proof = rng.random::<bool>().then_some(1);
-                peer::Vouch { txn, branch, era: call.era + 1, proof, host: None }.into()
+                let (era, host, is_repeat) =
+                    (call.era + 1, rng.random_range(0..HOSTS), rng.random());
+                let route =
+                    (0..rng.random_range(0..3)).map(|_| rng.random_range(0..=HOSTS)).collect();
+                peer::Vouch { txn, branch, era, proof, host, route, is_repeat }.into()
             }
             _ => {
                 let redo = self.ballots(rng).into_iter().filter_map(|it| it.redo).collect();

@@ -19,6 +19,8 @@ pub(super) struct Call {
     pub since: Time,
     /// For a token: its bearer has answered, and left everything as it was.
     pub changed_nothing: bool,
+    /// For another host: it has answered a branch that had failed, and nothing of the call runs on.
+    pub is_over: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,8 +80,16 @@ impl Caller {
         }
     }
 
+    /// No handler is at work for the call any more, on any host.
     pub fn abort(self, cx: &mut Context, abort: Abort) {
         self.answer(cx, abort.into());
+    }
+
+    /// The call may have left [orphans](super::orphans).
+    pub fn abandon(self, cx: &mut Context, abort: Abort) {
+        let Self::Peer { host, call } = self else { return self.abort(cx, abort) };
+        let (result, may_run_on) = (abort.into(), Some(true));
+        cx.send(host, Return { call, result, may_run_on, ..Return::default() });
     }
 
     /// Answers without ballots or vouchers. So a peer may be sent only an abort this way.
@@ -257,6 +267,21 @@ impl Calls {
             Callee::Token(_, presented) => Some((call, presented)),
             Callee::Server(_) | Callee::Peer(_) => None,
         }
+    }
+
+    pub fn note_over(&mut self, sequence: u64, is_it: impl Fn(&Call) -> bool) {
+        if let Some(call) = self.by_sequence.get_mut(&sequence).filter(|call| is_it(call)) {
+            call.is_over = true;
+        }
+    }
+
+    /// The calls to other hosts for which a handler may be at work.
+    pub fn running_elsewhere(&self) -> BTreeMap<u64, (HostId, Stamp)> {
+        let running = |call: &Call| match call.callee {
+            Callee::Peer(host) if !call.is_over => Some((call.stamp.sequence, (host, call.stamp))),
+            _ => None,
+        };
+        self.iter().filter_map(running).collect()
     }
 
     pub fn note_no_change(&mut self, token: Stamp) {

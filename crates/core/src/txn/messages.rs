@@ -6,7 +6,7 @@ use amalgam_wire::{
     Abort, HostId, Reason, Stamp, TxnId,
     peer::{
         Call, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem, Verdicts,
-        Vouch,
+        Vouch, Vouched,
     },
 };
 use bytes::Bytes;
@@ -15,7 +15,9 @@ use super::{
     Intake, Manager, already_ended,
     branch::Branch,
     call::{Callee, Caller},
+    era::send_back,
     lost_its_part,
+    pledges::Pledges,
 };
 use crate::{context::Context, peers::CROWD_INTERVAL};
 
@@ -34,6 +36,9 @@ impl Manager {
             Message::Call(call) => self.handle_call(cx, from, call),
             Message::Return(returned) => {
                 self.shared.eras.hear(cx, returned.era);
+                if !returned.may_run_on() {
+                    self.shared.orphans.handle_over(cx, from, returned.call);
+                }
                 if let Some(&txn) = self.shared.calls.get(&returned.call.sequence) {
                     self.step(cx, txn, |it, cx, shared| {
                         it.handle_return(cx, shared, from, returned)
@@ -43,9 +48,9 @@ impl Manager {
             Message::Probe(probe) => self.handle_probe(cx, from, probe),
             Message::Redeem(redeem) => self.handle_redeem(cx, from, redeem),
             Message::Dishonoured(refusal) => self.bearers.handle_dishonoured(cx, refusal.id),
-            Message::Vouch(vouch) => self.handle_vouch(cx, from, vouch),
+            Message::Vouch(vouch) => self.handle_vouch(cx, vouch),
             Message::Vouched(it) => {
-                self.step(cx, it.txn, |branch, cx, _| branch.handle_vouched(cx, it));
+                self.step(cx, it.txn, |branch, cx, shared| branch.handle_vouched(cx, shared, it));
             }
 
             Message::Prepare(prepare) => self.handle_prepare(cx, from, prepare),
@@ -68,6 +73,9 @@ impl Manager {
                 self.step(cx, finish.txn, |it, cx, _| it.handle_finish(cx, from));
             }
             Message::Abort(abort) => {
+                if abort.is_final() {
+                    self.shared.orphans.handle_final(cx, abort.txn);
+                }
                 self.step(cx, abort.txn, |it, cx, shared| it.handle_abort(cx, shared, from, abort));
             }
             Message::Objection(Objection { txn, abort }) => self.fail(cx, txn, abort),
@@ -104,7 +112,7 @@ impl Manager {
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller
-                .abort(cx, Abort::new(Reason::Failure, "a call was repeated or overtaken"));
+                .abandon(cx, Abort::new(Reason::Failure, "a call was repeated or overtaken"));
         }
         *last = call.call;
         self.shared.eras.hear(cx, call.era);
@@ -132,20 +140,23 @@ impl Manager {
         }
         self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)?;
         self.commit_previous(cx, txn);
-        Ok(())
+        let branch = self.table.get_mut(txn).ok_or_else(already_ended)?;
+        branch.rest_on(cx, from, &call.vouchers).map_err(|host| {
+            cx.out.count("branches_lost_between_calls");
+            self.fail(cx, txn, lost_its_part(host));
+            lost_its_part(host)
+        })
     }
 
-    fn handle_vouch(&mut self, cx: &mut Context, from: HostId, vouch: Vouch) {
+    fn handle_vouch(&mut self, cx: &mut Context, vouch: Vouch) {
         self.shared.eras.hear(cx, vouch.era);
-        let txn = vouch.txn;
-        if vouch.host.is_some_and(|addressee| addressee != cx.config.host) {
-            let branch = self.table.get(txn).filter(|it| it.superior() == Some(from));
-            branch.into_iter().for_each(|branch| branch.pass_down(cx, vouch));
-        } else if self.step(cx, txn, |it, cx, shared| it.handle_vouch(cx, shared, vouch))
-            != Some(true)
-        {
+        self.clear_eras(cx);
+        let Vouch { txn, is_repeat, .. } = vouch;
+        // The branch may have told the root why it ended, and by way of the asker this could overtake that.
+        let route = if is_repeat { vouch.route.clone() } else { vec![txn.birth] };
+        if self.step(cx, txn, |it, cx, shared| it.handle_vouch(cx, shared, vouch)) != Some(true) {
             cx.out.count("branches_lost_before_reply");
-            cx.send(from, Objection { txn, abort: lost_its_part(cx.config.host) });
+            send_back(cx, Vouched { txn, voucher: None, proof: None, host: cx.config.host, route });
         }
     }
 
@@ -285,7 +296,7 @@ impl Manager {
             let has_it = |it: &Branch| it.calls().has_any_by(caller) || answered.contains(&call);
             if !self.table.get(txn).is_some_and(has_it) {
                 let detail = format!("a call to host {host}, or its return, was lost");
-                caller.abort(cx, Abort::lost(host, detail));
+                caller.abandon(cx, Abort::lost(host, detail));
             }
         }
     }

@@ -10,8 +10,8 @@
 //! read by subject:
 //!
 //! - **Outcomes.** A branch that misses its outcome makes [`inquiries`]. Old ones are [forgotten](forget).
-//! - **What an owner sees** is one state at every reply, by [`validation`] against [`era`]s. A call is
-//!   [`held`] until the host knows that it has not been replaced.
+//! - **What an owner or a handler sees** is one state, by [`validation`] against [`era`]s. A call is
+//!   [`held`] until the host knows that it has not been replaced, and a reply until an abort has left no [`orphans`].
 //! - **A machine that is set back** must not break its word, so promises are first forced as [`pledges`].
 //! - **Other transports** carry calls as [`tokens`].
 //!
@@ -25,6 +25,7 @@ mod forget;
 mod held;
 mod inquiries;
 mod messages;
+mod orphans;
 mod owner;
 mod participants;
 mod pledges;
@@ -45,7 +46,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::table::Table;
 use self::{
     branch::Branch, era::Eras, forget::Forgetter, held::HeldCalls, inquiries::Inquiries,
-    owner::Owner, pledges::Pledges, proofs::Proofs, tokens::Bearers,
+    orphans::Orphans, owner::Owner, pledges::Pledges, proofs::Proofs, tokens::Bearers,
 };
 use crate::{
     SessionId, Time,
@@ -86,7 +87,7 @@ pub(crate) struct Manager {
     intake: Intake,
     /// Transactions born here that have aborted, until their owners have heard why.
     aborted: FxHashMap<TxnId, (SessionId, Abort)>,
-    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat. Late calls
+    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat. Some calls
     /// wait for their pledges, and so have an order of their own.
     last_calls: FxHashMap<(HostId, bool), Stamp>,
     bearers: Bearers,
@@ -107,6 +108,7 @@ struct Shared {
     proofs: Proofs,
     pledges: Pledges,
     eras: Eras,
+    orphans: Orphans,
     inquiries: Inquiries,
 }
 
@@ -138,7 +140,7 @@ impl Manager {
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         self.shared.eras.handle_forced(cx, done);
         self.forgetter.handle_forced(cx, done);
-        self.shared.pledges.handle_forced(cx, &self.table, done);
+        self.shared.pledges.handle_forced(cx, &self.table, &mut self.shared.orphans, done);
         self.shared.inquiries.handle_forced(cx, done);
         self.advance_branches(cx);
         self.handle_advanced(cx, cx.config.host);
@@ -150,7 +152,9 @@ impl Manager {
         self.advance_branches(cx);
         while let Some(invocation) = self.shared.held.release(cx, done) {
             if self.table.get(invocation.txn).is_some() {
-                self.step(cx, invocation.txn, |it, cx, shared| it.deliver(cx, shared, invocation));
+                self.step(cx, invocation.txn, |it, cx, shared| {
+                    it.show_call(cx, shared, invocation)
+                });
             } else {
                 invocation.give_up(cx);
             }
@@ -166,6 +170,8 @@ impl Manager {
         if self.watch_at <= cx.now {
             self.watch(cx);
         }
+        self.release_replies(cx);
+        self.clear_eras(cx);
         self.withdraw_trust(cx);
         self.shared.inquiries.flush(cx);
         self.forgetter.flush(cx, &self.table);
@@ -183,7 +189,7 @@ impl Manager {
     pub fn watch_at(&self) -> Option<Time> {
         let Shared { inquiries, held, .. } = &self.shared;
         let waits = !(inquiries.is_empty() && held.is_empty() && self.bearers.is_empty());
-        (waits || self.table.len() > 0).then_some(self.watch_at)
+        (waits || !self.shared.orphans.is_empty() || self.table.len() > 0).then_some(self.watch_at)
     }
 
     /// The transaction of a call that is outstanding from here, the call's stamp, and when it was made.
@@ -214,6 +220,7 @@ impl Manager {
         let others = [
             (calls.is_empty() && held.is_empty(), "a call"),
             (self.bearers.is_empty(), "a token's bearer"),
+            (self.shared.orphans.is_empty(), "an abort that is not final"),
             (inquiries.is_empty(), "a question"),
             (
                 proofs.is_empty()
@@ -237,6 +244,8 @@ impl Manager {
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
         let result = step(branch, cx, &mut self.shared);
+        // Any step may have brought vouchers, or left something waiting for them.
+        branch.validate(cx, &mut self.shared);
         let orphan = branch.take_orphan();
         if branch.end().is_some() {
             self.retire(txn);
@@ -275,6 +284,19 @@ impl Manager {
         self.events.push_back(Event::Ended { txn, age: branch.age(), abort });
     }
 
+    /// Validates the branches that have calls in hand through each new era, so that others may commit in it.
+    fn clear_eras(&mut self, cx: &mut Context) {
+        while let Some(era) =
+            (self.shared.eras).clear(cx, |txn| self.table.get(txn).is_some_and(Branch::is_clearing))
+        {
+            let exposed = self.table.select(|branch| branch.is_exposed_to(era));
+            for &txn in &exposed {
+                self.step(cx, txn, |it, cx, _| it.start_clearing(cx, era));
+            }
+            self.shared.eras.start_clearing(era, exposed);
+        }
+    }
+
     fn advance_branches(&mut self, cx: &mut Context) {
         while let Some(txn) = self.shared.proofs.poll(cx) {
             self.step(cx, txn, Branch::advance);
@@ -308,6 +330,7 @@ impl Manager {
         self.watch_at = now + WATCH_INTERVAL;
         self.shared.inquiries.expire(cx);
         self.bearers.watch(cx);
+        self.shared.orphans.watch(cx, &mut self.shared.eras);
         // A host that is not open would hold calls for long.
         while !self.shared.held.is_empty()
             && let Some(abort) = not_open(cx)

@@ -253,6 +253,14 @@ impl Participants {
         self.any_as(server, |it| it.style == Style::TwoPhase)
     }
 
+    pub fn two_phase(&self) -> impl Iterator<Item = ServerId> {
+        self.list.iter().filter(|it| it.style == Style::TwoPhase).map(|it| it.server)
+    }
+
+    pub fn is_any_two_phase_called(&self, calls: &Calls) -> bool {
+        self.two_phase().any(|server| calls.is_calling(server))
+    }
+
     pub fn is_voting(&self, server: ServerId) -> bool {
         self.any_as(server, Participant::is_voting)
     }

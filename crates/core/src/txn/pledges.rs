@@ -10,7 +10,7 @@
 //! - **A vote** is pledged, so no host forgets one. There are no implicit votes.
 //! - **Prepare** is pledged, so branches prepare in only one history, and a commit of their id is their own.
 //! - **A late call** is pledged, since it alone may reopen a prepared branch.
-//! - **A voucher** is pledged, also in a return, so no host forgets a lock that an owner relies on.
+//! - **A voucher** is pledged, also in a call or a return, so no host forgets a lock that others rely on.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
 //!   branch takes no other word for it.
 //!
@@ -26,7 +26,7 @@ use amalgam_wire::{
 };
 use crc32c::{crc32c, crc32c_append};
 
-use super::{call::Caller, table::Table};
+use super::{call::Caller, orphans::Orphans, table::Table};
 use crate::{
     context::{Awaiting, Context},
     replica::Ticket,
@@ -43,6 +43,11 @@ pub(super) struct Pledges {
 }
 
 impl Pledges {
+    /// Whether a call binds the host that makes it.
+    pub fn covers(caller: HostId, call: &Call) -> bool {
+        call.late || call.vouchers.iter().any(|voucher| voucher.host == caller)
+    }
+
     /// Sends a message that binds this host. Gives the force for which it waits, if any.
     pub fn send(
         &mut self,
@@ -66,11 +71,20 @@ impl Pledges {
         Some(force)
     }
 
-    /// A branch that has ended meanwhile has aborted, and has nothing more to say.
-    pub fn handle_forced(&mut self, cx: &mut Context, table: &Table, done: Ticket) {
+    /// A branch that has ended meanwhile has aborted. All that is still of use is word that a call is over.
+    pub fn handle_forced(
+        &mut self,
+        cx: &mut Context,
+        table: &Table,
+        orphans: &mut Orphans,
+        done: Ticket,
+    ) {
         while let Some((txn, to, message)) = self.held.pop_done(done) {
             self.bytes -= message.encoded_len();
-            if table.get(txn).is_none() {
+            if table.get(txn).is_none() && !matches!(message, Message::Return(_)) {
+                if let Message::Call(call) = message {
+                    orphans.handle_over(cx, to, call.call);
+                }
                 continue;
             }
             // The link may have filled up meanwhile.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, NEVER_BEGUN, Reason, Token, TxnId,
+    Abort, Answer, NEVER_BEGUN, Reason, Token, TxnId,
     local::{
-        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Issue, Issued, Redeem, Request,
-        TakeOver,
+        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Issue, Issued, Redeem, Reply,
+        Request, TakeOver,
     },
     peer::Heir,
     record::Data,
@@ -94,8 +94,11 @@ impl Manager {
 
             (Request::Reply(reply), Some(server)) => {
                 cx.servers.note_reply(server, reply.call);
-                if let Some(&txn) = self.shared.calls.get(&reply.call) {
-                    self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
+                self.release_replies(cx);
+                if self.must_wait_for_orphans(server, &reply) {
+                    self.shared.orphans.hold(cx, server, reply);
+                } else {
+                    self.handle_reply(cx, server, reply);
                 }
             }
             (Request::Ballot(ballot), Some(server)) => {
@@ -111,6 +114,26 @@ impl Manager {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether its handler may have taken a lock on which an orphan relies.
+    fn must_wait_for_orphans(&self, server: ServerId, reply: &Reply) -> bool {
+        let branch = self.shared.calls.get(&reply.call).and_then(|&txn| self.table.get(txn));
+        self.shared.orphans.holds_replies_of(server)
+            && branch.is_some_and(|it| !it.is_late() && it.calls().is_for(reply.call, server))
+            && !matches!(reply.result.answer, Some(Answer::Aborted(_)))
+    }
+
+    pub(super) fn release_replies(&mut self, cx: &mut Context) {
+        while let Some((server, reply)) = self.shared.orphans.poll() {
+            self.handle_reply(cx, server, reply);
+        }
+    }
+
+    fn handle_reply(&mut self, cx: &mut Context, server: ServerId, reply: Reply) {
+        if let Some(&txn) = self.shared.calls.get(&reply.call) {
+            self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
+        }
     }
 
     /// The driver has no room for a local call, which aborts its transaction.

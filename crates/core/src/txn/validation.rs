@@ -1,189 +1,299 @@
-//! The replies that an owner is handed are together one state, even if it will never commit.
+//! What an owner or a handler is shown is one state, even if its transaction will never commit.
 //!
-//! Each reply brings the [era](super::era) of what it shows, and a voucher from every host where its
-//! work took locks. The root hands it over if all vouchers so far reach the latest era that was shown,
-//! as they do while nothing fails. Otherwise it holds the reply back, and *validates*: it asks those
-//! hosts for fresh vouchers, and aborts if one has lost its branch.
+//! Calls and returns carry a voucher from every host whose locks their contents may rest on, and each
+//! branch keeps those in its [`View`]. Whatever a host shows was made in its present [era](super::era) or
+//! before. So it shows nothing, be it a reply or a call to a server with locks, until all vouchers reach
+//! that era, as they do while nothing fails. Otherwise it *validates*: it asks those hosts for fresh
+//! vouchers, and the transaction aborts if one has lost its branch.
+//!
+//! A handler reads its server's data without asking the host. So when a host enters a new era, it also
+//! validates every branch with a call in hand, and has then *cleared* that era. An owner is handed a reply
+//! only when all its hosts have cleared the era, so nothing of that era is committed there any sooner.
+//! A host gives vouchers whether or not it has cleared, and waits for no lock to do so. So a writer
+//! may wait for a handler's validation, but that waits for no transaction.
 //!
 //! An owner may also ask to *confirm* what it has read. That is a validation of all its hosts, in which
 //! each proves that it is no old copy.
 //!
-//! The root may have no link to a host deep in the tree, so a repeated request also goes down the tree.
+//! Two hosts of a transaction may have no link, so a repeated request also goes back the way that the
+//! voucher came.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId, Stamp, TxnId,
-    peer::{Vouch, Vouched, Voucher},
+    Abort, CallResult, HostId, TxnId,
+    peer::{Vouch, Voucher},
 };
-use bytes::Bytes;
 
-use super::call::Caller;
+use super::{call::Caller, held::Invocation};
 use crate::{Time, context::Context};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A host that is silent towards the root counts as lost only after so many repeats down the tree.
+/// A host that is silent towards this one counts as lost only after so many repeats by way of others.
 const REPEATS_MAX: u32 = 2;
 
-/// What the replies that have passed through a branch rest on.
+/// What the calls and replies that have passed through a branch rest on.
 #[derive(Default)]
 pub(super) struct View {
-    /// One for each host, this one included.
-    vouchers: Vec<Voucher>,
-    /// The latest era in which any of them was made.
-    shown: u64,
+    /// In order of hosts, this one included.
+    sources: Vec<Source>,
     validation: Option<Box<Validation>>,
+}
+
+#[derive(Clone, Copy)]
+struct Source {
+    voucher: Voucher,
+    /// The host from which its first voucher came.
+    via: HostId,
+    /// The latest era for which it has been asked.
+    asked: Option<u64>,
+    /// It has yet to meet the owner's latest request to confirm.
+    is_unproved: bool,
+}
+
+/// What waits for a validation.
+pub(super) enum Held {
+    Reply(Caller, CallResult),
+    Call(Invocation),
 }
 
 #[derive(Default)]
 struct Validation {
-    held: Vec<(Caller, CallResult)>,
-    asked: Vec<HostId>,
-    repeat_at: Time,
-    /// Since the last answer.
-    repeats: u32,
-    /// Names the owner's latest request to confirm, which these hosts have yet to meet.
+    /// Each with the era that the vouchers must reach, in order.
+    for_handlers: VecDeque<(u64, Held)>,
+    /// The same, but the hosts must have cleared it too.
+    for_owner: VecDeque<(u64, Held)>,
+    /// The era that this host cannot clear until the vouchers reach it.
+    clearing: Option<u64>,
+    /// Names the owner's latest request to confirm.
     proof: Option<u64>,
-    unproved: Vec<HostId>,
+    repeat_at: Time,
+    /// Since the last answer that was news.
+    repeats: u32,
+}
+
+impl Validation {
+    /// The latest era that anything waits for.
+    fn era(&self) -> Option<u64> {
+        let last = |queue: &VecDeque<(u64, Held)>| queue.back().map(|&(era, _)| era);
+        last(&self.for_handlers).max(last(&self.for_owner)).max(self.clearing)
+    }
+
+    fn waits_for(&self, Source { voucher, is_unproved, .. }: &Source) -> bool {
+        *is_unproved
+            || Some(voucher.era) < self.era()
+            || self.for_owner.back().is_some_and(|&(era, _)| voucher.cleared < era)
+    }
 }
 
 impl View {
-    pub fn vouchers(&self) -> &[Voucher] {
-        &self.vouchers
+    pub fn vouchers(&self) -> Vec<Voucher> {
+        self.sources.iter().map(|source| source.voucher).collect()
     }
 
     pub fn vouched_by(&self, host: HostId) -> Option<u64> {
-        self.vouchers.iter().find(|voucher| voucher.host == host).map(|voucher| voucher.era)
+        self.find(host).ok().map(|at| self.sources[at].voucher.era)
+    }
+
+    /// The next host on the way to one that has vouched.
+    pub fn towards(&self, host: HostId) -> Option<HostId> {
+        self.find(host).ok().map(|at| self.sources[at].via)
+    }
+
+    /// Whether a handler may be shown what was made in this era.
+    pub fn reaches(&self, era: u64) -> bool {
+        self.sources.iter().all(|source| source.voucher.era >= era)
+    }
+
+    /// The same for the owner, who might go on to commit.
+    pub fn has_cleared(&self, era: u64) -> bool {
+        self.sources.iter().all(|source| source.voucher.cleared >= era)
     }
 
     pub fn is_validating(&self) -> bool {
         self.validation.is_some()
     }
 
+    /// Whether its host waits for it, to clear an era.
+    pub fn is_clearing(&self) -> bool {
+        self.validation.as_ref().is_some_and(|it| it.clearing.is_some())
+    }
+
+    pub fn holds_call(&self) -> bool {
+        self.held_for_handlers().any(|held| matches!(held, Held::Call(_)))
+    }
+
+    /// Whether the handler of this call has yet to be handed a reply.
+    pub fn holds_reply_within(&self, call: u64) -> bool {
+        self.held_for_handlers().any(
+            |held| matches!(held, Held::Reply(Caller::Session { within, .. }, _) if *within == Some(call)),
+        )
+    }
+
     /// The hosts that a validation has waited for in vain. The tree watches the others by itself.
     pub fn awaited(&self) -> impl Iterator<Item = HostId> {
         let overdue = self.validation.iter().filter(|validation| validation.repeats > REPEATS_MAX);
-        overdue.flat_map(|validation| validation.asked.iter().copied())
+        let missing =
+            overdue.flat_map(|it| self.sources.iter().filter(|source| it.waits_for(source)));
+        missing.map(|source| source.voucher.host)
     }
 
-    /// This host vouches for what it has shown in that era.
-    pub fn note_shown(&mut self, era: u64, own: Voucher) {
-        self.shown = self.shown.max(era);
-        self.vouchers.retain(|other| other.host != own.host);
-        self.vouchers.push(own);
-    }
-
-    /// Takes in what a return rests on. The error is a host that has lost an earlier branch.
-    pub fn merge(&mut self, shown: u64, vouchers: &[Voucher]) -> Result<(), HostId> {
-        self.shown = self.shown.max(shown);
+    /// Takes in what a call or a return rests on. The error is a host that has lost an earlier branch.
+    pub fn merge(&mut self, via: HostId, vouchers: &[Voucher]) -> Result<(), HostId> {
         for &voucher in vouchers {
-            match self.vouchers.iter_mut().find(|known| known.host == voucher.host) {
-                Some(known) if known.branch != voucher.branch => return Err(known.host),
-                Some(known) => known.era = known.era.max(voucher.era),
-                None => self.vouchers.push(voucher),
+            match self.find(voucher.host) {
+                Ok(at) => {
+                    let known = &mut self.sources[at].voucher;
+                    if known.branch != voucher.branch {
+                        return Err(known.host);
+                    }
+                    known.era = known.era.max(voucher.era);
+                    known.cleared = known.cleared.max(voucher.cleared);
+                }
+                Err(at) => self
+                    .sources
+                    .insert(at, Source { voucher, via, asked: None, is_unproved: false }),
             }
         }
         Ok(())
     }
 
-    /// The next transaction of a chain has the same locks. Below the root, only this host's own voucher
-    /// is still of use.
-    pub fn bequeath(&self, host: HostId, branch: Stamp, is_root: bool) -> Self {
-        let inherit = |&voucher: &Voucher| match voucher.host == host {
-            true => Some(Voucher { branch, ..voucher }),
-            false => is_root.then_some(voucher),
+    /// The next transaction of a chain has the same locks, and but for its root the same stamps.
+    pub fn bequeath(&self, heir: TxnId) -> Self {
+        let inherit = |&source: &Source| {
+            let mut source = Source { asked: None, ..source };
+            if source.voucher.host == heir.birth {
+                source.voucher.branch = heir.stamp();
+            }
+            source
         };
-        Self {
-            vouchers: self.vouchers.iter().filter_map(inherit).collect(),
-            shown: self.shown,
-            validation: None,
-        }
+        Self { sources: self.sources.iter().map(inherit).collect(), validation: None }
     }
 
-    /// Hands the owner a reply, as soon as it is sure to be no mix.
-    pub fn show(&mut self, cx: &mut Context, txn: TxnId, owner: Caller, result: CallResult) {
-        if self.vouchers.iter().all(|voucher| voucher.era >= self.shown) {
-            return owner.answer(cx, result);
-        }
-        if self.validation.is_none() {
-            cx.out.count("validations");
-        }
-        self.validation.get_or_insert_default().held.push((owner, result));
-        self.validate(cx, txn);
+    pub fn hold_for_handler(&mut self, cx: &mut Context, era: u64, held: Held) {
+        self.validation(cx).for_handlers.push_back((era, held));
     }
 
-    /// `proof` is new for each request.
-    pub fn confirm(&mut self, cx: &mut Context, txn: TxnId, owner: Caller, proof: u64) {
-        cx.out.count("views_confirmed");
-        let validation = self.validation.get_or_insert_default();
-        validation.held.push((owner, Answer::Reply(Bytes::new()).into()));
-        validation.unproved = self.vouchers.iter().map(|voucher| voucher.host).collect();
-        validation.proof = Some(proof);
-        validation.asked.clear();
-        self.validate(cx, txn);
+    pub fn hold_for_owner(&mut self, cx: &mut Context, era: u64, held: Held) {
+        self.validation(cx).for_owner.push_back((era, held));
     }
 
-    /// False if no validation had any use for it.
-    pub fn handle_vouched(
-        &mut self,
-        cx: &mut Context,
-        Vouched { txn, voucher, proof }: Vouched,
-    ) -> bool {
-        let is_same_branch = self.merge(0, &[voucher]).is_ok();
-        let Some(validation) = self.validation.as_mut().filter(|_| is_same_branch) else {
-            return false;
+    pub fn start_clearing(&mut self, cx: &mut Context, era: u64) {
+        self.validation(cx).clearing = Some(era);
+    }
+
+    /// The branch has no call in hand any more.
+    pub fn stop_clearing(&mut self) {
+        self.validation.iter_mut().for_each(|validation| validation.clearing = None);
+    }
+
+    /// The owner is handed nothing more until each host has met a request with this `proof`, which is new.
+    pub fn demand_proof(&mut self, cx: &mut Context, proof: u64) {
+        self.validation(cx).proof = Some(proof);
+        self.sources.iter_mut().for_each(|it| (it.asked, it.is_unproved) = (None, true));
+    }
+
+    /// A host has answered.
+    pub fn renew(&mut self, voucher: Voucher, proof: Option<u64>) {
+        let (Ok(at), Some(validation)) = (self.find(voucher.host), &mut self.validation) else {
+            return;
         };
-        validation.repeats = 0;
-        validation.asked.retain(|&host| host != voucher.host);
-        validation.unproved.retain(|&host| host != voucher.host || proof != validation.proof);
-        self.validate(cx, txn);
-        true
-    }
-
-    /// Repeats the requests that have gone unanswered for long, and returns them to be sent down the tree too.
-    pub fn repeat(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Vouch> {
-        let Some(validation) = self.validation.as_mut().filter(|it| it.repeat_at <= cx.now) else {
-            return Vec::new();
-        };
-        validation.repeats += 1;
-        validation.asked.clear();
-        self.validate(cx, txn)
-    }
-
-    /// Asks for the vouchers that are missing, or hands over what was held. Returns the requests.
-    fn validate(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Vouch> {
-        let mut requests = Vec::new();
-        let Some(validation) = &mut self.validation else { return requests };
-        let Validation { asked, repeat_at, repeats, proof, unproved, .. } = &mut **validation;
-        if asked.is_empty() {
-            *repeat_at = cx.now + REPEAT_INTERVAL.max(cx.peers.lull());
+        let Source { voucher: known, is_unproved, .. } = &mut self.sources[at];
+        if known.branch != voucher.branch {
+            return;
         }
-        let mut is_valid = true;
-        for &Voucher { host, branch, era } in &self.vouchers {
-            let proof = proof.filter(|_| unproved.contains(&host));
-            if era < self.shown || proof.is_some() {
-                is_valid = false;
-                if !asked.contains(&host) {
-                    asked.push(host);
-                    if host >= cx.config.placement.hosts() {
-                        // It is not on this host's map yet, so its answers would be dropped.
-                        *repeats = REPEATS_MAX + 1;
-                    }
-                    let vouch = Vouch { txn, branch, era: self.shown, proof, host: None };
-                    cx.send(host, vouch);
-                    requests.push(Vouch { host: Some(host), ..vouch });
-                }
+        let is_proof = *is_unproved && proof == validation.proof;
+        if is_proof || known.era < voucher.era || known.cleared < voucher.cleared {
+            validation.repeats = 0;
+        }
+        *is_unproved &= !is_proof;
+        (known.era, known.cleared) =
+            (known.era.max(voucher.era), known.cleared.max(voucher.cleared));
+    }
+
+    /// Asks for the vouchers that are missing, and gives up what no longer waits for any.
+    pub fn validate(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Held> {
+        let mut released = Vec::new();
+        let Some(validation) = &mut self.validation else { return released };
+        let least = |of: fn(&Source) -> Option<u64>| self.sources.iter().map(of).min();
+        let reached = least(|it| Some(it.voucher.era));
+        let cleared = least(|it| (!it.is_unproved).then_some(it.voucher.cleared));
+        let is_within =
+            |era: u64, bound: Option<Option<u64>>| bound.is_none_or(|it| Some(era) <= it);
+        validation.clearing.take_if(|&mut era| is_within(era, reached));
+        let Validation { for_handlers, for_owner, .. } = &mut **validation;
+        for (queue, bound) in [(for_handlers, reached), (for_owner, cleared)] {
+            while let Some((_, held)) = queue.pop_front_if(|(era, _)| is_within(*era, bound)) {
+                released.push(held);
             }
         }
-        if let Some(validation) = self.validation.take_if(|_| is_valid) {
-            validation.held.into_iter().for_each(|(caller, result)| caller.answer(cx, result));
+        if validation.era().is_some() {
+            self.ask(cx, txn, false);
+        } else {
+            self.validation = None;
+            self.sources.iter_mut().for_each(|source| source.asked = None);
         }
-        requests
+        released
+    }
+
+    /// Repeats the requests that have gone unanswered for long.
+    pub fn repeat(&mut self, cx: &mut Context, txn: TxnId) {
+        if let Some(validation) = self.validation.as_mut().filter(|it| it.repeat_at <= cx.now) {
+            validation.repeats += 1;
+            validation.repeat_at = next_repeat(cx);
+            self.ask(cx, txn, true);
+        }
     }
 
     pub fn abort(&mut self, cx: &mut Context, abort: &Abort) {
-        for (caller, _) in self.validation.take().into_iter().flat_map(|it| it.held) {
-            caller.abort(cx, abort.clone());
+        let Some(validation) = self.validation.take() else { return };
+        for (_, held) in validation.for_handlers.into_iter().chain(validation.for_owner) {
+            match held {
+                Held::Reply(caller, _) => caller.abort(cx, abort.clone()),
+                Held::Call(invocation) => invocation.give_up(cx),
+            }
         }
     }
+
+    fn ask(&mut self, cx: &mut Context, txn: TxnId, is_repeat: bool) {
+        let Some(validation) = &mut self.validation else { return };
+        let Some(era) = validation.era() else { return };
+        for source in &mut self.sources {
+            if !validation.waits_for(source) || !is_repeat && source.asked >= Some(era) {
+                continue;
+            }
+            source.asked = Some(era);
+            let Voucher { host, branch, .. } = source.voucher;
+            if host >= cx.config.placement.hosts() {
+                // It is not on this host's map yet, so its answers would be dropped.
+                validation.repeats = REPEATS_MAX + 1;
+            }
+            let proof = validation.proof.filter(|_| source.is_unproved);
+            let route = vec![cx.config.host];
+            let vouch = Vouch { txn, branch, era, proof, host, route, is_repeat };
+            if is_repeat && source.via != host {
+                cx.send(source.via, vouch.clone());
+            }
+            cx.send(host, vouch);
+        }
+    }
+
+    fn validation(&mut self, cx: &mut Context) -> &mut Validation {
+        self.validation.get_or_insert_with(|| {
+            cx.out.count("validations");
+            Validation { repeat_at: next_repeat(cx), ..Validation::default() }.into()
+        })
+    }
+
+    fn held_for_handlers(&self) -> impl Iterator<Item = &Held> {
+        self.validation.iter().flat_map(|it| &it.for_handlers).map(|(_, held)| held)
+    }
+
+    fn find(&self, host: HostId) -> Result<usize, usize> {
+        self.sources.binary_search_by_key(&host, |source| source.voucher.host)
+    }
+}
+
+fn next_repeat(cx: &Context) -> Time {
+    cx.now + REPEAT_INTERVAL.max(cx.peers.lull())
 }

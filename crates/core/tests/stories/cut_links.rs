@@ -2,7 +2,7 @@
 
 use amalgam_core::{Input, Time};
 use amalgam_wire::{
-    Outcome, TxnId, Vote,
+    Outcome, Style, TxnId, Vote,
     deadlock::{DetectorMessage, Letter, Seek},
     local::Confirm,
     peer::Message,
@@ -12,7 +12,12 @@ use crate::stage::{Process, Stage, hears};
 
 /// An owner on host 0 calls host 4, which calls host 6, and that call waits. Hosts 0 and 6 cannot talk.
 fn wait_deep_in_the_tree(stage: &mut Stage) -> (TxnId, Process, [(Process, u64); 2]) {
-    let (owner, [middle, leaf]) = (stage.owner(0), [4, 6].map(|host| stage.server(host, "s")));
+    wait_below(stage, Style::TwoPhase)
+}
+
+fn wait_below(stage: &mut Stage, style: Style) -> (TxnId, Process, [(Process, u64); 2]) {
+    let (owner, middle) = (stage.owner(0), stage.styled_server(4, "s", style));
+    let leaf = stage.server(6, "s");
     stage.lose(|from, to, _| matches!((from, to), (0, 6) | (6, 0)));
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, middle);
@@ -63,8 +68,9 @@ fn it_still_lets_go_soon_after_the_birth_host_dies() {
 #[test]
 fn a_question_for_a_root_does_not_circle_between_hosts_that_are_each_others_superior() {
     let mut stage = Stage::new(8);
-    let (txn, _, [_, (leaf, inner)]) = wait_deep_in_the_tree(&mut stage);
-    // Host 4 loses its branch, and is called back before host 6 has heard of that.
+    let (txn, _, [_, (leaf, inner)]) = wait_below(&mut stage, Style::Stateless);
+    // Host 4 loses its branch, and is called back before host 6 has heard of that. It has given no
+    // voucher, by which it would notice.
     stage.lose(|from, to, _| matches!((from, to), (0, 6) | (_, 0) | (4, 6)));
     stage.restart(4);
     let middle = stage.server(4, "s");

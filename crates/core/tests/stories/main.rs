@@ -5,6 +5,7 @@ mod backfill;
 mod commit;
 mod contention;
 mod cut_links;
+mod handlers;
 mod implicit_votes;
 mod impostors;
 mod learners;

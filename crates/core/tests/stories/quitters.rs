@@ -63,8 +63,7 @@ fn a_reader_is_shown_no_mix(x_name: &'static str) {
 
     stage.offer(y, txn, Vote::ReadOnly);
     stage.send_call(reader, None, txn, y);
-    let call = hears!(stage, y, Invoke).call;
-    stage.reply(y, call);
+    stage.reply_if_called(y);
     if let Some(Notice::Returned(returned)) = stage.next(reader)
         && let Some(Answer::Reply(_)) = returned.result.answer
     {

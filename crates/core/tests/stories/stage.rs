@@ -524,6 +524,15 @@ impl Stage {
         );
     }
 
+    /// A call whose argument may be a mix with the server's data is held back.
+    pub fn reply_if_called(&mut self, server: Process) {
+        let notices = self.notices.entry(server.session).or_default();
+        if let Some(Notice::Invoke(it)) = notices.pop_front_if(|it| matches!(it, Notice::Invoke(_)))
+        {
+            self.reply(server, it.call);
+        }
+    }
+
     /// From now on the server offers this vote with its replies.
     pub fn offer(&mut self, server: Process, txn: TxnId, vote: Vote) {
         self.offers.insert(server.session, (txn, vote));

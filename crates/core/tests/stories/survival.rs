@@ -124,12 +124,12 @@ fn a_host_that_restarted_cannot_commit_the_later_half() {
         if is_second_path {
             stage.send_call(owner, None, txn, relay);
             let call = hears!(stage, relay, Invoke).call;
-            stage.call_within(txn, Some(call), &[relay, again]);
+            stage.send_call(relay, Some(call), txn, again);
+            stage.reply_if_called(again);
             stage.reply(relay, call);
         } else {
             stage.send_call(owner, None, txn, again);
-            let call = hears!(stage, again, Invoke).call;
-            stage.reply(again, call);
+            stage.reply_if_called(again);
         }
         assert_eq!(stage.returned(owner), Err(Reason::Failure));
         stage.commit(owner, txn);

@@ -203,6 +203,7 @@ impl Owner {
             for &job in stage {
                 self.tag += 1;
                 current.calls.insert(self.tag);
+                cx.truth.tell(txn, None, job);
                 self.courier.call(job, self.tag, txn, None, cx);
             }
         } else {

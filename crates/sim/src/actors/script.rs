@@ -26,6 +26,8 @@ pub struct Job {
     pub host: HostId,
     pub service: Service,
     pub by_token: bool,
+    /// How long it waits before it turns to its store.
+    pub hesitation: Duration,
     /// Servers without a store ignore it.
     pub key: u8,
     /// If set, it replaces the value with one of this size.
@@ -88,7 +90,8 @@ impl Job {
     pub fn plain(host: HostId, service: Service, key: u8, writes: bool) -> Self {
         let (write_bytes, dawdle) = (writes.then_some(4), Duration::ZERO);
         let by_token = service == Service::Gateway;
-        Self { host, service, by_token, key, write_bytes, dawdle, nested: Vec::new(), quirk: None }
+        let (hesitation, nested, quirk) = Default::default();
+        Self { host, service, by_token, hesitation, key, write_bytes, dawdle, nested, quirk }
     }
 }
 

@@ -45,7 +45,10 @@ struct Part {
 
 struct Task {
     txn: TxnId,
+    id: JobId,
     job: Rc<Job>,
+    /// It has yet to turn to its store.
+    hesitates: bool,
     hurdle: Option<Hurdle>,
     accesses: Vec<AccessId>,
 }
@@ -73,8 +76,10 @@ impl Server {
         if self.service.style() != Style::Stateless {
             self.part(txn, cx.now).quirks.extend(job.quirk);
         }
-        self.tasks.insert(call, Task { txn, job, hurdle: None, accesses: Vec::new() });
-        self.access(call, cx);
+        let (hesitation, accesses) = (job.hesitation, Vec::new());
+        let hesitates = !hesitation.is_zero();
+        self.tasks.insert(call, Task { txn, id, job, hesitates, hurdle: None, accesses });
+        if hesitates { cx.after(hesitation, call) } else { self.access(call, cx) }
     }
 
     fn part(&mut self, txn: TxnId, since: Time) -> &mut Part {
@@ -88,9 +93,12 @@ impl Server {
 
     fn access(&mut self, call: u64, cx: &mut Context) {
         let Some(task) = self.tasks.get_mut(&call) else { return };
-        task.hurdle = None;
+        (task.hurdle, task.hesitates) = (None, false);
         match self.store.as_mut().map(|store| store.access(task.txn, &task.job, cx)).transpose() {
-            Ok(access) => task.accesses.extend(access),
+            Ok(access) => {
+                access.into_iter().for_each(|it| cx.truth.show_cell(task.txn, task.id, it));
+                task.accesses.extend(access);
+            }
             Err(Setback::Wait(hurdle)) => {
                 if let Hurdle::Log(_) = hurdle {
                     cx.count("sim_waits_for_the_log");
@@ -114,8 +122,11 @@ impl Server {
 
     fn call_nested(&mut self, call: u64, cx: &mut Context) {
         let Some(task) = self.tasks.get(&call) else { return };
-        let (txn, job) = (task.txn, task.job.clone());
-        job.nested.iter().for_each(|&nested| self.call(nested, txn, Some(call), cx));
+        let (txn, id, job) = (task.txn, task.id, task.job.clone());
+        for &nested in &job.nested {
+            cx.truth.tell(txn, Some(id), nested);
+            self.call(nested, txn, Some(call), cx);
+        }
         if job.nested.is_empty() {
             self.reply(call, None, cx);
         }
@@ -140,6 +151,7 @@ impl Server {
             return self.prepare(txn, cx);
         };
         let Some(task) = self.tasks.get_mut(&call) else { return };
+        cx.truth.show_reply(txn, task.id, &accesses);
         task.accesses.extend(accesses);
         if abort.is_some() || !self.calls.values().any(|other| *other == purpose) {
             self.reply(call, abort, cx);
@@ -316,6 +328,7 @@ impl Actor for Server {
         match token {
             ALARM => {}
             BY_TOKEN.. => self.courier.give_up(token, cx),
+            call if self.tasks.get(&call).is_some_and(|it| it.hesitates) => self.access(call, cx),
             call => self.call_nested(call, cx),
         }
         self.drive_store(cx);

@@ -37,6 +37,9 @@ impl World {
             let script = self.slow_reader(birth, first, last, &hosts);
             self.send_messenger(birth, script);
         }
+        for script in self.slow_handlers(first, last, &hosts) {
+            self.send_messenger(birth, script);
+        }
         self.run_until(self.now() + 8 * self.mix.speeds.latency + ms(2));
 
         let horizon = self.now() + ms(2000);
@@ -84,6 +87,19 @@ impl World {
             script.interludes.push((2, Interlude::Confirm));
         }
         script
+    }
+
+    /// Two readers whose handlers are at work when the lock is lost. One has the first cell in its
+    /// argument, and reads the last by itself. The other calls for both at once.
+    fn slow_handlers(&mut self, first: &Job, last: &Job, hosts: &[HostId]) -> [Script; 2] {
+        let last = Job { hesitation: self.dice.span(ms(40), ms(400)), ..last.clone() };
+        let [stages, nested] = [(); 2].map(|()| {
+            let jobs = [self.reach(first, hosts), self.reach(&last, hosts)];
+            jobs.map(|job| self.jobs.add(job))
+        });
+        let between = Job::plain(self.dice.pick(hosts), Service::Stock, IDLE_KEY, false);
+        let at_once = self.jobs.errand([Job { nested: nested.into(), ..between }]);
+        [Script::plain(stages.map(|job| vec![job]).into()), at_once]
     }
 
     /// Directly, by token, or through another host.

@@ -47,6 +47,7 @@ pub struct Attempt {
     pub(super) hosts: BTreeSet<HostId>,
     pub(super) can_yield: bool,
     has_mishandled_token: bool,
+    pub(super) handlers: super::views::Handlers,
     begun_at: Time,
     pub(super) timeout: Duration,
     /// It was born on an old copy of a host, in a term that may have closed long before.

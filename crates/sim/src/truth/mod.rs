@@ -46,7 +46,7 @@ pub enum Judge {
     Durability,
     /// The committed transactions fit one order, which agrees with real time.
     Serializability,
-    /// The replies that an owner is handed are together one state, whether or not it commits.
+    /// What an owner or a handler is shown is one state, whether or not it commits.
     Views,
     /// `outcome` is never wrong.
     Answers,

@@ -8,7 +8,7 @@
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, Reason, Secret, Stamp, Style, Vote,
     local::{Invoke, Recall, Reply},
-    peer::{self, Return, Vouch, Vouched, Voucher},
+    peer::{self, Return},
     record::Data,
 };
 use bytes::Bytes;
@@ -22,9 +22,9 @@ use crate::{
         Shared,
         call::{Call, Callee, Caller, Payload, Presented},
         held::Invocation,
-        lost_its_part, not_open,
+        lost_its_part,
         owner::refuse,
-        pledges::Traffic,
+        pledges::{Pledges, Traffic},
         unreachable,
     },
 };
@@ -115,6 +115,7 @@ impl Branch {
         let Self { txn, age, is_late: late, .. } = *self;
         let (timeout_ms, era, marks) =
             (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
+        let vouchers = self.vouchers(cx, shared);
         let is_chained = self.chain.is_chained.then_some(true);
         let call = peer::Call {
             call,
@@ -129,11 +130,12 @@ impl Branch {
             redeems,
             is_chained,
             is_last,
+            vouchers,
         };
         if cx.config.makes_pledges() {
             self.traffic.note_sent(Traffic::of_call(cx.config.host, &call));
         }
-        if late {
+        if Pledges::covers(cx.config.host, &call) {
             self.pledge = shared.pledges.send(cx, txn, host, call);
         } else {
             cx.send(host, call);
@@ -158,12 +160,17 @@ impl Branch {
         let invocation =
             Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
         if let Some(invocation) = shared.held.pass(cx, invocation) {
-            self.deliver(cx, shared, invocation);
+            self.show_call(cx, shared, invocation);
         }
     }
 
     /// The transaction may have failed while the call was held.
-    pub fn deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+    pub(super) fn deliver(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        invocation: Invocation,
+    ) {
         if self.failure().is_some() || !self.calls.is_for(invocation.call, invocation.server) {
             return invocation.give_up(cx);
         }
@@ -230,7 +237,14 @@ impl Branch {
     ) {
         let (offer, locks_are_logged) = (reply.offer(), reply.locks_are_logged());
         let is_it = |call: &Call| call.callee == Callee::Server(server);
-        let Some(caller) = self.untrack(cx, shared, reply.call, is_it) else { return };
+        // A call that has left others behind stays outstanding, so that nobody takes it to be over.
+        let is_hasty =
+            self.calls.has_any_within(reply.call) || self.view.holds_reply_within(reply.call);
+        let caller = match self.calls.get(reply.call).filter(|call| is_it(call)) {
+            Some(_) if is_hasty => None,
+            Some(_) => self.untrack(cx, shared, reply.call, is_it),
+            None => return,
+        };
         if reply.has_waited() {
             self.participants.note_wait();
         }
@@ -239,29 +253,31 @@ impl Branch {
         }
         let changed_nothing = reply.result.changed_nothing;
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
-        let abort = match reply.result.answer {
+        let abort = match (reply.result.answer, caller) {
             // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
-            Some(Answer::Aborted(abort)) if abort.reason() == Reason::Deadlock => {
+            (Some(Answer::Aborted(abort)), _) if abort.reason() == Reason::Deadlock => {
                 veto(&abort.detail)
             }
-            Some(Answer::Aborted(abort)) => abort,
-            _ if self.calls.has_any_within(reply.call) => {
-                veto("a server replied before its own calls had returned")
-            }
-            Some(answer) => {
+            (Some(Answer::Aborted(abort)), _) => abort,
+            (_, None) => veto("a server replied before its own calls had returned"),
+            (Some(answer), Some(caller)) => {
                 // No offer reads as "abort", and one covers only the calls that have been answered.
                 if offer != Vote::Abort && !self.calls.is_calling(server) {
                     self.participants.take_offer(server, offer, locks_are_logged);
                 }
                 if cx.servers[server].style == Style::TwoPhase {
-                    self.view.note_shown(shared.eras.present(), self.voucher(cx, shared));
+                    self.vouch(cx, shared);
+                    self.note_handled();
                 }
                 let result = CallResult { answer: Some(answer), changed_nothing };
                 return self.answer(cx, shared, caller, result);
             }
-            None => veto("a reply was empty"),
+            (None, _) => veto("a reply was empty"),
         };
-        self.fail_call(cx, shared, caller, abort);
+        self.fail(cx, shared, abort.clone());
+        if let Some(caller) = caller {
+            caller.abort(cx, abort);
+        }
     }
 
     /// Another host answers a call.
@@ -272,11 +288,19 @@ impl Branch {
         from: HostId,
         returned: Return,
     ) {
-        // A branch that has failed keeps its callees in mind, to pass the root's word on to them.
-        if self.failure().is_some() {
+        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
+        if returned.may_run_on() {
+            if let Some(Answer::Aborted(abort)) = returned.result.answer
+                && self.calls.get(returned.call.sequence).is_some_and(is_it)
+            {
+                self.fail(cx, shared, abort);
+            }
             return;
         }
-        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
+        // A branch that has failed keeps its callees in mind, to pass the root's word on to them.
+        if self.failure().is_some() {
+            return self.calls.note_over(returned.call.sequence, is_it);
+        }
         let Some(caller) = self.untrack(cx, shared, returned.call.sequence, is_it) else { return };
         if let Some(Answer::Aborted(abort)) = returned.result.answer {
             return self.fail_call(cx, shared, caller, abort);
@@ -288,7 +312,7 @@ impl Branch {
             returned.ballots.iter().find(|it| it.host == from && it.superior == cx.config.host);
         let taken = joined
             .map_or(Ok(()), |ballot| self.take_subordinate(from, ballot.branch))
-            .and_then(|()| self.view.merge(returned.era, &returned.vouchers))
+            .and_then(|()| self.rest_on(cx, from, &returned.vouchers))
             .and_then(|()| self.ballots.merge(&cx.config, returned.ballots));
         match taken {
             Ok(()) => self.answer(cx, shared, caller, returned.result),
@@ -330,25 +354,23 @@ impl Branch {
                     self.traffic.note_sent(Traffic::of_return(cx.config.host, call, &result));
                 }
                 let ballots = self.vote_unasked(cx, shared);
-                let vouchers = if self.is_late { Vec::new() } else { self.view.vouchers().into() };
+                let vouchers = self.vouchers(cx, shared);
                 let (era, marks) = (shared.eras.present(), cx.marks.of(self.txn));
-                let returned = Return { call, result, ballots, era, vouchers, marks };
+                let returned =
+                    Return { call, result, ballots, era, vouchers, marks, may_run_on: None };
                 if returned.vouchers.iter().any(|it| it.host == cx.config.host) {
                     self.pledge = shared.pledges.send(cx, self.txn, host, returned);
                 } else {
                     cx.send(host, returned);
                 }
             }
-            Caller::Session { within: None, .. } if !self.is_late => {
-                self.view.show(cx, self.txn, caller, result);
-            }
-            Caller::Session { .. } => caller.answer(cx, result),
+            Caller::Session { .. } => self.show(cx, shared, caller, result),
             Caller::Root => match result.answer {
                 Some(Answer::Rejected(why)) => {
                     self.fail(cx, shared, Abort::new(Reason::Vetoed, why))
                 }
                 _ if self.calls.has_any_by(caller) => {}
-                _ => self.collect_votes(cx, shared),
+                _ => self.show(cx, shared, caller, result),
             },
             Caller::Token(stamp) => {
                 if result.changed_nothing() || matches!(result.answer, Some(Answer::Rejected(_))) {
@@ -373,7 +395,14 @@ impl Branch {
         }
         let stamp = shared.next_stamp();
         shared.calls.insert(stamp.sequence, self.txn);
-        self.calls.push(Call { stamp, caller, callee, since: cx.now, changed_nothing: false });
+        self.calls.push(Call {
+            stamp,
+            caller,
+            callee,
+            since: cx.now,
+            changed_nothing: false,
+            is_over: false,
+        });
         self.moved_at = cx.now;
         Some(stamp)
     }
@@ -472,55 +501,6 @@ impl Branch {
         if let Some(caller) = self.untrack(cx, shared, stamp.sequence, |_| true) {
             self.answer(cx, shared, caller, result);
         }
-    }
-
-    /// The owner wants to be sure of what it has read, without ending the transaction.
-    pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
-        self.moved_at = cx.now;
-        self.view.confirm(cx, self.txn, caller, shared.next_stamp().sequence);
-    }
-
-    /// The root asks whether this branch's locks still stand. False if it means another branch.
-    pub fn handle_vouch(&mut self, cx: &mut Context, shared: &mut Shared, vouch: Vouch) -> bool {
-        let is_behind = shared.eras.safe() < vouch.era;
-        let asker = self.superior().filter(|_| vouch.host.is_some()).unwrap_or(self.txn.birth);
-        if vouch.branch != self.stamp {
-            return false;
-        } else if let Some(abort) = self.failure() {
-            cx.send(asker, peer::Objection { txn: self.txn, abort: abort.clone() });
-        } else if let Some(abort) = not_open(cx).filter(|_| is_behind || vouch.proof.is_some()) {
-            self.fail(cx, shared, abort);
-        } else if is_behind {
-            shared.eras.postpone(cx, vouch);
-        } else {
-            let voucher = self.voucher(cx, shared);
-            self.view.note_shown(0, voucher);
-            let vouched = Vouched { txn: self.txn, voucher, proof: vouch.proof };
-            if cx.config.makes_pledges() {
-                self.pledge = shared.pledges.send(cx, self.txn, asker, vouched);
-            } else {
-                shared.eras.send(cx, asker, vouched);
-            }
-        }
-        true
-    }
-
-    /// Passes on a request for the voucher of a host that is somewhere below.
-    pub fn pass_down(&self, cx: &mut Context, vouch: Vouch) {
-        self.hosts_below().into_iter().for_each(|host| cx.send(host, vouch));
-    }
-
-    pub fn handle_vouched(&mut self, cx: &mut Context, vouched: Vouched) {
-        if let Some(superior) = self.superior() {
-            cx.send(superior, vouched);
-        } else if self.view.handle_vouched(cx, vouched) {
-            self.moved_at = cx.now;
-        }
-    }
-
-    /// Says that its locks on this host still stand.
-    fn voucher(&self, cx: &Context, shared: &Shared) -> Voucher {
-        Voucher { host: cx.config.host, branch: self.stamp, era: shared.eras.safe() }
     }
 }
 

@@ -23,7 +23,7 @@ use amalgam_wire::{
     record::Decided,
 };
 
-use super::{Branch, Currency, DEADLINE_SLACK, Role, State, Subordinate};
+use super::{Branch, Currency, DEADLINE_SLACK, Role, State, Subordinate, failure::Word};
 use crate::{
     SessionId, Time,
     context::Context,
@@ -197,7 +197,7 @@ impl Branch {
                 }
                 cx.out.count("decisions_too_late");
                 let detail = "its birth host lost the lead of its group while deciding";
-                self.abort(cx, shared, Abort::new(Reason::Failure, detail), true);
+                self.abort(cx, shared, Abort::new(Reason::Failure, detail), Word::Final);
             }
             _ => {}
         }
@@ -515,7 +515,7 @@ impl Branch {
         heir.currency =
             if participants.is_empty() { Currency::Irrelevant } else { Currency::Unproved };
         heir.participants = participants;
-        heir.view = self.view.bequeath(cx.config.host, heir.stamp, self.is_root());
+        heir.view = self.view.bequeath(next.txn);
         if self.is_root() {
             heir.ballots = self.ballots.without_votes();
         }

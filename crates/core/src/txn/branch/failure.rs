@@ -1,7 +1,7 @@
 //! Aborts, and what a branch does when it stands still: deadlines, hosts that are down, and outcomes
 //! that do not come.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, TxnId, Wait,
@@ -17,6 +17,8 @@ use crate::{
     servers::ServerId,
     txn::{
         Shared, already_ended,
+        call::{Call, Caller},
+        orphans::Remains,
         owner::{self, Owner},
         participants::Ending,
         unreachable,
@@ -35,6 +37,16 @@ const ASK_WHILE_WORKING: Duration = Duration::from_secs(1);
 /// How long a branch asks the whole birth group in vain before it gives up. A blocker asks it at once,
 /// and may be in a cycle that no root is left to break, so this is well within the 3 s for that.
 const GROUP_SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// What the root has said of an abort, which decides whether its locks may go without a new era.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Word {
+    None,
+    /// It will say when the transaction has no [orphans](crate::txn::orphans) left.
+    Pending,
+    /// Nobody is shown anything more in its name.
+    Final,
+}
 
 impl Inquiry {
     fn is_in_vain(&self) -> bool {
@@ -58,15 +70,24 @@ impl Branch {
                 // To let go alone takes a new era, for which every transaction under way would pay.
                 let is_cut_off =
                     abort.lost_host.is_some_and(|it| it == superior || it == self.txn.birth);
-                if self.is_relied_on() && !is_cut_off {
+                if self.is_relied_on(cx) && !is_cut_off {
                     cx.out.count("failures_referred");
                     self.enter(cx.now, State::Aborting(abort.into()));
                 } else {
-                    self.abort(cx, shared, abort, false);
+                    self.abort(cx, shared, abort, Word::None);
                 }
             }
             (State::Active | State::Preparing { .. } | State::Confirming(_), _) => {
-                self.abort(cx, shared, abort, true);
+                let running = self.calls.running_elsewhere();
+                let word = if running.is_empty() {
+                    Word::Final
+                } else if running.values().any(|&(host, _)| Some(host) == abort.lost_host) {
+                    // It would wait for that host in vain.
+                    Word::None
+                } else {
+                    Word::Pending
+                };
+                self.abort(cx, shared, abort, word);
             }
             _ => {}
         }
@@ -90,7 +111,7 @@ impl Branch {
     /// A branch that is aborting waits no longer for the root's word.
     fn let_go(&mut self, cx: &mut Context, shared: &mut Shared) {
         if let State::Aborting(abort) = &self.state {
-            self.abort(cx, shared, Abort::clone(abort), false);
+            self.abort(cx, shared, Abort::clone(abort), Word::None);
         }
     }
 
@@ -101,7 +122,11 @@ impl Branch {
         from: HostId,
         it: peer::Abort,
     ) {
-        let is_final = it.is_final();
+        let word = match (it.is_final(), it.is_pending()) {
+            (true, _) => Word::Final,
+            (false, true) => Word::Pending,
+            (false, false) => Word::None,
+        };
         let is_from_above = self.superior() == Some(from);
         match self.state {
             // The superior may have been set back, and have forgotten that it voted or decided to commit.
@@ -112,12 +137,12 @@ impl Branch {
                 shared.inquiries.ask(cx, self.txn, false, true);
             }
             State::Prepared | State::Objecting(_) if is_from_above => {
-                self.abort(cx, shared, it.abort, is_final)
+                self.abort(cx, shared, it.abort, word)
             }
             // It is also told by a caller that is not its superior.
             State::Active | State::Preparing { .. } | State::Aborting(_) => {
-                match is_from_above || is_final {
-                    true => self.abort(cx, shared, it.abort, is_final),
+                match is_from_above || word != Word::None {
+                    true => self.abort(cx, shared, it.abort, word),
                     false => self.fail(cx, shared, it.abort),
                 }
             }
@@ -125,34 +150,51 @@ impl Branch {
         }
     }
 
-    /// Undoes a branch that may abort alone, or whose transaction is known to be aborted. `is_final`
-    /// says that its owner is handed no more replies, so that its locks may go without a new era.
+    /// Undoes a branch that may abort alone, or whose transaction is known to be aborted.
     pub(super) fn abort(
         &mut self,
         cx: &mut Context,
         shared: &mut Shared,
         abort: Abort,
-        is_final: bool,
+        word: Word,
     ) {
-        let (txn, is_final) = (self.txn, is_final || self.is_late || self.is_root());
-        if !is_final {
+        let (txn, word) = (self.txn, if self.is_late { Word::Final } else { word });
+        if word == Word::None {
             self.leave_era(cx, shared);
         }
+        let is_pending = word == Word::Pending;
+        let vouched = self.view.vouched_by(cx.config.host).filter(|_| is_pending);
+        let mut remains = Remains {
+            since: cx.now,
+            abort: abort.clone(),
+            awaited: self.calls.running_elsewhere(),
+            callers: BTreeMap::new(),
+            below: self.hosts_below().into_iter().filter(|_| is_pending).collect(),
+            vouched,
+            servers: self.participants.two_phase().filter(|_| vouched.is_some()).collect(),
+        };
         self.log_end(cx, false);
         let reason = Some(abort.reason());
         let ending = Ending { txn, outcome: Outcome::Aborted, reason, heir: None };
         self.participants.tell(cx, ending, false);
         // A callee hears of the abort after the call itself, on the same link.
+        let [is_final, is_pending] = [word == Word::Final, is_pending].map(|is| is.then_some(true));
         for host in self.hosts_below() {
-            cx.send(
-                host,
-                peer::Abort { txn, abort: abort.clone(), is_final: is_final.then_some(true) },
-            );
+            cx.send(host, peer::Abort { txn, abort: abort.clone(), is_final, is_pending });
         }
         self.view.abort(cx, &abort);
-        for call in std::mem::take(&mut self.calls) {
-            shared.calls.remove(&call.stamp.sequence);
-            call.caller.abort(cx, abort.clone());
+        let last_awaited = remains.awaited.last_key_value().map(|(&call, _)| call);
+        for Call { stamp, caller, .. } in std::mem::take(&mut self.calls) {
+            shared.calls.remove(&stamp.sequence);
+            if matches!(caller, Caller::Peer { .. }) && Some(stamp.sequence) < last_awaited {
+                caller.abandon(cx, abort.clone());
+                remains.callers.insert(stamp.sequence, caller);
+            } else {
+                caller.abort(cx, abort.clone());
+            }
+        }
+        if word == Word::Pending || word == Word::None && !remains.callers.is_empty() {
+            shared.orphans.insert(cx, txn, remains);
         }
         if let Role::Root(owner) = &mut self.role {
             note_abort(cx, txn, &abort);
@@ -177,8 +219,9 @@ impl Branch {
     }
 
     /// Whether its owner may yet be handed a reply, on the word of this branch or of one below.
-    fn is_relied_on(&self) -> bool {
-        let has_any = !(self.view.vouchers().is_empty() && self.subordinates.is_empty());
+    fn is_relied_on(&self, cx: &Context) -> bool {
+        let has_any =
+            self.view.vouched_by(cx.config.host).is_some() || !self.subordinates.is_empty();
         !self.is_late && (has_any || self.calls.hosts().next().is_some())
     }
 
@@ -271,7 +314,7 @@ impl Branch {
             _ => {
                 cx.out.count("aborted_on_asking");
                 let known = self.failure().filter(|_| cx.config.makes_pledges()).cloned();
-                self.abort(cx, shared, known.unwrap_or_else(already_ended), false);
+                self.abort(cx, shared, known.unwrap_or_else(already_ended), Word::None);
             }
         }
     }
@@ -314,11 +357,7 @@ impl Branch {
             State::Aborting(_) if still >= STALLED.max(cx.peers.lull()) => self.let_go(cx, shared),
             State::Aborting(_) => {}
             _ => {
-                for vouch in self.view.repeat(cx, self.txn) {
-                    if self.subordinates.iter().all(|below| Some(below.host) != vouch.host) {
-                        self.pass_down(cx, vouch);
-                    }
-                }
+                self.view.repeat(cx, self.txn);
                 if let Some(abort) = self.find_fault(cx, is_overdue) {
                     self.fail(cx, shared, abort);
                 }

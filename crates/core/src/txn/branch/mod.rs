@@ -15,11 +15,13 @@
 //! cannot commit without a further word from it.** That is so while it is active, since it then owes a
 //! return or has yet to vote, and while it is preparing. Once its vote is on its way it can only object.
 //!
-//! [`calls`] grows the tree, [`commit`] ends it well, and [`failure`] does the rest.
+//! [`calls`] grows the tree, [`showing`] holds back what may be a mix, [`commit`] ends it well, and
+//! [`failure`] does the rest.
 
 mod calls;
 mod commit;
 mod failure;
+mod showing;
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -1,0 +1,299 @@
+//! What a handler is shown after its transaction has lost a lock or has aborted, and who waits for that.
+//!
+//! The reader is born on host 0, and has read `x` on host 4. A writer from host 12 changes `x`, and `y` on host 8.
+
+use amalgam_wire::{
+    Answer, Outcome, Reason, Style, TxnId, Vote,
+    local::{Cancel, Issue, Issued, Notice, Recall, Redeem, Reply},
+    peer::Message,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+struct Scene {
+    stage: Stage,
+    reader: Process,
+    txn: TxnId,
+    x: Process,
+    y: Process,
+    owner: Process,
+    writer: TxnId,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut stage = Stage::new(16);
+        let (reader, x, y) = (stage.owner(0), stage.server(4, "x"), stage.server(8, "y"));
+        let owner = stage.owner(12);
+        let (txn, writer) = (stage.begin(reader), stage.begin(owner));
+        Self { stage, reader, txn, x, y, owner, writer }
+    }
+
+    fn having_read_x() -> Self {
+        let mut scene = Self::new();
+        scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+        scene
+    }
+
+    /// The handler may be waiting for the writer's lock, or may be slow to ask for it.
+    fn leave_call_in_hand(&mut self, server: Process) -> u64 {
+        self.stage.send_call(self.reader, None, self.txn, server);
+        hears!(self.stage, server, Invoke).call
+    }
+
+    /// The server of `x` dies and starts again, and nobody hears of that.
+    fn lose_x(&mut self) {
+        self.stage.lose(|from, _, message| from == 4 && matches!(message, Message::Objection(_)));
+        self.stage.kill(self.x);
+        self.x = self.stage.server(4, "x");
+    }
+
+    /// Host 4 starts an era, for the sake of some other transaction.
+    fn start_era(&mut self) {
+        let (owner, other) = (self.stage.owner(12), self.stage.server(4, "other"));
+        let txn = self.stage.begin(owner);
+        self.stage.call(txn, &[owner, other]);
+        self.stage.kill(other);
+    }
+
+    /// The writer does its work at both servers. Its owner has yet to take the second reply.
+    fn write(&mut self) {
+        self.stage.call(self.writer, &[self.owner, self.x]);
+        self.stage.send_call(self.owner, None, self.writer, self.y);
+        let mut notices = std::iter::from_fn(|| self.stage.next(self.y));
+        let Some(Notice::Invoke(invoke)) = notices.find(|it| matches!(it, Notice::Invoke(_)))
+        else {
+            panic!("the writer is kept from its server")
+        };
+        self.stage.reply(self.y, invoke.call);
+    }
+
+    fn commit(&mut self) {
+        assert_eq!(self.stage.returned(self.owner), Ok(()));
+        self.stage.commit(self.owner, self.writer);
+        [self.x, self.y].into_iter().for_each(|it| self.stage.vote(it, Vote::Recoverable));
+        assert_eq!(self.stage.finished(self.owner), Ok(Outcome::Committed));
+        assert!(self.stage.ended(self.x) && self.stage.ended(self.y));
+    }
+
+    fn lose_x_to_the_writer(&mut self) {
+        self.lose_x();
+        self.write();
+        self.commit();
+    }
+
+    fn issue(&mut self, issuer: Process, within: Option<u64>) -> String {
+        let (txn, secret) = (self.txn, SECRET);
+        self.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret, within });
+        let Issued { token, .. } = hears!(self.stage, issuer, Issued);
+        token
+    }
+
+    fn eras(&self) -> u64 {
+        (0..16).map(|host| self.stage.counter(host, "eras_begun")).sum()
+    }
+}
+
+const SECRET: bytes::Bytes = bytes::Bytes::from_static(&[7; 16]);
+
+#[test]
+fn a_call_is_not_delivered_if_its_argument_is_older_than_its_servers_data() {
+    let mut scene = Scene::having_read_x();
+    scene.lose_x_to_the_writer();
+    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+    assert_eq!(scene.stage.next(scene.y), None);
+    assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Failure));
+}
+
+#[test]
+fn nor_is_a_request_with_a_token() {
+    let mut scene = Scene::having_read_x();
+    scene.lose_x_to_the_writer();
+    let token = scene.issue(scene.reader, None);
+    scene.stage.ask(scene.y, Redeem { tag: 72, token });
+    assert_eq!(scene.stage.finished(scene.y), Err(Reason::Failure));
+}
+
+#[test]
+fn nor_one_from_a_handler_that_passes_on_what_it_has_read() {
+    let mut scene = Scene::new();
+    let outer = scene.leave_call_in_hand(scene.x);
+    scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Call(_)));
+    scene.stage.send_call(scene.x, Some(outer), scene.txn, scene.y);
+    let (from, to, call) = scene.stage.lost.remove(0);
+    scene.stage.lose(|from, _, message| from == 4 && !matches!(message, Message::Replica(_)));
+    scene.stage.kill(scene.x);
+    scene.stage.heal();
+    scene.x = scene.stage.server(4, "x");
+    scene.write();
+    scene.commit();
+    scene.stage.input(to, amalgam_core::Input::Message(from, call));
+    assert_eq!(scene.stage.next(scene.y), None);
+}
+
+/// The caller knew nothing of `x` when it called for `y`, so only it can tell.
+#[test]
+fn nobody_is_shown_a_mix_by_two_calls_at_once() {
+    for (is_handler, by_token) in [(false, false), (true, false), (true, true)] {
+        let mut scene = Scene::new();
+        let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);
+        let within = is_handler.then(|| scene.leave_call_in_hand(gateway));
+        let caller = if is_handler { gateway } else { scene.reader };
+        if by_token {
+            let token = scene.issue(caller, within);
+            scene.stage.ask(scene.y, Redeem { tag: 72, token });
+        } else {
+            scene.stage.send_call(caller, within, scene.txn, scene.y);
+        }
+        let call = hears!(scene.stage, scene.y, Invoke).call;
+        scene.stage.call_within(scene.txn, within, &[caller, scene.x]);
+        scene.lose_x_to_the_writer();
+        scene.stage.reply(scene.y, call);
+        scene.stage.ask(caller, Recall { txn: scene.txn, secret: SECRET, has_receipt: true });
+        assert_eq!(scene.stage.returned(caller), Err(Reason::Failure));
+    }
+}
+
+/// The owner has not been shown `x`, but a handler has, and has left it with `y`.
+#[test]
+fn what_a_handler_has_written_elsewhere_rests_on_its_locks() {
+    let mut scene = Scene::new();
+    let outer = scene.leave_call_in_hand(scene.x);
+    scene.stage.call_within(scene.txn, Some(outer), &[scene.x, scene.y]);
+    scene.stage.lose(|from, _, message| from == 4 && !matches!(message, Message::Replica(_)));
+    scene.stage.kill(scene.x);
+    scene.stage.heal();
+    scene.x = scene.stage.server(4, "x");
+    scene.write();
+    scene.commit();
+    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+    assert!(!scene.stage.ended(scene.y));
+}
+
+#[test]
+fn a_handler_that_is_at_work_is_stopped_before_a_writer_can_commit_beside_it() {
+    let mut scene = Scene::having_read_x();
+    scene.leave_call_in_hand(scene.y);
+    scene.lose_x();
+    scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit");
+    scene.stage.pass_ms(250);
+    assert!(!scene.stage.ended(scene.y));
+    scene.commit();
+}
+
+#[test]
+fn nor_can_it_commit_what_a_last_call_has_found() {
+    let mut scene = Scene::having_read_x();
+    scene.leave_call_in_hand(scene.y);
+    let Scene { owner, writer, y, .. } = scene;
+    let checker = scene.stage.server(4, "checker");
+    scene.stage.call(writer, &[owner, y]);
+    scene.stage.send_call(owner, None, writer, checker);
+    let call = hears!(scene.stage, checker, Invoke).call;
+    let (result, wants_last_call) = (Answer::Reply(Default::default()).into(), Some(true));
+    scene.stage.ask(checker, Reply { call, result, wants_last_call, ..Reply::default() });
+    assert_eq!(scene.stage.returned(owner), Ok(()));
+
+    scene.lose_x();
+    scene.stage.commit(owner, writer);
+    scene.stage.reply_if_called(checker);
+    assert!(!scene.stage.ended(y));
+    hears!(scene.stage, y, Prepare);
+}
+
+#[test]
+fn a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_is_dead() {
+    let mut scene = Scene::new();
+    let earlier = scene.stage.server(2, "earlier");
+    scene.stage.call(scene.txn, &[scene.reader, earlier]);
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.crash(2);
+    scene.start_era();
+    scene.write();
+    scene.stage.pass_ms(scene.stage.patience_ms() + 400);
+    assert!(!scene.stage.ended(scene.y));
+    scene.commit();
+}
+
+/// Each host must validate a handler before it clears the era, and needs the other's voucher for that.
+#[test]
+fn sound_handlers_cost_a_writer_no_time_even_if_their_hosts_wait_for_each_other() {
+    let mut scene = Scene::having_read_x();
+    let (other, x, y) = (scene.stage.owner(2), scene.x, scene.y);
+    let second = scene.stage.begin(other);
+    scene.stage.call(second, &[other, y]);
+    scene.stage.send_call(other, None, second, x);
+    let calls = [hears!(scene.stage, x, Invoke).call, scene.leave_call_in_hand(y)];
+    scene.start_era();
+    scene.write();
+    scene.commit();
+    for (server, call, owner) in [(x, calls[0], other), (y, calls[1], scene.reader)] {
+        scene.stage.reply(server, call);
+        assert_eq!(scene.stage.returned(owner), Ok(()));
+    }
+}
+
+#[test]
+fn a_handlers_host_needs_no_link_to_the_earlier_hosts() {
+    let mut scene = Scene::having_read_x();
+    let call = scene.leave_call_in_hand(scene.y);
+    scene.stage.lose(|from, to, _| matches!((from, to), (4, 8) | (8, 4)));
+    scene.start_era();
+    scene.write();
+    scene.stage.pass_ms(250);
+    scene.commit();
+    scene.stage.pass_ms(2000);
+    scene.stage.reply(scene.y, call);
+    assert_eq!(scene.stage.returned(scene.reader), Ok(()));
+}
+
+/// Nothing has failed but the word of the abort, which frees `x` and does not reach `y`.
+#[test]
+fn an_orphan_is_stopped_before_a_writer_can_commit_beside_it() {
+    for is_nested in [false, true] {
+        let mut scene = Scene::having_read_x();
+        if is_nested {
+            let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);
+            let outer = scene.leave_call_in_hand(gateway);
+            scene.stage.send_call(gateway, Some(outer), scene.txn, scene.y);
+            hears!(scene.stage, scene.y, Invoke);
+        } else {
+            scene.leave_call_in_hand(scene.y);
+        }
+        scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Abort(_)));
+        scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
+        assert!(!scene.stage.ended(scene.x));
+
+        let Scene { mut stage, owner, writer, x, y, .. } = scene;
+        stage.send_call(owner, None, writer, x);
+        stage.reply_if_called(x);
+        assert_eq!(stage.next(owner), None, "the writer could go on to commit");
+        stage.pass_ms(70);
+        assert_eq!(stage.returned(owner), Ok(()));
+        stage.send_call(owner, None, writer, y);
+        stage.reply_if_called(y);
+        assert_eq!(stage.next(owner), None, "the writer could commit");
+        stage.pass_ms(250);
+        assert!(!stage.ended(y));
+        assert_eq!(stage.returned(owner), Ok(()));
+    }
+}
+
+/// The calls go from host 2 to 8 and back, so each of the two hosts waits for the other's answer.
+#[test]
+fn an_abort_that_reaches_its_orphans_starts_no_era() {
+    let mut scene = Scene::having_read_x();
+    let (gateway, eras) = (scene.stage.server(2, "gateway"), scene.eras());
+    let mut call = scene.leave_call_in_hand(gateway);
+    for (from, to) in [(gateway, scene.y), (scene.y, gateway)] {
+        scene.stage.send_call(from, Some(call), scene.txn, to);
+        call = hears!(scene.stage, to, Invoke).call;
+    }
+    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
+    assert!(!scene.stage.ended(scene.x));
+    scene.stage.call(scene.writer, &[scene.owner, scene.x]);
+    scene.stage.pass_ms(200);
+    assert_eq!(scene.eras(), eras);
+}
