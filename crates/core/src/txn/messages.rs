@@ -107,8 +107,8 @@ impl Manager {
 
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
-        let last =
-            self.last_calls.entry((from, call.late && cx.config.makes_pledges())).or_default();
+        let is_pledged = cx.config.makes_pledges() && Pledges::covers(from, &call);
+        let last = self.last_calls.entry((from, is_pledged)).or_default();
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller
@@ -270,9 +270,10 @@ impl Manager {
         let interval = usual.max(cx.peers.lull() * LULLS_PER_PROBE);
         self.probe_at = cx.now.floor(usual) + interval;
         let mut by_callee: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
+        let unsent = self.shared.pledges.calls();
         for branch in self.table.iter() {
             for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= interval) {
-                if let Callee::Peer(host) = call.callee {
+                if let Callee::Peer(host) = call.callee && !unsent.contains(&call.stamp) {
                     by_callee
                         .entry(host)
                         .or_default()

@@ -99,6 +99,15 @@ impl Pledges {
         }
     }
 
+    /// This host's calls that wait here.
+    pub fn calls(&self) -> BTreeSet<Stamp> {
+        let call = |(.., message): &(_, _, _)| match message {
+            Message::Call(call) => Some(call.call),
+            _ => None,
+        };
+        self.held.iter().filter_map(call).collect()
+    }
+
     /// The calls of that host whose returns wait here.
     pub fn returns_to(&self, caller: HostId) -> BTreeSet<Stamp> {
         let call = |(_, to, message): &(_, _, _)| match message {
