@@ -273,7 +273,9 @@ impl Manager {
         let unsent = self.shared.pledges.calls();
         for branch in self.table.iter() {
             for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= interval) {
-                if let Callee::Peer(host) = call.callee && !unsent.contains(&call.stamp) {
+                if let Callee::Peer(host) = call.callee
+                    && !unsent.contains(&call.stamp)
+                {
                     by_callee
                         .entry(host)
                         .or_default()

@@ -19,7 +19,10 @@ use amalgam_wire::{Abort, HostId, Stamp, TxnId, local::Reply, peer};
 use super::{call::Caller, era::Eras};
 use crate::{Time, context::Context, servers::ServerId};
 
+/// The word takes a few round trips. To give up on it just when those are slow would add to the load.
 const PATIENCE_MIN: Duration = Duration::from_millis(50);
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
+const PATIENCE_ROUND_TRIPS: u32 = 4;
 
 /// What is left of a branch that has aborted while its transaction may have orphans.
 pub(super) struct Remains {
@@ -97,7 +100,8 @@ impl Orphans {
     }
 
     pub fn watch(&mut self, cx: &mut Context, eras: &mut Eras) {
-        let patience = PATIENCE_MIN.max(cx.peers.lull());
+        let round_trip = cx.peers.answer_time().max(cx.peers.lull());
+        let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let overdue = self.remains.iter().filter(|(_, it)| cx.now.since(it.since) >= patience);
         for txn in overdue.map(|(&txn, _)| txn).collect::<Vec<_>>() {
             if let Some(era) = self.remove(txn).and_then(|remains| remains.vouched) {

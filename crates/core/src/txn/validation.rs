@@ -31,6 +31,8 @@ use crate::{Time, context::Context};
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that is silent towards this one counts as lost only after so many repeats by way of others.
 const REPEATS_MAX: u32 = 2;
+/// Later repeats come ever more seldom, since the network may be full.
+const DOUBLINGS_MAX: u32 = 4;
 
 /// What the calls and replies that have passed through a branch rest on.
 #[derive(Default)]
@@ -240,7 +242,7 @@ impl View {
     pub fn repeat(&mut self, cx: &mut Context, txn: TxnId) {
         if let Some(validation) = self.validation.as_mut().filter(|it| it.repeat_at <= cx.now) {
             validation.repeats += 1;
-            validation.repeat_at = next_repeat(cx);
+            validation.repeat_at = next_repeat(cx, validation.repeats);
             self.ask(cx, txn, true);
         }
     }
@@ -281,7 +283,7 @@ impl View {
     fn validation(&mut self, cx: &mut Context) -> &mut Validation {
         self.validation.get_or_insert_with(|| {
             cx.out.count("validations");
-            Validation { repeat_at: next_repeat(cx), ..Validation::default() }.into()
+            Validation { repeat_at: next_repeat(cx, 0), ..Validation::default() }.into()
         })
     }
 
@@ -294,6 +296,7 @@ impl View {
     }
 }
 
-fn next_repeat(cx: &Context) -> Time {
-    cx.now + REPEAT_INTERVAL.max(cx.peers.lull())
+fn next_repeat(cx: &Context, repeats: u32) -> Time {
+    let interval = REPEAT_INTERVAL * (1 << repeats.saturating_sub(REPEATS_MAX).min(DOUBLINGS_MAX));
+    cx.now + interval.max(2 * cx.peers.answer_time()).max(cx.peers.lull())
 }
