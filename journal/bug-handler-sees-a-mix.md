@@ -16,7 +16,7 @@ It is all in the daemon, so it holds for every two-phase server and every transp
 1. **Calls carry vouchers**, as returns did. A host delivers no call to a two-phase server, and hands a handler no reply, until all the vouchers that its branch has seen reach the host's era. It asks those hosts itself.
 2. **A host clears an era** by validating every call that it has in hand. An owner is handed no reply, and votes follow no last call, until all its hosts have cleared the era. So a handler that
    waits for a lock, or is merely slow, is validated or stopped before anything of a later era commits beside it.
-3. **Orphans.** An abort with calls outstanding frees its locks at once, but their servers' next replies wait until the root has heard that those calls are over. After 50 ms without that word, an era begins.
+3. **Orphans.** An abort with calls outstanding frees its locks at once, but their servers' next replies wait until the root has heard that those calls are over. After 50 ms or four round trips without that word, an era begins.
 
 A writer waits only for vouchers, and a host gives those without waiting for any lock or for its own clearing. So there is no cycle to miss. A host that is silent aborts the handler's transaction, and that ends the wait.
 Timers only decide when to give up; no answer rests on them.
@@ -25,10 +25,10 @@ An era for every abort that overtakes a call would have been simpler than the th
 have stopped does not work: only the end of its transaction stops a handler, and that frees its server's locks, on which another orphan may rely.
 
 ## What it costs
-The peers' protocol changes: a call is about 20 bytes longer for each host that it rests on. After a new era, a transaction under way may pay a round trip before a call as well as before a reply.
+The peers' protocol changes: a call is about 20 bytes longer for each host that it rests on. Unless `machines_are_never_set_back`, a call from a host where the transaction has locks waits for a force, since its voucher is pledged. After a new era, a transaction under way may pay a round trip before a call as well as before a reply.
 If a handler is at work and one of its earlier hosts is silent just as an era begins, all replies from the handler's host wait until that one answers or counts as failed, which is about a second.
 
-`amalgam sim-load --hosts 40 --rate 6000 --seconds 6`, before and after. Neither run began an era.
+`amalgam sim-load --hosts 40 --rate 6000 --seconds 6` with implicit votes, before and after. Neither run began an era.
 
 | | packets for each transaction | p50, p99 in ms | commits | aborts for overload |
 | --- | --- | --- | --- | --- |

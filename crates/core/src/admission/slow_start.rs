@@ -67,6 +67,8 @@ pub(super) struct SlowStart {
     demand: Meter<16>,
     /// One bit for each of the last rounds, the latest lowest: whether it showed the sign.
     signs: u8,
+    /// Whether the last poll that was timed showed it.
+    was_jammed: bool,
     /// The quickest of this round.
     poll_time: Option<Duration>,
     usual_poll_time: Option<Duration>,
@@ -149,12 +151,19 @@ impl SlowStart {
         let rounds = lasted.div_duration_f64(ROUND).min(EASY_ROUNDS.into()) as u32;
         self.commits.tick(lasted);
         self.demand.tick(lasted);
+        let is_timed = self.poll_time.is_some();
         let queue_time = self.take_queue_time(now);
         let is_jammed = queue_time > if is_wide { JAM_TIME } else { NARROW_JAM_TIME };
         let late_min = LATE_MIN.max((answers.all as f64 * LATE_SHARE) as usize);
         let has_late_peers = answers.late >= late_min;
         let has_sign = is_jammed || has_late_peers;
         self.signs = self.signs.checked_shl(rounds).unwrap_or(0) | u8::from(has_sign);
+        // Polls are timed one at a time, so the slowest would be too few. One alone may be a stall,
+        // but the next counts for every round that it took.
+        if is_timed && mem::replace(&mut self.was_jammed, is_jammed) && is_jammed {
+            let rounds = queue_time.div_duration_f64(ROUND).ceil() as u32;
+            self.signs |= !u8::MAX.checked_shl(rounds).unwrap_or(0);
+        }
         let is_widespread = is_jammed || answers.late_peers >= LATE_PEERS_MIN;
         if has_sign && is_widespread && self.signs.count_ones() >= SIGNS_MIN {
             let (rate, old_demand) = (self.commits.rate, self.demand.rate);
@@ -285,6 +294,19 @@ mod tests {
             for (round, ms) in (1..).zip([1, poll_ms, poll_ms, poll_ms]) {
                 slow_start.note_poll(Duration::from_millis(ms));
                 slow_start.tick(Time(0) + ROUND * round, CALM, is_wide);
+            }
+            assert_eq!(slow_start.is_on(), is_on);
+        }
+    }
+
+    #[test]
+    fn so_are_polls_that_take_many_rounds_each_but_not_one_alone() {
+        for (polls_ms, is_on) in [([1, 1500, 1500], true), ([1, 4000, 1], false)] {
+            let (mut slow_start, mut now) = (SlowStart::default(), Time(0));
+            for took in polls_ms.map(Duration::from_millis) {
+                now = now + took.max(ROUND);
+                slow_start.note_poll(took);
+                slow_start.tick(now, CALM, false);
             }
             assert_eq!(slow_start.is_on(), is_on);
         }
