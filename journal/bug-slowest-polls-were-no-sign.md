@@ -12,4 +12,4 @@ The sign must show in three rounds of eight, and a host times one poll at a time
 The second slow poll in a row counts for every round that it took. One alone may be a stall, and still counts once.
 
 ## Tests
-`so_are_polls_that_take_many_rounds_each_but_not_one_alone`, and `so_do_smaller_fleets_and_those_with_leases_or_without_guardians`, which failed when a change moved its seed.
+`so_are_polls_that_take_many_rounds_each_but_not_one_alone`, and `so_do_smaller_fleets_and_those_with_leases_or_without_guardians`, which failed when a change moved its seed. Of eight seeds of the command above, seven are back at their load by the 30th second, and one takes about 40 s.

@@ -297,3 +297,33 @@ fn an_abort_that_reaches_its_orphans_starts_no_era() {
     scene.stage.pass_ms(200);
     assert_eq!(scene.eras(), eras);
 }
+
+/// The request may still be on its way when the token is redeemed, and go on to tell of `x`.
+// Known issue: journal/bug-streamed-request-shows-a-mix.md
+#[test]
+#[should_panic(expected = "the writer could commit beside the bearer")]
+fn a_bearer_relies_on_all_that_its_issuer_is_shown_while_the_request_lasts() {
+    let mut scene = Scene::new();
+    let token = scene.issue(scene.reader, None);
+    scene.stage.ask(scene.y, Redeem { tag: 72, token });
+    hears!(scene.stage, scene.y, Invoke);
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    scene.lose_x();
+    scene.stage.lose(|from, to, _| from == 4 && to < 12);
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the bearer");
+}
+
+// Known issue: journal/bug-set-back-host-forgets-an-orphan.md
+#[test]
+#[should_panic(expected = "the writer could commit beside the orphan")]
+fn a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix() {
+    let (snapshot, mut scene) = (Scene::having_read_x(), Scene::having_read_x());
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
+    assert!(!scene.stage.ended(scene.x));
+    scene.stage.lose(|from, to, _| from == 4 && to < 12);
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
+}
