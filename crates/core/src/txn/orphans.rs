@@ -145,7 +145,9 @@ impl Orphans {
         for &server in &remains.servers {
             let Some(queue) = self.queues.get_mut(&server) else { continue };
             let is_due = |entry: &mut Entry| match entry {
-                Entry::Abort(txn) => !self.remains.contains_key(txn),
+                Entry::Abort(txn) => {
+                    self.remains.get(txn).is_none_or(|it| !it.servers.contains(&server))
+                }
                 Entry::Reply(_) => true,
             };
             while let Some(entry) = queue.pop_front_if(is_due) {
