@@ -77,8 +77,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W15 | [PostgreSQL's idle timeout was reported as a failure](bug-postgres-idle-timeout.md) | fixed |
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](bug-postgres-new-column.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](bug-python-gateway-receipt.md) | fixed |
-| W16 | [A handler can see a mix, in a transaction that is bound to abort](bug-handler-sees-a-mix.md) | **open** |
-| W16 | [A veto can rest on a mix](bug-veto-rests-on-a-mix.md) | **open** |
+| W16 | [A handler could see a mix, in a transaction that was bound to abort](bug-handler-sees-a-mix.md) | fixed |
+| W16 | [A veto could rest on a mix](bug-veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](bug-small-fleet-on-a-full-network.md) | fixed |
@@ -214,18 +214,21 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
 |  | [Damage to the promises that three disks have just made stalls their group](bug-rot-in-fresh-promises.md) | **open** |
+|  | [A machine that is set back can forget a call, whose handler is then shown a mix](bug-set-back-host-forgets-an-orphan.md) | **open** |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
 |  | [Round trips that were long only at times kept a host of a wide fleet at a fraction of its load](bug-slow-start-under-changing-round-trips.md) | fixed |
 |  | [With one replica, a lightly loaded wide fleet took its idle time for a full network](bug-slow-start-without-guardians.md) | fixed |
+|  | [A network so full that polls took a second started no slow start](bug-slowest-polls-were-no-sign.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](bug-spares-taken-during-a-readback.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
+|  | [A request that is streamed while its sender makes other calls can show a handler a mix](bug-streamed-request-shows-a-mix.md) | **open** |
 |  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |

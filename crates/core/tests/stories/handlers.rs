@@ -309,7 +309,7 @@ fn a_bearer_relies_on_all_that_its_issuer_is_shown_while_the_request_lasts() {
     hears!(scene.stage, scene.y, Invoke);
     scene.stage.call(scene.txn, &[scene.reader, scene.x]);
     scene.lose_x();
-    scene.stage.lose(|from, to, _| from == 4 && to < 12);
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
     scene.write();
     assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the bearer");
 }
@@ -323,7 +323,7 @@ fn a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix() {
     scene.stage.set_back(0, snapshot.stage);
     scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
     assert!(!scene.stage.ended(scene.x));
-    scene.stage.lose(|from, to, _| from == 4 && to < 12);
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
     scene.write();
     assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
 }
