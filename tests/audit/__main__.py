@@ -9,6 +9,7 @@ verdict for each number of docs/promises.md. Run it as root, or the scenarios th
 """
 
 import argparse
+import fnmatch
 import gc
 import os
 import shutil
@@ -23,6 +24,7 @@ from pathlib import Path
 
 import promises
 import replayed
+import twins
 from figures import figures
 from record import LANDING, MS, Record, read_lines, write_lines
 from refusals import accepted_bad_traces
@@ -90,9 +92,10 @@ def audit(play, binary, scenario, seed, directory, keep):
 def run_scenarios(options, verdicts):
     from live import run as live  # It needs the Python package, which judging a history does not.
 
-    players = dict.fromkeys(live.SCENARIOS, live.play) | dict.fromkeys(replayed.SCENARIOS, replayed.play)
-    if unknown := set(options.only or ()) - players.keys():
+    players = twins.with_twins(dict.fromkeys(live.SCENARIOS, live.play) | dict.fromkeys(replayed.SCENARIOS, replayed.play))
+    if unknown := [each for each in options.only if not fnmatch.filter(players, each)]:
         sys.exit(f"There is no {', '.join(unknown)}, only {', '.join(players)}")
+    chosen = dict.fromkeys(name for pattern in options.only for name in fnmatch.filter(players, pattern))
     directory = Path(tempfile.mkdtemp(prefix="amalgam-audit-"))
     directory.chmod(0o755)  # Under root, PostgreSQL runs as nobody.
     accepted = list(accepted_bad_traces(options.binary, directory))
@@ -102,7 +105,7 @@ def run_scenarios(options, verdicts):
     with ProcessPoolExecutor(options.jobs) as pool:
         runs = {
             each: pool.submit(audit, players[each], options.binary, each, options.seed, directory / each, options.keep)
-            for each in options.only or players
+            for each in chosen
         }
         meter = StallMeter()
         for scenario, run in runs.items():
@@ -128,7 +131,7 @@ def judge_history(options, verdicts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--only", nargs="+", metavar="SCENARIO")
+    parser.add_argument("--only", nargs="+", default=["*"], metavar="SCENARIO", help="names, or patterns such as '*+log'")
     parser.add_argument("--jobs", type=int, default=2, help="clusters at a time")
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/amalgam")
     parser.add_argument("--keep", action="store_true", help="keep the histories that pass too")

@@ -5,20 +5,22 @@
 
 from fnmatch import fnmatch
 
+from twins import base
+
 COUNT = 88
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
-NO_MIX = "no_owner_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
+NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
 SERIAL = "strictly_serializable commits_see_their_own_writes commits_kept_their_locks"
 FRESH = "reads_are_fresh old_copies_tell_nothing_stale"
 RIGHT = f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} outcomes_are_remembered volatile_state_dies rejections_are_true"
 DECIDED = "decided_in_5_s locks_are_freed_in_5_s"
 CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields"
-MENDS = "runs_to_its_end honest_work_commits written_cells_have_finals"
+MENDS = "runs_to_its_end honest_work_commits stalls_pass written_cells_have_finals"
 AS_TOLD = "expectations_are_met runs_to_its_end"
 ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
 
-BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_* harms_*"
+BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_* *_three_disks harms_*"
 FLEET = "fleet_grows_and_shrinks machines_are_replaced guardians_move_in_a_storm"
 
 # The promises that are missing here are not tried by any scenario.
@@ -31,6 +33,7 @@ TRIED = {
     6: ("storm_* hail *_under_kills *_hears_late news_is_held_up birth_hosts_lost values_look_like_the_log", f"{RIGHT} runs_to_its_end"),
     7: (BAD_DISKS, RIGHT),
     8: ("*", "commits_last no_update_is_lost"),
+    9: ("servers_of_every_style own_servers_recover", f"{WHOLE} {AS_TOLD}"),
     11: ("*", SERIAL),
     12: ("*", f"{NO_MIX} {FRESH}"),
     13: ("*_hears_late old_copies_wake python_browsers tower_under_kills", "rejections_are_true"),
@@ -48,25 +51,29 @@ TRIED = {
     26: ("volatile_only one_client_floods", f"{RIGHT} {AS_TOLD}"),
     27: ("handlers_reject_after_nested_writes", WHOLE),
     28: ("sizes_at_their_limits", AS_TOLD),
+    29: ("servers_of_every_style", AS_TOLD),
+    30: ("own_servers_recover", AS_TOLD),
+    31: ("own_servers_recover", AS_TOLD),
     32: ("one_client_floods", f"{RIGHT} {AS_TOLD} no_false_alarm"),
     33: ("python_* mixed_cycles an_owner_forks_and_dies requests_outlive_their_calls handlers_reject_*", ALL_WELL),
     34: ("python_under_kills tower_* mixed_cycles responses_are_cached_or_cut", ALL_WELL),
     35: ("postgres_under_kills postgres_hears_late postgres_roles_and_rollbacks", f"{WHOLE} {MENDS} {AS_TOLD}"),
-    36: ("postgres_* mixed_cycles", f"{FRESH} {CYCLES} expectations_are_met"),
+    36: ("postgres_* mixed_cycles", f"{FRESH} {CYCLES} stalls_pass expectations_are_met"),
     37: ("storm_* hail fleet_power_loss long_logs_restart values_look_like_the_log", f"{WHOLE} runs_to_its_end"),
     38: (f"{BAD_DISKS} learners_outlive_replicas old_copies_wake", RIGHT),
     39: ("blackout_* dead_for_good guardian_lacks_much long_logs_restart one_disk_hangs", DECIDED),
     40: ("no_majority a_power_loss_* restarts_in_doubt operators_look_on", f"{RIGHT} {AS_TOLD}"),
     41: ("a_restart_waits_and_says_why", f"{RIGHT} {AS_TOLD}"),
-    42: ("stopped_hosts_wait_for_nobody stopped_hosts_that_are_never_restored_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
+    42: ("a_restart_waits_for_nobody stopped_hosts_wait_for_nobody stopped_hosts_that_are_never_restored_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
     43: ("forgotten_locks readers_outlive_their_locks", f"{RIGHT} {MENDS}"),
     44: ("*", MENDS),
     45: ("old_copies_wake machines_are_replaced old_copy_*", f"{RIGHT} {AS_TOLD}"),
-    46: ("bits_rot_on_every_disk another_clusters_files last_pages_are_lost", f"{RIGHT} runs_to_its_end"),
+    46: ("bits_rot_on_every_disk another_clusters_files last_pages_*", f"{RIGHT} runs_to_its_end"),
     47: ("the_log_fills_its_disks", f"{RIGHT} {MENDS}"),
     48: ("harms_with_wrong_clocks", f"{RIGHT} {MENDS}"),
     49: ("storm_1 storm_2 storm_3 old_disk_outvotes harms_with_*_replicas", ALL_WELL),
     50: ("logs_and_memory_stop_growing", AS_TOLD),
+    51: ("forces_are_counted", AS_TOLD),
     52: (FLEET, ALL_WELL),
     53: ("fleet_grows_and_shrinks", f"closed_hosts_stay_closed {AS_TOLD}"),
     54: ("machines_are_replaced", f"{WHOLE} {AS_TOLD}"),
@@ -91,17 +98,22 @@ TRIED = {
     76: ("birth_host* dead_for_good blackout_* an_owner_forks_and_dies", "locks_are_freed_in_5_s expectations_are_met"),
     77: ("values_look_like_the_log strangers_pester_a_daemon", f"{WHOLE} {AS_TOLD} no_false_alarm"),
     78: ("another_clusters_files", f"{WHOLE} runs_to_its_end"),
-    79: ("bits_rot_on_every_disk", f"{WHOLE} runs_to_its_end"),
+    79: ("bits_rot_on_every_disk *_three_disks", f"{WHOLE} runs_to_its_end"),
     80: ("postgres_roles_and_rollbacks", WHOLE),
+    81: ("postgres_comes_back_old postgres_successor_* postgres_behind_two_hosts", f"{RIGHT} {AS_TOLD}"),
     82: ("postgres_plain_reads postgres_scans_and_absent_rows postgres_hears_late", f"{NO_MIX} {SERIAL} books_balance"),
+    83: ("handlers_fail_or_dawdle", AS_TOLD),
+    84: ("servers_of_every_style", AS_TOLD),
+    85: ("handlers_fail_or_dawdle", AS_TOLD),
     87: ("debian_package", f"{WHOLE} runs_to_its_end"),
+    88: ("simulations_are_replayed", AS_TOLD),
 }
 
 
 def lines(verdicts):
     for number in range(1, COUNT + 1):
         patterns, rules = (words.split() for words in TRIED.get(number, ("", "")))
-        ran = [each for each in verdicts.scenarios if any(fnmatch(each, pattern) for pattern in patterns)]
+        ran = [each for each in verdicts.scenarios if any(fnmatch(base(each), pattern) for pattern in patterns)]
         broken = [each for each in ran if any(each in verdicts.broken.get(rule, ()) for rule in rules)]
         verdict = f"BROKEN in {', '.join(broken)}" if broken else f"held in {len(ran)} scenarios" if ran else "unchecked"
         yield f"P{number:<3} {verdict}"

@@ -117,6 +117,7 @@ class Record:
         self.faults = [line for line in history[1:] if "fault" in line]
         self.finals = [line for line in history[1:] if "final" in line]
         self.expectations = [line for line in history[1:] if "expect" in line]
+        self.shown = [line for line in history[1:] if "shown_to" in line]
         self.commands = [line for line in history[1:] if "command" in line]
         self.rosters = sorted((line for line in history[1:] if "groups" in line), key=lambda line: line["at_us"])
         self.by_name = {name(attempt): attempt for attempt in self.attempts}

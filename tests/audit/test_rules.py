@@ -96,6 +96,11 @@ def doomed_reader(story, *sights, begin=5000):
     story.run(13, begin, begin + 10, ops, {"reason": "failure"})
 
 
+def handler_sees(story, *sights, owner_saw=()):
+    story.run(13, 0, 5000, [*owner_saw, (read(sights[0][0]), 3)], {"reason": "failure"})
+    story.history.append({"shown_to": "13.0", "sights": [(cell, saw(writer, 0)) for cell, writer in sights]})
+
+
 def mix_with_a_former_life(story):
     """It read V before the kill, and R from a commit that wrote V afresh."""
     story.run(13, 300, 5010, [(read(V), 301, 302, "7.0", 1), (read(R), 5001, 5002, "14.0", 1)], {"reason": "failure"})
@@ -215,6 +220,10 @@ DOCTORINGS = [
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut_link", [0, 1], at_s=3))),
     ("decided_in_5_s", lambda story: (heard_late(story, informants=[1]), beside(story, "cut", [0], at_s=3))),
     ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),
+    ("stalls_pass", lambda story: story.trace[4].update(after_a_stall=True)),
+    ("no_handler_sees_a_mix", lambda story: handler_sees(story, (A, None), (B, "1.0"))),
+    ("no_handler_sees_a_mix", lambda story: handler_sees(story, (B, "4.0"))),
+    ("no_handler_sees_a_mix", lambda story: handler_sees(story, (B, "1.0"), owner_saw=[(read(A), 1, 2, None, 0)])),
     ("honest_work_commits", lambda story: story.aborts(3, "deadlock")),
     ("no_false_alarm", lambda story: story.aborts(9, "failure")),
     ("no_false_alarm", lambda story: story.aborts(9, "conflict")),
@@ -262,6 +271,29 @@ class Rules(unittest.TestCase):
         verdicts.add("hail", Counter(), {"reads_are_fresh": ["stale"]})
         lines = {line.split()[0]: line.split()[1] for line in promises.lines(verdicts)}
         self.assertEqual([lines[each] for each in ("P4", "P5", "P36")], ["held", "BROKEN", "unchecked"])
+
+    def test_a_known_issue_hides_no_other_failure(self):
+        known = "at 9, which work again was [False, False, False, False], not [True, True, True, True]"
+        for found, is_expected in (([known], True), ([known, "at 9, the exit code was 1, not 0"], False), ([], False)):
+            verdicts = Verdicts()
+            verdicts.add("stopped_hosts_wait_for_nobody", Counter(), {"expectations_are_met": found} if found else {})
+            self.assertEqual(not verdicts.surprises(), is_expected)
+
+    def test_on_a_slow_network_a_refusal_is_as_quick_as_a_call_that_met_nobody(self):
+        for slowest_ms, refused_ms, has_waited in ((170, 165, False), (170, 175, True), (400, 255, False), (400, 265, True)):
+            story = Story()
+            story.trace[0]["round_trip_ms"] = "80"
+            story.history[6].update(reason="overload", end_us=(111 + refused_ms) * MS)
+            story.history[6]["ops"][1]["host"] = 1
+            story.history[1]["ops"][1]["done_us"] = (3 + slowest_ms) * MS
+            for id in (6, 7, 9):
+                story.history[id]["ops"][0]["done_us"] = story.history[id]["ops"][0]["sent_us"] + 160 * MS
+            self.assertEqual("no_ring_ends_by_yielding" in story.broken_rules(), has_waited)
+
+    def test_a_handler_may_see_an_earlier_state(self):
+        story = Story()
+        handler_sees(story, (A, "1.0"), (B, "1.0"), (P, None))
+        self.assertNotIn("no_handler_sees_a_mix", story.broken_rules())
 
     def test_a_line_may_end_before_others_read(self):
         story = Story()

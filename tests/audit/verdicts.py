@@ -1,8 +1,10 @@
 """Which rules hold which promise, and what a run must have contained to have tried it."""
 
+import re
 from collections import Counter, defaultdict
 
 from rules import form
+from twins import base
 
 PROMISES = {
     "1. All or nothing, durably": (
@@ -14,6 +16,7 @@ PROMISES = {
         ["lost locks"],
         "no_owner_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix",
     ),
+    "   Nor is a handler": (["views of doomed handlers"], "no_handler_sees_a_mix"),
     "   A rejection is true": (["rejections"], "rejections_are_true"),
     "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
     "3. Cycles broken in 3 s": (
@@ -28,7 +31,7 @@ PROMISES = {
     ),
     "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
     "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
-    "Honest work commits": (["commits"], "honest_work_commits no_false_overload"),
+    "Honest work commits": (["commits"], "honest_work_commits stalls_pass no_false_overload"),
     "No failure without a fault": (["attempts"], "no_false_alarm"),
     "The runs were sound": (
         ["faults"],
@@ -37,12 +40,14 @@ PROMISES = {
     ),
 }
 
-# These rules must fail in these scenarios until the bug is fixed. They still count against their promises.
+# These rules must fail in these scenarios until the bug is fixed, and only in these words. They still count against their promises.
 KNOWN_ISSUES = {
     # journal/bug-power-loss-with-a-host-down.md
-    "blackout_leaves_one_down_by_default": {"decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"},
+    "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
     # journal/bug-whole-group-waits-for-the-fleet.md
-    "stopped_hosts_wait_for_nobody": {"expectations_are_met"},
+    "stopped_hosts_wait_for_nobody": {
+        "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"
+    },
 }
 
 
@@ -54,12 +59,16 @@ class Verdicts:
         self.evidence += evidence
         self.scenarios.append(scenario)
         for rule, violations in broken.items():
-            self.broken[rule][scenario] = len(violations)
+            self.broken[rule][scenario] = violations
 
     def surprises(self):
-        """The scenarios that broke other rules than their known issue's, or fewer."""
-        rules = {each: {rule for rule, where in self.broken.items() if each in where} for each in self.scenarios}
-        return [each for each, broken in rules.items() if broken != KNOWN_ISSUES.get(each, set())]
+        """The scenarios that broke other rules than their known issue's, or fewer, or in another way."""
+        return [each for each in self.scenarios if not self.is_as_expected(each)]
+
+    def is_as_expected(self, scenario):
+        known = KNOWN_ISSUES.get(base(scenario), {})
+        broken = {rule: where[scenario] for rule, where in self.broken.items() if scenario in where}
+        return broken.keys() == known.keys() and all(re.fullmatch(known[rule], each, re.S) for rule in known for each in broken[rule])
 
     def lines(self):
         for promise, (kinds, rules) in PROMISES.items():
@@ -67,4 +76,4 @@ class Verdicts:
             verdict = "BROKEN" if broken else "kept" if self.evidence[kinds[0]] else "not tried"
             yield f"{verdict:10}{promise:31}{', '.join(f'{self.evidence[kind]:,} {kind}' for kind in kinds)}"
             for rule in broken:
-                yield f"{'':13}{rule}: {', '.join(f'{count} in {where}' for where, count in self.broken[rule].items())}"
+                yield f"{'':13}{rule}: {', '.join(f'{len(found)} in {where}' for where, found in self.broken[rule].items())}"

@@ -138,7 +138,11 @@ def stopped_hosts_wait_for_nobody(seed):
         cluster.expect("the exit codes after SIGTERM", [0] * 8, codes)
         outage = await lose_power(cluster, trace.hosts)
         outage.start(back)
-        cluster.expect("which work again", [True] * 4, [await works_within(cluster, host, 5) for host in back])
+        working = [await works_within(cluster, host, 5) for host in back]
+        cluster.expect("which work again", [True] * 4, working)
+        for host in (host for host, works in zip(back, working) if not works):  # The known issue is this wait, and no other.
+            shown = await cluster.amalgam("status", "--socket", cluster.socket(host))
+            cluster.expect(f"whether host {host} waits for the fleet", True, "more of the fleet's hosts" in " ".join(shown.stdout.split()))
         await outage.end()
         for fault in faults:
             cluster.end(fault)
@@ -172,6 +176,23 @@ def a_restart_waits_and_says_why(seed):
         cluster.expect("whether status says for whom a restart waits", True, bool(re.search(r"groups? of hosts? 0", shown.stdout)))
         await outage.end()
         await asyncio.sleep(3)
+
+    return trace, script
+
+
+@hazard
+def a_restart_waits_for_nobody(seed):
+    """The same faults without the coordinator log. The copyset that is whole works again at once."""
+    trace = loaded(seed, 8)
+
+    async def script(cluster):
+        await asyncio.sleep(4)
+        down, whole = (await members(cluster, 0))[:2], await members(cluster, 7)
+        outage = await lose_power(cluster, trace.hosts)
+        outage.start(host for host in trace.hosts if host not in down)
+        cluster.expect("which work again", [True] * 4, await asyncio.gather(*(works_within(cluster, host, 5) for host in whole)))
+        await outage.end()
+        await asyncio.sleep(8)
 
     return trace, script
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -12,7 +13,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from record import SECOND, every_step, roster
+from record import SECOND, cell, committed, every_step, name, roster
 
 from . import isolation
 from .postgres import Postgres
@@ -192,6 +193,16 @@ class Cluster:
             if machine.postgres:
                 left = await machine.postgres.sql("SELECT gid FROM pg_prepared_xacts; SELECT 'nothing else'")
                 self.expect(f"what is left prepared on host {host}", "nothing else\n", left)
+
+    def shown_to_handlers(self, attempts):
+        """The history's lines about that. Of a commit, the owner's record says the same."""
+        doomed = {name(attempt) for attempt in attempts if "try" in attempt and not committed(attempt)}
+        for path in (path for machine in self.every_machine for path in machine.directory.glob("[0-9].txt")):
+            for text in re.findall(r"^shown (.*)", path.read_text(errors="replace"), re.M):
+                with contextlib.suppress(ValueError):  # Its process was killed in mid-line.
+                    if (line := json.loads(text))["shown_to"] in doomed and line["sights"]:
+                        cells = [cell(step) for step in every_step([line["step"]]) if "key" in step]
+                        yield {"shown_to": line["shown_to"], "sights": [*zip(cells, line["sights"])]}
 
     async def close(self):
         if self.rust_owners:

@@ -123,6 +123,12 @@ def overwrite(path, offset, data):
         file.write(data)
 
 
+def holding(machine, key):
+    """The first file of the log in which this key stands, if any."""
+    with contextlib.suppress(FileNotFoundError):
+        return next((path for path in segments(machine) if key.encode() in path.read_bytes()), None)
+
+
 def rot(machine, key):
     """Flips a bit in the padding of the first value of this key. Says whether it found one."""
     for path in segments(machine):

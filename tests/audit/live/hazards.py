@@ -168,7 +168,7 @@ def old_copy_beside_an_empty_disk(seed):
 
 
 @hazard
-def a_host_returns_while_its_log_is_reopened(seed):
+def a_host_returns_while_its_log_is_reopened(seed, calm=3):
     trace = loaded(seed, 8, fleet_changes=True)
 
     async def script(cluster):
@@ -183,9 +183,15 @@ def a_host_returns_while_its_log_is_reopened(seed):
                 await reopening
                 cluster.expect("whether reopen ran into its timeout", False, cluster.now() - began > 10 * SECOND)
                 await outage.end()
-                await asyncio.sleep(3)
+                await asyncio.sleep(calm)
 
     return trace, script
+
+
+@hazard
+def a_host_returns_with_little_calm(seed):
+    """The first form of that scenario, with its seed. It has less time to reach the same floor of commits."""
+    return a_host_returns_while_its_log_is_reopened(f"a_host_returns_while_its_log_is_reopened {seed.split()[-1]}", calm=1)
 
 
 @hazard
@@ -232,7 +238,7 @@ def bits_rot_on_every_disk(seed):
 
 
 @hazard
-def last_pages_are_lost(seed):
+def last_pages_are_lost(seed, calm=6, may_vouch=True):
     """Two idle hosts lose their last page in a power loss, and the only other that has it comes back last."""
     trace = loaded(seed, 4)
 
@@ -248,10 +254,71 @@ def last_pages_are_lost(seed):
             cluster.resting = False
             outage.start([0, 1, 3])
             await asyncio.sleep(6)
-            await outage.end(may_vouch=True)
-            await asyncio.sleep(6)
+            await outage.end(may_vouch)
+            await asyncio.sleep(calm)
 
     return trace, script
+
+
+@hazard
+def last_pages_are_lost_with_little_calm(seed):
+    """That scenario with its seed and its first length, which leaves less time to reach the same floor of commits."""
+    return last_pages_are_lost(f"last_pages_are_lost {seed.split()[-1]}", calm=3)
+
+
+@hazard
+def last_pages_are_lost_with_no_operator(seed):
+    """Its very first form, in which the group must also come back by itself."""
+    return last_pages_are_lost(f"last_pages_are_lost {seed.split()[-1]}", calm=3, may_vouch=False)
+
+
+def three_disks_are_damaged(trace, rounds, damage):
+    """The fourth replica is down, so each commit is whole only on the three together. No operator helps.
+
+    A round is a time, and keys that are written from then on. The power fails when the last has been on the disks for 300 ms.
+    """
+
+    async def script(cluster):
+        async with supervised(cluster):
+            for at, keys in rounds:
+                outage, machines = await lose_power(cluster, [3]), [cluster.machines[host] for host in (0, 1, 2)]
+                await asyncio.sleep((at - cluster.now()) / SECOND)
+                while not all(harms.holding(machine, keys[-1]) for machine in machines):
+                    await asyncio.sleep(0.02)
+                await asyncio.sleep(0.3)
+                await outage.begin([0, 1, 2])
+                for index, machine in enumerate(machines):
+                    damage(cluster, machine, keys[index * len(keys) // 3])
+                await outage.end()
+            await asyncio.sleep(5)
+
+    return trace, script
+
+
+@hazard
+def newest_frames_rot_on_three_disks(seed):
+    """Each in another of the last values. In some rounds no save comes between those and the power loss."""
+    trace = loaded(seed, 4)
+    rounds = [(at, [f"newest-{at}-{index}." for index in range(3)]) for at in range(4 * SECOND, 30 * SECOND, 6200 * MS)]
+    for at, keys in rounds:
+        trace.begin(at, [add((0, 1, key), 1) | {"bytes": 5000} for key in keys], 0, retries=30, must_commit=True)
+
+    def damage(cluster, machine, key):
+        cluster.expect(f"whether a bit of {key} could be flipped", True, harms.rot(machine, key))
+
+    return three_disks_are_damaged(trace, rounds, damage)
+
+
+@hazard
+def files_vanish_from_three_disks(seed):
+    """Each loses another file of the log, or the second half of one."""
+    trace = loaded(seed, 4)
+
+    def damage(cluster, machine, key):
+        path = harms.holding(machine, key)
+        os.truncate(path, path.stat().st_size // 2) if cluster.random.random() < 0.3 else path.unlink()
+
+    return three_disks_are_damaged(trace, [(8 * SECOND, stock(trace, 0, 160, start=2 * SECOND))], damage)
 
 
 def harms_at_random(seed, hosts, replicas=4, **header):

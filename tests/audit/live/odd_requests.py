@@ -1,6 +1,7 @@
 """Requests that the documents allow, and that have once been answered wrongly."""
 
 import asyncio
+import contextlib
 import json
 import os
 import signal
@@ -55,6 +56,35 @@ def responses_are_cached_or_cut(seed):
         cut = add(trace.fresh_cell(services=(1,)), 1) | {"http": "cut after the head"}
         trace.begin(at, [read(trace.fresh_cell(services=(1,)), cut)])
     return trace, for_seconds(6)
+
+
+@scenario
+def handlers_outlive_their_locks(seed):
+    """An owner reads on one host and calls a slow handler on another. Its deadline passes while that one cannot hear of it.
+
+    A transfer waits for the first lock, and then changes what the handler is about to read on a third host.
+    """
+    needs = {"commits": 100, "views of doomed handlers": 100}
+    trace = Trace(seed, 8, 19, services=WITH_TOWER, settings="patience_ms = 2500\n", needs=needs)
+    draw, rounds = trace.random, []
+    for at in range(SECOND, trace.length, 2 * SECOND):
+        birth, slow, *others = draw.sample(trace.hosts, 8)
+        rounds.append((at, birth, draw.choice([birth, slow, None])))
+        for _ in range(25):
+            first, second = trace.fresh_cell(others, (0, 1)), trace.fresh_cell([slow, *others], (0, 1))
+            nap, ends_at = sleep(draw.uniform(300 * MS, 900 * MS)), draw.randint(250, 600)
+            shapes = [[read(first), read(trace.fresh_cell([slow]), nap, read(second))], [read(trace.fresh_cell([slow]), read(first), nap, read(second))]]
+            trace.begin(at - draw.uniform(200 * MS, 300 * MS), draw.choice(shapes), birth, timeout_ms=ends_at)
+            trace.begin(at - 50 * MS, [add(second, 1), add(first, -1)], draw.choice(others), retries=3)
+
+    async def script(cluster):
+        for at, birth, silent in rounds:
+            await asyncio.sleep((at - cluster.now()) / SECOND)
+            if silent is not None:
+                await cluster.strike("pause", silent, draw.uniform(0.3, 1.2))
+        await asyncio.sleep(2)
+
+    return trace, script
 
 
 FORKS = """
@@ -208,5 +238,141 @@ def postgres_behind_two_hosts(seed):
             twin.kill()
         cluster.expect("the number of stale reads through the second host", 0, stale)
         await asyncio.sleep(5)
+
+    return trace, script
+
+
+@scenario
+def postgres_successor_on_an_old_database(seed):
+    """A service stops, its database goes back, and another host's service takes it up. That may be refused, but must not answer."""
+    trace = through_postgres(seed, 60)
+
+    async def script(cluster):
+        machine, postgres = cluster.machines[0], cluster.machines[0].postgres
+        backup, true = (postgres.directory.with_name(name) for name in ("backup-postgres", "backup-true"))
+
+        async def swap(*moves):
+            cluster.resting = True  # So that nothing is left prepared, which would give the service away.
+            await asyncio.sleep(2)
+            await machine.kill([SQL])
+            postgres.kill()
+            for move in moves:
+                await asyncio.to_thread(subprocess.run, move, check=True)
+            await postgres.start()
+            cluster.resting = False
+
+        await postgres.sql("INSERT INTO cells VALUES ('shared')")
+        await asyncio.sleep(3)
+        fault = cluster.note("kill_service", 0, service=SQL)
+        await swap(["cp", "-a", postgres.directory, backup])
+        machine.start()
+        await asyncio.sleep(2)
+        cluster.expect("what the acknowledged commit replaced", 0, await alone(cluster, 2, add((0, SQL, "shared"), 1)))
+        await swap(["mv", postgres.directory, true], ["mv", backup, postgres.directory])
+        command = [cluster.sql_cells, cluster.socket(1), "successor", postgres.service_address]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as successor:
+            host, seen = amalgam.AsyncHost(cluster.socket(1)), set()
+            for _ in range(30):
+                await asyncio.sleep(0.1)
+                with contextlib.suppress(amalgam.Error):
+                    async with host.transaction() as tx:
+                        seen.add(json.loads(await tx.call(1, "successor", json.dumps({"step": {"key": "shared"}})))[0]["value"])
+            await host.close()
+            successor.kill()
+        cluster.expect("the stale values that the successor told", [], [*seen - {1}])
+        postgres.kill()
+        postgres.directory.rename(backup)
+        true.rename(postgres.directory)
+        await postgres.start()
+        machine.start()
+        await asyncio.sleep(3)
+        cluster.end(fault)
+
+    return trace, script
+
+
+ONE_TO_A_SEAT = """
+ALTER TABLE cells ADD EXCLUDE (split_part(key, '/', 1) WITH =) WHERE (key LIKE 'seat%' AND value > 0) DEFERRABLE INITIALLY DEFERRED;
+SELECT 'done'
+"""
+
+
+@scenario
+def postgres_defers_a_constraint(seed):
+    """One reads a cell and takes a seat, which another frees as it changes that cell. No order explains it if both commit.
+
+    The check of the seat waits for the second, and the second for the cell, so one of them must be a victim within 3 s.
+    """
+    trace = Trace(seed, 4, LONG_ENOUGH, services=WITH_SQL, needs={"commits": 100})
+    strangers(trace, 40, must_commit=True)
+    for step in calls(trace):
+        step["service"] = 0  # The seats have the table to themselves, since the history does not show their locks.
+
+    async def meet(cluster, number):
+        birth, home, bank = cluster.random.choice(trace.hosts), *cluster.random.sample(trace.hosts, 2)
+        watched = home, cluster.random.choice([0, SQL, 2]), f"watched {number}"
+        old, new = ((bank, SQL, f"seat {number}/{who}") for who in ("old", "new"))
+        for cell in (watched, old, new):
+            await cluster.machines[cell[0]].postgres.sql(f"INSERT INTO cells VALUES ('{cell[2]}', NULL, {int(cell is old)})")
+        host, freed, taken = amalgam.AsyncHost(cluster.socket(birth)), asyncio.Event(), asyncio.Event()
+
+        async def run(first, then):
+            try:
+                async with host.transaction() as tx:
+                    steps = Steps(cluster.root, cluster.services, tx, "aside")
+                    await first(steps)
+                    await then(steps)
+                return "committed"
+            except amalgam.Error as error:
+                return type(error).__name__
+            finally:
+                freed.set(), taken.set()
+
+        async def free(steps):
+            await steps.call(add(old, -1) | {"inserts": True})
+            freed.set()
+            await taken.wait()
+
+        async def take(steps):
+            await steps.call(read(watched))
+            await steps.call(add(new, 1) | {"inserts": True})
+            taken.set()
+            await asyncio.sleep(cluster.random.choice([0, 0.1]))
+
+        began = cluster.now()
+        endings = await asyncio.gather(run(free, lambda steps: steps.call(add(watched, 1))), run(lambda _: freed.wait(), take))
+        await host.close()
+        is_right = sorted(endings) in (["Deadlock", "committed"], ["Deadlock", "Vetoed"])  # The seat may never have been freed.
+        cluster.expect(f"whether {endings} is a right end at seat {number}", True, is_right)
+        cluster.expect(f"whether the cycle at seat {number} stood for 3 s", False, cluster.now() - began > 3 * SECOND)
+
+    async def script(cluster):
+        for machine in cluster.machines.values():
+            cluster.expect("what making the constraint said", "ALTER TABLE\ndone\n", await machine.postgres.sql(ONE_TO_A_SEAT))
+        for number in range(24):
+            await meet(cluster, number)
+        await asyncio.sleep(5)
+
+    return trace, script
+
+
+@scenario
+def postgres_stalls_at_busy_rows(seed):
+    """Every service stands still for 1.5 s, while transfers on 30 rows keep coming. Ten seconds later most must commit again."""
+    trace = through_postgres(seed, 60)
+    for plan in trace.events:
+        if 15500 * MS < plan["at_us"] < 20 * SECOND and not plan.keys() & {"end", "timeout_ms"}:
+            plan["after_a_stall"] = True
+
+    async def script(cluster):
+        await asyncio.sleep(4)
+        faults = [cluster.note("pause", host) for host in trace.hosts]
+        for number, seconds in ((signal.SIGSTOP, 1.5), (signal.SIGCONT, 0)):
+            for machine in cluster.machines.values():
+                machine.processes[SQL].send_signal(number)
+            await asyncio.sleep(seconds)
+        for fault in faults:
+            cluster.end(fault)
+        await asyncio.sleep(15)
 
     return trace, script

@@ -3,7 +3,9 @@
 import asyncio
 import shutil
 
-from . import by_the_book, hazards, isolation, odd_requests, packaging  # noqa: F401 (they add their scenarios)
+import twins
+
+from . import by_the_book, hazards, isolation, odd_requests, own_servers, packaging  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS
@@ -11,7 +13,8 @@ from .scenarios import SCENARIOS
 
 def play(binary, scenario, seed, directory):
     """The trace as far as it ran, and its history."""
-    trace, script = SCENARIOS[scenario](f"{scenario} {seed}")
+    trace, script = SCENARIOS[twins.base(scenario)](f"{twins.base(scenario)} {seed}")
+    trace.header["settings"] = trace.header.get("settings", "") + twins.settings(scenario)
     trace.header["driver"] = "live"
     with isolation.own_namespaces(directory):
         return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 300))
@@ -35,7 +38,7 @@ async def run(cluster, trace, script):
             await player.quiet()
             player.name_cycles()
             trace.header["gave_up"] = str(error)
-        return [trace.header, *player.plans], [trace.header, *player.history, *cluster.history]
+        return [trace.header, *player.plans], [trace.header, *player.history, *cluster.history, *cluster.shown_to_handlers(player.history)]
     finally:
         isolation.unmount_disks()
         await cluster.close()

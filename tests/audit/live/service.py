@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import sys
 
 import amalgam
@@ -14,11 +15,20 @@ root, host, index, socket, services = *sys.argv[1:5], json.loads(sys.argv[5])
 me = services[int(index)]
 
 
+def tell(writer, step, sights):
+    """What a handler was shown may never reach an owner, so it goes to the history by way of this process's output."""
+    os.write(1, f"\nshown {json.dumps({'shown_to': writer, 'step': step, 'sights': sights})}\n".encode())
+
+
 async def handle(cells, request):
     request = json.loads(request)
     writer, step = request["writer"], request["step"]
+    if "dawdles_us" in step:
+        await asyncio.sleep(step["dawdles_us"] / 1e6)
+        tell(writer, step, [])
     stored = await (cells.get_for_update if "delta" in step else cells.get)(step["key"])
     saw = json.loads(stored.rstrip()) if stored else {"writer": None, "value": 0}
+    tell(writer, step, [saw])
     if "delta" in step:
         cell = json.dumps({"writer": writer, "value": saw["value"] + step["delta"]})
         await cells.put(step["key"], cell + " " * step.get("bytes", 0))
@@ -29,6 +39,8 @@ async def handle(cells, request):
         nested = await Steps(root, services, cells.tx, writer).run(step.get("then", []))
     except Unreachable as path:
         raise amalgam.Rejected(f"{path} is unreachable") from None
+    if nested:
+        tell(writer, step, [saw, *nested])
     if step.get("misstep") == "rejects":
         raise amalgam.Rejected("it has changed its mind")
     return json.dumps([saw, *nested])
@@ -44,8 +56,10 @@ async def app(scope, receive, send):
     while part.get("more_body"):
         part = await receive()
         request += part.get("body", b"")
-    reply = await handle(joined(scope, door), request)
-    await send({"type": "http.response.start", "status": 200, "headers": []})
+    reply, status = "", 204
+    if scope["path"] != "/plain":
+        reply, status = await handle(joined(scope, door), request), 500 if b"answers 500" in request else 200
+    await send({"type": "http.response.start", "status": status, "headers": []})
     await send({"type": "http.response.body", "body": reply.encode()})
 
 

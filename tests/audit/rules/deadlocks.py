@@ -117,12 +117,42 @@ def rings_lose_only_victims(record):
             yield f"the ring of {name(ring[0])} stood for over 3 s"
 
 
+def time_without_a_wait(record):
+    """On a slow network, the longest that a call to another host took although it was the first ever to want its cell.
+
+    A refusal that is as quick has not waited either. So that a slow machine hides no wait, this is never more than
+    `REFUSED_WITHIN` beyond the quickest such call.
+    """
+    firsts = {}
+    for attempt in record.attempts if "round_trip_ms" in (record.trace_header or ()) else ():
+        for op in attempt["ops"]:
+            if op["sent_us"] < firsts.get(cell(op), (inf,))[0]:
+                firsts[cell(op)] = op["sent_us"], op["host"] != attempt["from"] and is_alone(attempt, op) and op.get("done_us")
+    took = [done - sent for sent, done in firsts.values() if done]
+    return min(max(took), min(took) + REFUSED_WITHIN) if took else -inf
+
+
+def is_alone(attempt, op):
+    return all(other is op or other["sent_us"] != op["sent_us"] for other in attempt["ops"])
+
+
 def no_ring_ends_by_yielding(record):
-    """A ring that stood has a victim in 3 s. It never closes if a request is turned away as it arrives, or passes those in its queue."""
+    """A ring that stood has a victim in 3 s. It never closes if a request is turned away as it arrives, or passes those in its queue,
+    or if a member has committed before the last request is sent.
+    """
+    on_arrival = time_without_a_wait(record)
+
+    def never_waited(attempt):
+        unanswered = [op for op in attempt["ops"] if "done_us" not in op]
+        is_remote = all(op["host"] != attempt["from"] for op in unanswered)
+        return unanswered and is_remote and attempt["end_us"] - min(op["sent_us"] for op in unanswered) <= on_arrival
+
     for ring in rings(record, "yielding_ring"):
         closed = max((op["sent_us"] for attempt in ring for op in attempt["ops"]), default=0)
         limits = {"deadlock": BROKEN_WITHIN, "overload": REFUSED_WITHIN}
         if all(committed(attempt) and attempt["end_us"] - closed <= BROKEN_WITHIN for attempt in ring):
+            continue
+        if any(committed(each) and each["end_us"] < closed or each.get("reason") == "overload" and never_waited(each) for each in ring):
             continue
         if not any(attempt["end_us"] - closed <= limits.get(attempt.get("reason"), -inf) for attempt in ring):
             endings = [(attempt.get("reason", attempt["outcome"]), attempt["end_us"] - closed) for attempt in ring]

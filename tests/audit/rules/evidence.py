@@ -55,6 +55,7 @@ def evidence(record):
         "answers": sum("saw" in op for attempt in record.attempts for op in attempt["ops"]),
         "heirs": sum("heir_of" in attempt and committed(attempt) for attempt in record.attempts),
         "lost locks": lost_locks(record),
+        "views of doomed handlers": len(record.shown),
         "rejections": sum("rejected_us" in attempt for attempt in record.attempts),
         "faults": len(record.faults),
         "expectations": len(record.expectations),

@@ -64,6 +64,14 @@ def honest_work_commits(record):
             yield f"{name(attempt)} ended as {attempt.get('reason')}: {attempt.get('detail')}"
 
 
+def stalls_pass(record):
+    """Of the work that comes well after a stall, at a rate that was no trouble before it, most commits within 3 s."""
+    marked = record.marked("after_a_stall")
+    done = sum(committed(attempt) and told(attempt) - plan["at_us"] <= 3 * SECOND for plan, attempt in marked)
+    if done < len(marked) / 2:
+        yield f"only {done} of {len(marked)} committed in time"
+
+
 def blames_a_host(record, attempt):
     """Only a try with tries to spare may yield for a lock. Any other that yields has taken a host for silent."""
     if attempt.get("reason") == "conflict":
@@ -115,6 +123,7 @@ RULES = [
     slow_decisions_can_be_judged,
     locks_are_freed_in_5_s,
     honest_work_commits,
+    stalls_pass,
     no_false_alarm,
     no_false_overload,
 ]

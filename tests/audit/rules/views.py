@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from math import inf
 
-from record import name, told
+from record import cell, committed, name, told
 
 from .cells import cells_of, conflicts, is_one_story
 
@@ -93,6 +93,35 @@ def no_owner_sees_a_mix(record):
             yield f"{who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}: {ending}"
 
 
+def no_handler_sees_a_mix(record):
+    """A handler's view is what it read, what its own calls returned, and what its owner knew when it called.
+
+    Only the audit's own services say what they were shown. A volatile cell that nobody has written is left out, since
+    a handler cannot tell in which life it saw that.
+    """
+    if not record.shown:
+        return
+    edges, writers, successors = conflicts(record), set(), defaultdict(set)
+    rank = ranks(record, edges)
+    for attempt in filter(committed, record.attempts):
+        for op in (op for op in attempt["ops"] if op["op"] == "add"):
+            writers.add((cell(op), name(attempt)))
+            if "saw" in op and (op["saw"]["writer"] or record.header["services"][op["service"]]["state"] == "recoverable"):
+                successors[cell(op), op["saw"]["writer"]].add(name(attempt))
+    for line in record.shown:
+        who, view = line["shown_to"], [(tuple(address), saw["writer"]) for address, saw in line["sights"]]
+        ops = record.by_name[who]["ops"]
+        called = min((op["sent_us"] for op in ops if cell(op) == view[0][0]), default=0)
+        view += [(cell(op), op["saw"]["writer"]) for op in ops if op.get("done_us", inf) <= called]
+        view = [(address, writer) for address, writer in view if writer != who]
+        new = {writer: address for address, writer in view if writer}
+        old = {other: seen[0] for seen in view for other in successors[seen] - {seen[1]} if line_of(other) != line_of(who)}
+        if dirty := [seen for seen in view if seen[1] and seen not in writers]:
+            yield f"a handler of {who} saw {dirty}, which never committed there"
+        elif path := chain(edges, rank, old, new):
+            yield f"a handler of {who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}"
+
+
 def aborts_see_their_own_writes(record):
     """A cell that forgets an owner's write, or changes under its lock, is a mix too."""
     for each in cells_of(record):
@@ -125,4 +154,4 @@ def lost_locks(record):
     )
 
 
-RULES = [no_owner_sees_a_mix, aborts_see_their_own_writes, rejections_are_true]
+RULES = [no_owner_sees_a_mix, no_handler_sees_a_mix, aborts_see_their_own_writes, rejections_are_true]

@@ -4,7 +4,7 @@
 mod owner;
 mod steps;
 
-use std::{convert::Infallible, fs, time::Duration};
+use std::{convert::Infallible, fs, io::Write, time::Duration};
 
 use amalgam::{
     Bytes, Door, Error, Result,
@@ -20,10 +20,20 @@ use tower::{BoxError, service_fn};
 
 use crate::steps::{Steps, World};
 
+/// What a handler was shown may never reach an owner, so it goes to the history by this output.
+fn tell(writer: &Value, step: &Value, sights: &Value) {
+    let line = json!({"shown_to": writer, "step": step, "sights": sights});
+    _ = std::io::stdout().write_all(format!("\nshown {line}\n").as_bytes());
+}
+
 async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<Bytes> {
     let request: Value = serde_json::from_slice(&request).map_err(Error::rejected)?;
     let (writer, step) = (&request["writer"], &request["step"]);
     let (key, delta) = (step["key"].as_str().unwrap_or_default(), step["delta"].as_i64());
+    if let Some(us) = step["dawdles_us"].as_u64() {
+        tokio::time::sleep(Duration::from_micros(us)).await;
+        tell(writer, step, &json!([]));
+    }
     let stored = match delta {
         Some(_) => cells.get_for_update(key).await?,
         None => cells.get(key).await?,
@@ -32,6 +42,7 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
         Some(cell) => serde_json::from_slice(&cell).map_err(Error::veto)?,
         None => json!({"writer": null, "value": 0}),
     };
+    tell(writer, step, &json!([saw]));
     if let Some(delta) = delta {
         let value = saw["value"].as_i64().map(|value| value + delta);
         let padding = " ".repeat(step["bytes"].as_u64().unwrap_or(0) as usize);
@@ -43,10 +54,14 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     let nested = Steps { world, txn: &cells, writer }.run(&step["then"]).await?;
+    let sights = Value::from_iter([saw].into_iter().chain(nested));
+    if step.get("then").is_some() {
+        tell(writer, step, &sights);
+    }
     if step["misstep"] == "rejects" {
         return Err(Error::rejected("it has changed its mind"));
     }
-    Ok(Value::from_iter([saw].into_iter().chain(nested)).to_string().into())
+    Ok(sights.to_string().into())
 }
 
 fn listen(path: String) -> std::io::Result<UnixListener> {
@@ -59,12 +74,17 @@ async fn serve_http(
     door: &Door<Access>,
     path: String,
 ) -> Result<(), BoxError> {
-    let post = move |Extension(cells), request| async move {
-        handle(world, cells, request).await.map_err(|error| {
+    let post = move |Extension(cells), request: Bytes| async move {
+        let fails = String::from_utf8_lossy(&request).contains("answers 500");
+        let status = if fails { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::OK };
+        handle(world, cells, request).await.map(|reply| (status, reply)).map_err(|error| {
             (StatusCode::CONFLICT, Extension(error.clone()), error.to_string()).into_response()
         })
     };
-    let app = Router::new().route("/", routing::post(post)).layer(JoinLayer::new(door));
+    let app = Router::new()
+        .route("/", routing::post(post))
+        .route("/plain", routing::get(StatusCode::NO_CONTENT))
+        .layer(JoinLayer::new(door));
     Ok(axum::serve(listen(path)?, app).await?)
 }
 

@@ -1,0 +1,27 @@
+"""A scenario runs with the defaults, and again as NAME+log with the setting that allows the coordinator log. Both have one trace."""
+
+SUFFIX = "+log"
+NEVER_SET_BACK = "machines_are_never_set_back = true\n"
+
+ONLY_WITH_THE_LOG = {"a_restart_waits_and_says_why"}  # With the defaults nothing is trusted: see `a_restart_waits_for_nobody`.
+ONLY_WITH_THE_DEFAULTS = {
+    "a_restart_waits_for_nobody",
+    "upgrade_in_a_crash",  # The earlier build may not know the setting.
+    "harms_with_six_replicas",  # It turns the coordinator log off.
+    "first_commands_work",
+    "mistakes_are_refused",
+    "simulations_are_replayed",
+}
+
+
+def base(name):
+    return name.removesuffix(SUFFIX)
+
+
+def with_twins(players):
+    plain = {name: play for name, play in players.items() if name not in ONLY_WITH_THE_LOG}
+    return plain | {name + SUFFIX: play for name, play in players.items() if name not in ONLY_WITH_THE_DEFAULTS}
+
+
+def settings(name):
+    return NEVER_SET_BACK if name.endswith(SUFFIX) else ""
