@@ -329,13 +329,13 @@ def postgres_defers_a_constraint(seed):
                 freed.set(), taken.set()
 
         async def free(steps):
-            await steps.call(add(old, -1) | {"inserts": True})
+            await steps.call(add(old, -1) | {"plain": True})
             freed.set()
             await taken.wait()
 
         async def take(steps):
             await steps.call(read(watched))
-            await steps.call(add(new, 1) | {"inserts": True})
+            await steps.call(add(new, 1) | {"plain": True})
             taken.set()
             await asyncio.sleep(cluster.random.choice([0, 0.1]))
 

@@ -14,7 +14,10 @@ async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
     if step["role"] == true {
         txn.execute("SET LOCAL ROLE tenant", &[]).await?;
     }
-    let row = if delta.is_some() {
+    let row = if step["plain"] == true {
+        let add = "UPDATE cells SET value = value + $2 WHERE key = $1 RETURNING writer, value - $2";
+        Some(txn.query_one(add, &[&key, &delta]).await?)
+    } else if delta.is_some() {
         if step["inserts"] == true {
             txn.execute("INSERT INTO cells VALUES ($1) ON CONFLICT DO NOTHING", &[&key]).await?;
         }
