@@ -1,16 +1,23 @@
-# A database that goes back to before its last service came is taken as it is by another service
+# A database that went back to before any service was taken as it was by a new one
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If a database is restored to a time before any service had started on it, and a service on another host is then given it, reads miss acknowledged commits.
-The same holds for an earlier service that is started again, on a database from before its successor came. The service that made those commits refuses such a database.
+A database was restored to a time before any service had started on it, and a service on another host was then given it. Reads missed acknowledged commits.
 
 ## The cause
-Such a database is, byte for byte, one that the last service never had. Only that service's log knows better, and nothing leads to it.
+Such a database is, byte for byte, one that has never had a service. Only the last service's log knows better, and nothing leads to it.
 
 ## The fix
-[A name in the database](bug-postgres-successor-on-an-old-disk.md) was built, and cannot help here. Left to try: each host's log names its services' databases, and a service that finds no name asks a replica of every log. That would still miss a log that was dissolved, and would take every clone of one image for the same database. Or the operator gives a word at every service's first start.
+A service with a new log takes a database that shows no name only on the operator's word, `Database::adopted_by("billing@3")`. That names the service and its host, so it may stay in the settings, and lets nobody in who is started
+with them elsewhere. After `amalgam retire` the refusal asks for another name. A newcomer that is refused writes nothing to its log, so it is still a newcomer at its next start.
+
+To ask the other hosts would miss a log that was dissolved, and would take every clone of one image for the same database. An empty database is no exception, since a service may make its tables as it starts.
+[A former service that comes back with its log](bug-postgres-predecessor-on-an-old-disk.md) remains.
+
+## What it costs
+Every new service needs that word at its first start, so a program that is deployed anew must add it. One that has run before does not.
 
 ## Tests
-`nor_if_the_disk_is_from_before_any_service` is expected to fail.
+`nor_if_the_disk_is_from_before_any_service` was the expected failure, and passes unchanged. `a_database_without_a_name_takes_only_the_service_that_the_operator_names` is new.
+The tests' first services, the example's and the audit's now give the word.

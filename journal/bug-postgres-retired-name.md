@@ -12,7 +12,7 @@ It took a log whose numbers did not start at 0 for one that had records.
 It compares with the tail.
 
 ## Tests
-`a_retired_name_can_be_used_again`, the first reproducer, which now also reads.
+`a_retired_name_can_be_used_again`, the first reproducer, which now also reads, and gives [the operator's word](bug-postgres-former-service-needs-no-word.md).
 
 ## An independent check
 Its test passed again, and reading the change found no way round it.

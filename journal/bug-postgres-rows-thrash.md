@@ -11,7 +11,7 @@ for owners without tries to spare no host ever saw thrashing. Each victim also c
 
 ## The fix
 A statement that finds its row by a key now counts as a request for that row, and the same rule decides whether it may join the queue (`Waits::arrive`). Its wait is reported under the row's name, and as busy if the row
-has lately changed hands. Whoever has the row already is never refused.
+has lately changed hands. Whoever has the row by its key, or has locked its table, is never refused.
 
 The wait itself stays in PostgreSQL. In the SDK's table it would have been hidden from PostgreSQL's own detector, which alone sees sessions that bypass the adapter. Tables, and rows that no key names, still refuse nobody.
 

@@ -11,13 +11,13 @@ What a database [must have](bug-postgres-old-disk.md) is kept in the log of the 
 
 ## The fix
 Each service leaves a row with its name in `amalgam_commits` before it serves. One that finds another's name refuses to start, until an operator vouches with `Database::taken_over_from`. The error says how to make sure: run the earlier service once more, since it checks.
-The successor then logs its own row like a commit, so the database cannot go back to before that word, and leaves a row that keeps its predecessors out. A name that was retired on the same host needs no word.
+The successor then logs its own row like a commit, so the database cannot go back to before that word, and leaves a row that keeps its predecessors out.
 
 The successor does not ask the earlier host by itself. That may be gone, or in another cluster, and no answer of its log would show that its service has stopped.
-[A database with no trace of its last service](bug-postgres-restored-to-before-any-service.md) remains.
+[A database with no trace of its last service](bug-postgres-restored-to-before-any-service.md) needs a word of its own.
 
 ## What it costs
-To move a service now takes the operator's word, once. A successor that began under an earlier version and has never voted is asked for it at its upgrade. A first start takes one more commit in PostgreSQL.
+To move a service now takes the operator's word, once. A successor that began under an earlier version and has never committed is asked for it at its upgrade. A first start takes one more commit in PostgreSQL.
 
 ## Tests
 `nor_does_it_through_a_service_that_has_moved_to_another_host`, `nor_after_a_move_that_was_vouched_for`, `a_service_that_was_followed_by_another_does_not_just_come_back` and `a_promoted_standby_takes_no_second_service_while_the_first_stays_with_the_primary`.

@@ -50,8 +50,6 @@ pub struct History {
     floor: Lsn,
     /// The signature of the last service that has taken it over, if any has.
     pub heir: Option<String>,
-    /// The rows of other services.
-    pub strangers: Vec<String>,
 }
 
 /// A prepared transaction.
@@ -109,7 +107,7 @@ impl History {
         };
         // In this order, so that one which commits meanwhile is not missed.
         let ((prepared, _), (committed, others)) = (read(PREPARED).await?, read(COMMITTED).await?);
-        let others = || others.iter().map(|row| row.get::<_, &str>(0));
+        let mut others = others.iter().map(|row| row.get::<_, &str>(0));
         let prepared = prepared
             .iter()
             .map(|row| (row.get(0), Entry { role: row.get(1), is_in_reach: row.get(2) }));
@@ -117,11 +115,7 @@ impl History {
             prepared: prepared.collect(),
             floor: committed.iter().map(|row| row.get::<_, i64>(1) as Lsn).max().unwrap_or(0),
             committed: committed.iter().map(|row| row.get(0)).collect(),
-            heir: others().find_map(|gid| gid.strip_prefix(HEIR)).map(str::to_owned),
-            strangers: others()
-                .filter(|gid| !gid.starts_with(HEIR) && !adapter.names.has_our_identity(gid))
-                .map(str::to_owned)
-                .collect(),
+            heir: others.find_map(|gid| gid.strip_prefix(HEIR)).map(str::to_owned),
         })
     }
 

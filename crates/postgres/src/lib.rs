@@ -48,6 +48,7 @@ pub struct Database {
     connections: usize,
     has_moved: bool,
     lost: Option<TxnId>,
+    adopter: Option<String>,
     predecessor: Option<String>,
     locks_reads: bool,
 }
@@ -62,6 +63,7 @@ impl Database {
             connections: 16,
             has_moved: false,
             lost: None,
+            adopter: None,
             predecessor: None,
             locks_reads: true,
         })
@@ -83,6 +85,13 @@ impl Database {
     /// commits. `lost` is the transaction that the refusal named, so this excuses no other loss.
     pub fn restored_without(self, lost: TxnId) -> Self {
         Self { lost: Some(lost), ..self }
+    }
+
+    /// Lets this service, such as `billing@3`, be the first of a database that shows no service's name. This
+    /// is your word that it has not been restored to before an earlier one came. It is needed at the first
+    /// start, and is of no use on any other host, so do not derive it from the host that happens to run it.
+    pub fn adopted_by(self, service: &str) -> Self {
+        Self { adopter: Some(service.to_owned()), ..self }
     }
 
     /// Accepts a database that another service has had, as when the service moves to another host. This is

@@ -25,13 +25,16 @@ use crate::{
     keyed::{Key, Shape, Verb},
     lock,
     reasons::reason,
-    scans::Scans,
+    scans::{self, Scans},
     sql::first_word,
     tokens,
 };
 
 /// These read no table, and some would not work in a savepoint.
-const SETTINGS: [&str; 6] = ["lock", "release", "reset", "savepoint", "set", "show"];
+const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
+/// A handler cannot roll back to a savepoint, so its own would have one effect: an error would free the
+/// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
+const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
 
 const CHECK_DEFERRED: Query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
 /// Nothing if no table that it has written can defer a check. True if that may be a trigger of the user's.
@@ -46,6 +49,7 @@ pub struct Query<'a> {
     pub parameters: Parameters<'a>,
 }
 
+#[derive(Default)]
 pub struct Done {
     pub rows: Vec<Row>,
     pub count: u64,
@@ -86,9 +90,21 @@ impl Rows {
 }
 
 impl Query<'_> {
+    /// Whether its text has this word anywhere, in any case.
+    pub fn mentions(self, word: &str) -> bool {
+        self.text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+    }
+
+    fn is_about_savepoint(self) -> bool {
+        SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
+    }
+
     /// Runs it as it is.
     async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
         let statement = connection.statement(self.text).await?;
+        if self.is_about_savepoint() {
+            return Ok(Done::default());
+        }
         let done = async {
             let parameters = self.parameters.iter().copied();
             let mut stream = pin!(connection.client.query_raw(&statement, parameters).await?);
@@ -125,6 +141,9 @@ type Trial = (Result<Done, Trouble>, BTreeMap<String, bool>);
 
 impl Locking<'_> {
     pub async fn run(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        if query.is_about_savepoint() {
+            return query.run(self.connection).await;
+        }
         let (tokens, text) = tokens::split(query.text).unwrap_or_default();
         if let [first, rest @ ..] = &tokens[..]
             && SETTINGS.iter().any(|it| first.is(it))
@@ -179,9 +198,13 @@ impl Locking<'_> {
     }
 
     /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
-    pub async fn check_deferred(&self, locks_tables: bool) -> Result<Done, Trouble> {
-        let way = if locks_tables { Way::Scanning } else { Way::Own };
-        self.persist(CHECK_DEFERRED, way).await
+    pub async fn check_deferred(&self, locks_tables: bool) -> Result<(), Trouble> {
+        if !locks_tables {
+            return self.persist(CHECK_DEFERRED, Way::Own).await.map(drop);
+        }
+        // A trigger can defer the constraints again, and then what it writes leaves more to check.
+        while self.persist(CHECK_DEFERRED, Way::Scanning).await?.may_have_written {}
+        Ok(())
     }
 
     /// Each round but one locks another table, so they come to an end.
@@ -251,8 +274,14 @@ impl Locking<'_> {
             let Some(row) = want(Some(statement.params())) else {
                 return query.run(self.connection).await;
             };
+            let waits = self.adapter.watch.waits();
+            let arrive = |is_new| waits.arrive(self.txn, row.as_bytes(), mode, is_new);
             let is_new = !lock(&self.rows.held).contains_key(&row);
-            let arrival = self.adapter.watch.waits().arrive(self.txn, row.as_bytes(), mode, is_new);
+            let arrival = match arrive(is_new) {
+                // The whole queue waits for whoever has locked the table.
+                Err(_) if scans::is_covered(self.connection, &key.table).await? => arrive(false),
+                arrival => arrival,
+            };
             let arrival = arrival.map_err(|it| Trouble::Refused(it.reason(), it.detail))?;
             let done = query.run(self.connection).await?;
             if done.count > 0 {
@@ -279,8 +308,11 @@ impl Locking<'_> {
         let done =
             done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
         let verb = first_word(query.text);
-        let (is_block, outside) = (verb.eq_ignore_ascii_case("do"), &self.adapter.control);
-        let unlocked = after.unlocked_since(&before, is_block, self.connection, outside).await?;
+        let may_hide_read = verb.eq_ignore_ascii_case("do")
+            || ["ctid", "query_to_xml"].iter().any(|it| query.mentions(it));
+        let outside = &self.adapter.control;
+        let unlocked =
+            after.unlocked_since(&before, may_hide_read, self.connection, outside).await?;
         // A cursor does not go back with its savepoint, so a second run would skip rows.
         if let Some(table) = unlocked.keys().next()
             && ["fetch", "move"].iter().any(|it| it.eq_ignore_ascii_case(verb))

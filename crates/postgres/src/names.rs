@@ -17,9 +17,7 @@ pub struct Names {
 
 impl Names {
     pub fn new(identity: String, run: Lsn, host: HostId, service: &str) -> Self {
-        let plain = service.chars().map(|it| if it.is_ascii_alphanumeric() { it } else { '-' });
-        let place = format!("{}@{host}", plain.take(SERVICE_CHARS_MAX).collect::<String>());
-        Self { identity, run, place }
+        Self { identity, run, place: place(host, service) }
     }
 
     /// The `application_name` of its connections.
@@ -48,8 +46,8 @@ impl Names {
         self.run_of(name).is_some()
     }
 
-    pub fn place(&self) -> &str {
-        &self.place
+    pub fn identity(&self) -> &str {
+        &self.identity
     }
 
     fn run_of(&self, name: &str) -> Option<Lsn> {
@@ -59,6 +57,12 @@ impl Names {
         let is_plain = rest.chars().all(|it| it.is_ascii_alphanumeric() || ":.@-".contains(it));
         rest.split(':').next().filter(|_| is_plain)?.parse().ok()
     }
+}
+
+/// A service and its host, as people see them in gids.
+pub fn place(host: HostId, service: &str) -> String {
+    let plain = service.chars().map(|it| if it.is_ascii_alphanumeric() { it } else { '-' });
+    format!("{}@{host}", plain.take(SERVICE_CHARS_MAX).collect::<String>())
 }
 
 /// The transaction in one of our gids.

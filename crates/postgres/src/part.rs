@@ -151,8 +151,7 @@ impl Part {
                 self.fail(Abort::new(Reason::Vetoed, "it ran SQL after its vote or its end"))
             );
         }
-        let notify = |word: &[u8]| word.eq_ignore_ascii_case(b"notify");
-        lock(&self.state).may_notify |= query.text.as_bytes().windows(6).any(notify);
+        lock(&self.state).may_notify |= query.mentions("notify");
         lock(&self.state).call = Some(call.clone());
         self.attempt(adapter, async {
             caught_up?;

@@ -12,7 +12,7 @@ use crate::{
     control::Control,
     history,
     janitor::{self, Janitor},
-    names::Names,
+    names::{self, Names},
     pool::Pool,
     promises::{Promise, Promises},
     reasons::{Place, reason},
@@ -42,8 +42,13 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         return Err(Error::Unrecoverable(format!("{service:?} has another kind of server's log")));
     }
 
-    let was_retired = known.is_none() && log.tail() > 0;
-    let warrant = Warrant { vouched: database.predecessor.as_deref(), was_retired };
+    // The word that a name was given before it was retired is not for its new log.
+    let own_name = match (names::place(host, service), log.tail()) {
+        (place, tail) if known.is_none() && tail > 0 => format!("{place}+{tail}"),
+        (place, _) => place,
+    };
+    let (vouched, adopter) = (database.predecessor.as_deref(), database.adopter.as_deref());
+    let warrant = Warrant { vouched, adopter, own_name };
     let (identity, origin) = known.unzip();
     let mut address = Address {
         config: database.config.clone(),
@@ -52,7 +57,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         application: None,
         latest_server: Default::default(),
     };
-    let (origin, drawn) = persist(|| introduce(&address)).await?;
+    let (origin, drawn) = persist(|| introduce(&address, &warrant)).await?;
     let identity = identity.unwrap_or(drawn);
     let header = format!("{HEADER}{identity} {origin}");
     let names = Names::new(identity.clone(), log.write(None, header.clone())?, host, service);
@@ -86,11 +91,15 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
     Ok(adapter)
 }
 
-/// The database's origin, and an identity for a service that has none yet.
-async fn introduce(address: &Address) -> Result<(String, String), Trouble> {
+/// The database's origin, and an identity for a service that has none yet. Such a newcomer is refused before
+/// it writes to its log, so that it is still one at its next start.
+async fn introduce(address: &Address, warrant: &Warrant<'_>) -> Result<(String, String), Trouble> {
     let connection = address.connect().await?;
     let draw = "SELECT replace(gen_random_uuid()::text, '-', '')";
-    let drawn = connection.client.query_typed_one(draw, &[]).await?.get(0);
+    let drawn: String = connection.client.query_typed_one(draw, &[]).await?.get(0);
+    if address.identity.is_empty() {
+        warrant.check(&connection, &drawn, true).await?;
+    }
     Ok((connection.origin, drawn))
 }
 

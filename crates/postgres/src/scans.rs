@@ -35,11 +35,21 @@ const LOOK: &str = "
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids FROM held WHERE locktype = 'transactionid') AS whole
     LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}'";
-/// Whether any function may catch the error of a broken constraint. Languages 12 to 14 cannot.
-const CATCHES: &str = r"
+/// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
+/// 12 to 14 cannot. Or a function, view, rule or policy may read by address, or run SQL that is made
+/// as it goes. Parsed code calls an address column -1, and has numbers for the functions `query_to_xml`.
+const HIDES_READS: &str = r"
     SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prolang > 14
        AND (lanname <> 'plpgsql' OR prosrc ~* '\mexception\M.*(\mothers|\msqlstate|_violation)\M')
+    UNION ALL SELECT FROM (
+        SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT ev_action::text FROM pg_rewrite
+        WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
+        UNION ALL SELECT polqual::text FROM pg_policy) AS code (text)
+    WHERE text ~* '\m(ctid|execute)\M|query_to_xml|:varattno -1 |:funcid (2924|2930) '
     LIMIT 1";
+const COVERS: &str = "SELECT FROM pg_locks
+                      WHERE pid = pg_backend_pid() AND relation = to_regclass($1) AND mode = ANY($2)";
 const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                     WHERE oid = coalesce(pg_partition_root($1::oid), $1::oid)
                       AND relkind IN ('r', 'p') AND relpersistence <> 't'";
@@ -47,6 +57,11 @@ const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) 
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
     ["ShareLock", "ShareRowExclusiveLock", "ExclusiveLock", "AccessExclusiveLock"];
+
+/// Whether the transaction keeps all other writers out of this table.
+pub async fn is_covered(connection: &Connection, table: &str) -> Result<bool, Trouble> {
+    Ok(!connection.query(COVERS, &[&table, &&COVERING[..]]).await?.is_empty())
+}
 
 /// What a transaction has used so far.
 pub struct Scans {
@@ -98,11 +113,11 @@ impl Scans {
     }
 
     /// The tables that were read since `before`, and that others could write then. True for each that
-    /// the transaction writes too. `is_block` says that the statement has code of its own.
+    /// the transaction writes too. `may_hide_read` says that the statement has code of its own, or an address.
     pub async fn unlocked_since(
         &self,
         before: &Self,
-        is_block: bool,
+        may_hide_read: bool,
         connection: &Connection,
         outside: &Control,
     ) -> Result<BTreeMap<String, bool>, Trouble> {
@@ -128,7 +143,7 @@ impl Scans {
                 || table.blocks != before.blocks && !has_inserted
                 || is_new("AccessShareLock")
                 || is_new("RowShareLock")
-                || has_inserted && (is_block || !connection.query(CATCHES, &[]).await?.is_empty());
+                || has_inserted && (may_hide_read || !connection.query(HIDES_READS, &[]).await?.is_empty());
             if !was_read {
                 continue;
             }

@@ -1,4 +1,4 @@
-//! A service does not take a database over from another without an operator's word.
+//! A service does not begin on a database, or take it over from another, without an operator's word.
 //!
 //! Only a service's own log says which commits its database must have. So a newcomer cannot tell whether
 //! the database has gone back since its predecessor's last commit, and must know that it has had one. Each
@@ -6,12 +6,16 @@
 //!
 //! One that takes over also leaves a row that names it as the *heir*, which keeps its predecessors out. And
 //! it logs its signature like a commit, so that the database cannot go back to before the operator's word.
+//!
+//! A database with no row may be new, or may have gone back to before its first service. Nothing in it tells
+//! which, so a newcomer needs a word for that too. The word names the newcomer, and so is of no use to the
+//! next one that is started with the same settings.
 
 use amalgam::TxnId;
 
 use crate::{
     adapter::Adapter,
-    connection::Trouble,
+    connection::{Connection, Trouble, promptly},
     history::{self, History},
     names::{place_of, tenure_of},
 };
@@ -19,12 +23,45 @@ use crate::{
 /// Followed by the heir's signature. There is at most one such row.
 pub const HEIR: &str = "heir:";
 
-/// Why a service may follow another.
+/// Another service's row as the heir, or else the latest row. Earlier versions took over and left no heir.
+const LAST: &str = "
+    SELECT gid FROM public.amalgam_commits
+    ORDER BY gid LIKE 'heir:%' AND split_part(gid, ':', 3) <> $1 DESC, age(xmin)::bigint & 4294967295
+    LIMIT 1";
+
+/// The operator's words.
 pub struct Warrant<'a> {
-    /// The tenure that the operator has named.
+    /// The tenure that this service may follow.
     pub vouched: Option<&'a str>,
-    /// An operator has retired this name on this host, and so given up what its log knew.
-    pub was_retired: bool,
+    /// The service that may be the first.
+    pub adopter: Option<&'a str>,
+    /// What this service would be called there.
+    pub own_name: String,
+}
+
+impl Warrant<'_> {
+    /// Fails unless the service may have the database. Gives the name of the one that it follows there.
+    pub async fn check(
+        &self,
+        connection: &Connection,
+        identity: &str,
+        is_newcomer: bool,
+    ) -> Result<Option<String>, Trouble> {
+        let rows = promptly(connection.query(LAST, &[&identity])).await?;
+        match rows.first().map(|row| row.get::<_, &str>(0).trim_start_matches(HEIR)) {
+            Some(name) if name.split(':').nth(1) == Some(identity) => Ok(None),
+            Some(name) if self.vouched == Some(&tenure_of(name)) => Ok(Some(name.to_owned())),
+            Some(name) => Err(refusal(name)),
+            None if !is_newcomer || self.adopter == Some(&self.own_name) => Ok(None),
+            None => Err(Trouble::Unfit(format!(
+                "the database shows no service's name, and this service is new to it. If it has never \
+                 had a service, say Database::adopted_by({:?}). If it has, it may have been restored \
+                 to before that one came, and lack its commits. Run that service on it once more, \
+                 since it checks",
+                self.own_name
+            ))),
+        }
+    }
 }
 
 /// Takes the database, if it is this service's or may become so.
@@ -33,18 +70,9 @@ pub async fn sign(adapter: &Adapter, warrant: &Warrant<'_>) -> Result<(), Troubl
     let connection = adapter.control.connection().await?;
     let (voted, history) = (promises.voted(), History::read(adapter, &connection).await?);
     history.check(adapter, &voted)?;
-    let predecessor = match &history.heir {
-        Some(heir) => Some(heir).filter(|heir| !names.has_our_identity(heir)),
-        None => history.strangers.iter().max(),
-    };
-    // Earlier versions left no heir. If this service has voted here nonetheless, it came under one of those.
-    let came_earlier = history.heir.is_none() && !voted.is_empty();
-    if let Some(name) = predecessor.filter(|_| !came_earlier)
-        && warrant.vouched != Some(&tenure_of(name))
-        && !(warrant.was_retired && place_of(name) == names.place())
-    {
-        return Err(refusal(name));
-    }
+    // An heir is a newcomer until it has logged its signature.
+    let is_newcomer = warrant.vouched.is_some() && voted.is_empty();
+    let predecessor = warrant.check(&connection, names.identity(), is_newcomer).await?;
 
     let is_heir = predecessor.is_some() || history.heir.is_some();
     let is_logged = voted.iter().any(|(_, promise)| promise.is_committed() && promise.has_row);
@@ -70,7 +98,8 @@ pub fn refusal(name: &str) -> Trouble {
         "the database was last served by {}, and only that service's log knows which commits it must \
          have. If that service has stopped for good, and the database has not been restored or failed \
          over to a standby that lagged since it last served, say Database::taken_over_from({:?}). If \
-         you are not sure, run that service on this database once more, since it checks",
+         you are not sure, run that service on this database once more, since it checks. Then retire \
+         its name, so that it cannot come back",
         place_of(name),
         tenure_of(name)
     ))

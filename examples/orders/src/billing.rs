@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, path::Path};
 
-use amalgam::{Bytes, Error, Result};
+use amalgam::{Bytes, Error, HostId, Result};
 use amalgam_postgres::{Database, Sql};
 
 /// What a crate costs.
@@ -14,9 +14,11 @@ pub const SCHEMA: &str = "
     CREATE TABLE invoices (number bigint NOT NULL, customer text, sku text, crates bigint NOT NULL);
     CREATE INDEX ON invoices (number)";
 
-/// Serves `charge NUMBER CUSTOMER SKU CRATES`, `invoices NUMBER` and `totals`.
-pub async fn serve(socket: &Path, database: &str) -> Result<Infallible> {
-    amalgam_postgres::serve(socket, "billing", Database::new(database)?, handle).await
+/// Serves `charge NUMBER CUSTOMER SKU CRATES`, `invoices NUMBER` and `totals`. `home` is the host for which
+/// the database was made.
+pub async fn serve(socket: &Path, address: &str, home: HostId) -> Result<Infallible> {
+    let database = Database::new(address)?.adopted_by(&format!("billing@{home}"));
+    amalgam_postgres::serve(socket, "billing", database, handle).await
 }
 
 async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {

@@ -40,7 +40,7 @@ class Machine:
             clock = isolation.wrong_clock(cluster.root, cluster.random) if cluster.header.get("wrong_clocks") else []
             return self.memory.around(*clock, cluster.binary, "daemon", self.directory / "amalgam.toml")
         if (service := cluster.services[part]).get("sql"):
-            return [cluster.sql_cells, self.socket, service["name"], self.postgres.service_address]
+            return [cluster.sql_cells, self.socket, service["name"], self.postgres.service_address, self.host]
         script = Path(__file__).with_name("service.py")
         program = [cluster.tower_cells] if service.get("tower") else [sys.executable, script]
         return [*program, cluster.root, self.host, part, self.socket, json.dumps(cluster.services)]

@@ -223,7 +223,8 @@ def postgres_behind_two_hosts(seed):
     async def script(cluster):
         address = cluster.machines[0].postgres.service_address
         await cluster.machines[0].postgres.sql("INSERT INTO cells VALUES ('shared')")
-        with subprocess.Popen([cluster.sql_cells, cluster.socket(1), "twin", address], stderr=subprocess.DEVNULL) as twin:
+        command = [cluster.sql_cells, cluster.socket(1), "twin", address, "1"]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as twin:
             await asyncio.sleep(2)
             host, stale, look = amalgam.AsyncHost(cluster.socket(1)), 0, {"step": {"key": "shared", "unlocked": True}}
             for _ in range(200):

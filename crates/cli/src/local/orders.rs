@@ -45,5 +45,5 @@ pub struct Billing {
 pub async fn bill(Billing { socket, host, databases }: Billing) -> anyhow::Result<ExitCode> {
     let database =
         databases.get(host).ok_or_else(|| anyhow::anyhow!("this host has no database"))?;
-    match billing::serve(&socket, database).await? {}
+    match billing::serve(&socket, database, host.try_into()?).await? {}
 }

@@ -15,7 +15,7 @@ use tempfile::tempdir;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    fleet::{BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql},
+    fleet::{BANKS, Fleet, LIMIT, PATIENCE, bump, connect, eventually, get, index, obey, signal, sql, tenure},
     tripwire::Tripwire,
 };
 
@@ -39,7 +39,7 @@ async fn fail_over(case: &str) -> Result<String> {
     if case == "a statement timeout" {
         address += " options='-c statement_timeout=1s'";
     }
-    let database = Database::new(&address).unwrap();
+    let database = Database::new(&address).unwrap().adopted_by("db@3");
     tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database, obey));
     eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
 
@@ -81,7 +81,8 @@ async fn a_former_primary_that_lives_on_gives_no_old_answer() {
     let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
     let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
     let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
-    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database.unwrap(), obey));
+    let database = database.unwrap().adopted_by("db@3");
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database, obey));
     eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
     primary.batch_execute("CREATE TABLE cells AS SELECT 0 AS id, 0 AS n").await.unwrap();
     eventually(async || standby.batch_execute("TABLE cells").await.is_ok()).await;
@@ -112,7 +113,8 @@ async fn serve_a_pair_by(fleet: &Fleet, daemon: PathBuf) -> (Instances, [Client;
     let (primary, standby) = (connect(&pair.address(0)).await, connect(&pair.address(1)).await);
     let sockets = pair.address(0).split('\'').nth(1).unwrap().to_owned();
     let database = Database::new(&format!("host='{sockets},{sockets}' port=1,2 user=postgres"));
-    tokio::spawn(amalgam_postgres::serve(daemon, "db", database.unwrap(), obey));
+    let database = database.unwrap().adopted_by("db@3");
+    tokio::spawn(amalgam_postgres::serve(daemon, "db", database, obey));
     eventually(async || fleet.hosts[3].status().await.unwrap().servers.len() == 2).await;
     let table = "CREATE TABLE cells (id int PRIMARY KEY, n int); INSERT INTO cells VALUES (0, 0)";
     primary.batch_execute(table).await.unwrap();
@@ -266,9 +268,7 @@ async fn nor_does_it_through_a_service_that_has_moved_to_another_host() {
     move_after_a_commit_is_lost(fleet).await;
 }
 
-// Known issue: journal/bug-postgres-restored-to-before-any-service.md
 #[tokio::test]
-#[should_panic(expected = "it answered from before the commit")]
 async fn nor_if_the_disk_is_from_before_any_service() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
@@ -291,6 +291,55 @@ async fn move_after_a_commit_is_lost(mut fleet: Fleet) {
     tokio::select! {
         _refused = successor => {}
         read = read => assert_eq!(read, 1, "it answered from before the commit"),
+    }
+}
+
+/// Retiring it took away the only log that knew of its commit.
+#[tokio::test]
+async fn nor_through_a_service_whose_name_was_retired() {
+    let mut fleet = Fleet::start(2).await;
+    tamper(&fleet, COPY).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.retire(1).await;
+    tamper(&fleet, SWAP).await;
+    let why = timeout(PATIENCE, fleet.refusal(1, fleet.database(1))).await.expect("it came back");
+    assert!(why.contains("served by db@1"), "{why}");
+}
+
+/// Neither a second try, nor a word that was meant for another host or log, lets a newcomer in.
+#[tokio::test]
+async fn a_database_without_a_name_takes_only_the_service_that_the_operator_names() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.retire(1).await;
+    fleet.bypass(1).await.batch_execute("DROP TABLE amalgam_commits").await.unwrap();
+    let mut why = String::new();
+    for host in [3, 3, 1, 1] {
+        why = fleet.refusal(host, fleet.database(1)).await;
+        assert!(why.contains(&format!("adopted_by(\"db@{host}")), "{why}");
+        fleet.wait_for_servers(host, 1).await;
+    }
+    let _service = fleet.serve(1, fleet.database(1).adopted_by(tenure(&why)));
+    assert_eq!(fleet.read(1, 0).await, 0);
+}
+
+/// Its log and the database are both as if its successor had never come.
+// Known issue: journal/bug-postgres-predecessor-on-an-old-disk.md
+#[tokio::test]
+#[should_panic(expected = "it answered from before the commit")]
+async fn a_service_that_was_followed_does_not_come_back_on_a_disk_from_before_that() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    tamper(&fleet, COPY).await;
+    let successor = fleet.serve_at(3, fleet.take_over(3).await);
+    fleet.wait_for_servers(3, 2).await;
+    fleet.hosts[0].transact(|txn| async move { sql(&txn, 3, &bump(0)).await }).await.unwrap();
+    successor.abort();
+    fleet.wait_for_servers(3, 1).await;
+    tamper(&fleet, SWAP).await;
+    tokio::select! {
+        _refused = fleet.serve(1, fleet.database(1)) => {}
+        read = fleet.read(1, 0) => assert_eq!(read, 1, "it answered from before the commit"),
     }
 }
 
@@ -343,6 +392,34 @@ async fn a_service_that_was_followed_by_another_does_not_just_come_back() {
         }
     }
     assert_eq!(fleet.peek(1, &get(0)).await, ["7"]);
+}
+
+/// The row that a commit of another service leaves. Earlier versions took a database over with no more than that.
+const STRANGER: &str = "INSERT INTO amalgam_commits
+    VALUES ('amalgam:' || repeat('a', 32) || ':0:0:db@3:0.1.1', 0)";
+
+/// The other service may have made commits that the database has lost since.
+#[tokio::test]
+async fn nor_does_one_that_was_followed_under_an_earlier_version() {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    fleet.bypass(1).await.batch_execute(STRANGER).await.unwrap();
+    let why = timeout(PATIENCE, fleet.refusal(1, fleet.database(1))).await.expect("it came back");
+    assert!(why.contains("served by db@3"), "{why}");
+}
+
+#[tokio::test]
+async fn one_that_took_over_under_an_earlier_version_needs_no_word() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.bypass(1).await.batch_execute(STRANGER).await.unwrap();
+    bump_both(&fleet).await;
+    for _ in 0..2 {
+        fleet.stop_service(1).await;
+        fleet.start_service(1);
+        assert_eq!(fleet.read(1, 0).await, 1);
+    }
 }
 
 /// Its rival is on another server, where it has no session to be seen by.
@@ -437,6 +514,7 @@ impl Server for FirstVersion {
 async fn the_commits_of_the_first_version_are_finished_and_not_missed() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
+    fleet.bypass(1).await.batch_execute("DELETE FROM amalgam_commits").await.unwrap();
     let origin = "SELECT system_identifier || '/postgres' FROM pg_control_system()";
     let (identity, origin) = ("a".repeat(32), fleet.peek(1, origin).await.remove(0));
     let header = format!("postgres {identity} {origin}");

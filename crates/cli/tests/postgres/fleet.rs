@@ -107,7 +107,7 @@ impl Fleet {
 
     pub fn database(&self, bank: HostId) -> Database {
         let database = Database::new(&self.address(bank)).unwrap();
-        database.with_connections(self.connections)
+        database.with_connections(self.connections).adopted_by(&format!("db@{bank}"))
     }
 
     /// Runs "db" on a host until it fails.
@@ -154,6 +154,15 @@ impl Fleet {
         let service = self.services[index(bank)].take().unwrap();
         service.abort();
         assert!(service.await.unwrap_err().is_cancelled());
+    }
+
+    /// Stops it, and deletes its log.
+    pub async fn retire(&mut self, bank: HostId) {
+        self.stop_service(bank).await;
+        self.wait_for_servers(bank, 1).await;
+        let (mut retire, host) = (Command::new(BINARY), self.cluster.layout().host(bank));
+        retire.args(["retire", "db", "--delete-its-data", "--dir"]).arg(host);
+        assert!(retire.status().unwrap().success());
     }
 
     /// A session that does not go through the adapter.

@@ -200,6 +200,39 @@ async fn a_row_that_is_read_by_its_address_is_locked() {
     assert!(!is_free(&fleet, &bump(0)).await);
 }
 
+/// The insert would account for the blocks that were fetched.
+#[tokio::test]
+async fn so_is_one_that_is_read_beside_an_insert_into_its_table() {
+    let fleet = Fleet::start(2).await;
+    let copy = |source| format!("INSERT INTO cells SELECT 10, n FROM {source}");
+    let (row, mut missed) = ("cells WHERE ctid = '(0,1)'", Vec::new());
+    let function = |body| format!("FUNCTION first() RETURNS TABLE (n bigint) LANGUAGE sql {body}");
+    for (object, source) in [
+        ("SEQUENCE first".into(), row),
+        (format!("VIEW first AS SELECT n FROM {row}"), "first"),
+        (function(format!("AS $$SELECT n FROM {row}$$")), "first()"),
+        (function(format!("BEGIN ATOMIC SELECT n FROM {row}; END")), "first()"),
+        (
+            "FUNCTION first(query text) RETURNS TABLE (n bigint) LANGUAGE plpgsql
+             AS 'BEGIN RETURN QUERY EXECUTE query; END'"
+                .into(),
+            "first('SELECT n FROM cells WHERE ct' || $$id = '(0,1)'$$)",
+        ),
+    ] {
+        let session = fleet.bypass(1).await;
+        session.batch_execute(&format!("CREATE {object}")).await.unwrap();
+        let txn = fleet.begin().await;
+        let read = format!("SET LOCAL enable_seqscan = off\nunlocked {}\n{}", get(1), copy(source));
+        sql(&txn, 1, &read).await.unwrap();
+        missed.extend(is_free(&fleet, &bump(0)).await.then_some(object.clone()));
+        txn.abort();
+        fleet.settle().await;
+        let kind = object.split(' ').next().unwrap();
+        session.batch_execute(&format!("DROP {kind} first")).await.unwrap();
+    }
+    assert!(missed.is_empty(), "{missed:?}");
+}
+
 /// No lock of a reader's would keep such a refresh out.
 #[tokio::test]
 async fn a_materialized_view_does_not_change_under_its_reader() {
@@ -470,6 +503,28 @@ async fn nor_is_a_deferred_trigger_that_only_inserts() {
             'BEGIN INSERT INTO seats VALUES (NEW.seat); RETURN NULL; END';
         CREATE CONSTRAINT TRIGGER seat AFTER INSERT ON asked INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION seat()";
+    take_a_seat_by_a_trigger(&fleet, schema).await;
+}
+
+/// The first trigger runs in the last call, and puts the second off once more.
+#[tokio::test]
+async fn nor_is_a_trigger_that_a_deferred_trigger_defers() {
+    let fleet = Fleet::start(2).await;
+    let schema = "
+        CREATE TABLE seats (seat int PRIMARY KEY); INSERT INTO seats VALUES (7);
+        CREATE TABLE asked (seat int); CREATE TABLE passed (seat int);
+        CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO passed VALUES (NEW.seat); RETURN NULL; END';
+        CREATE FUNCTION seat() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO seats VALUES (NEW.seat); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER pass AFTER INSERT ON asked INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION pass();
+        CREATE CONSTRAINT TRIGGER seat AFTER INSERT ON passed INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION seat()";
+    take_a_seat_by_a_trigger(&fleet, schema).await;
+}
+
+async fn take_a_seat_by_a_trigger(fleet: &Fleet, schema: &str) {
     fleet.bypass(1).await.batch_execute(schema).await.unwrap();
     let (reader, writer) = (fleet.begin().await, fleet.begin().await);
     sql(&reader, 2, &get(0)).await.unwrap();

@@ -12,10 +12,10 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional},
     net::{UnixListener, UnixStream},
     sync::watch,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, sql};
+use crate::fleet::{BANKS, Fleet, PATIENCE, bump, eventually, get, index, sql};
 
 const SOCKET: &str = ".s.PGSQL.1";
 
@@ -76,8 +76,8 @@ async fn one_whose_connection_stays_silent_is_aborted_before_a_writer_gets_in() 
     );
 }
 
-/// The news that a session was ended does not get through, and other connections work as usual.
-async fn relay_without_last_words(listener: UnixListener, target: PathBuf) {
+/// An error with these words does not get through, and other connections work as usual.
+async fn relay_without(words: &'static [u8], listener: UnixListener, target: PathBuf) {
     while let Ok((mut client, _)) = listener.accept().await {
         let mut server = UnixStream::connect(&target).await.unwrap();
         tokio::spawn(async move {
@@ -85,7 +85,7 @@ async fn relay_without_last_words(listener: UnixListener, target: PathBuf) {
             let pass_back = async {
                 let mut said = Vec::new();
                 while says.read_buf(&mut said).await.is_ok_and(|bytes| bytes > 0)
-                    && !said.windows(5).any(|it| it == b"FATAL")
+                    && !said.windows(words.len()).any(|it| it == words)
                 {
                     _ = hears.write_all(&std::mem::take(&mut said)).await;
                 }
@@ -103,7 +103,7 @@ async fn so_is_one_whose_session_was_ended_without_its_hearing() {
     let address = fleet.databases.address(index(1));
     let target = Path::new(address.split('\'').nth(1).unwrap()).join(SOCKET);
     let listener = UnixListener::bind(relay.path().join(SOCKET)).unwrap();
-    tokio::spawn(relay_without_last_words(listener, target));
+    tokio::spawn(relay_without(b"FATAL", listener, target));
     fleet.stop_service(1).await;
     let address = format!("host='{}' port=1 user=clerk dbname=postgres", relay.path().display());
     let _service = fleet.serve(1, Database::new(&address).unwrap());
@@ -122,6 +122,39 @@ async fn so_is_one_whose_session_was_ended_without_its_hearing() {
         sql(&reader, 2, &get(0)).await.map_err(|it| it.reason()),
         Err(Some(Reason::Failure))
     );
+}
+
+/// An error in a savepoint would free the locks that were taken in it, and leave the transaction running.
+#[tokio::test]
+async fn so_is_one_whose_statement_failed_after_a_savepoint_of_its_own() {
+    let (mut fleet, relay) = (Fleet::start(2).await, tempfile::tempdir().unwrap());
+    let address = fleet.databases.address(index(1));
+    let target = Path::new(address.split('\'').nth(1).unwrap()).join(SOCKET);
+    let listener = UnixListener::bind(relay.path().join(SOCKET)).unwrap();
+    tokio::spawn(relay_without(b"division by zero", listener, target));
+    fleet.stop_service(1).await;
+    let address = format!("host='{}' port=1 user=clerk dbname=postgres", relay.path().display());
+    let _service = fleet.serve(1, Database::new(&address).unwrap());
+    assert_eq!(fleet.read(1, 0).await, 0);
+
+    for (first, commits) in [("", "0"), ("unlocked ", "1")] {
+        let (reader, writer) = (fleet.begin().await, fleet.begin().await);
+        sql(&writer, 1, "SELECT 1").await.unwrap();
+        let read = format!("{first}SAVEPOINT a\nSAVEPOINT b\n{}\n{first}RELEASE b", get(0));
+        assert_eq!(sql(&reader, 1, &read).await.unwrap(), commits);
+        let read_on = async {
+            for bank in BANKS {
+                sql(&writer, bank, &bump(0)).await.unwrap();
+            }
+            writer.commit().await.unwrap();
+            sql(&reader, 2, &get(0)).await
+        };
+        let (_, read) = tokio::join!(
+            timeout(PATIENCE, sql(&reader, 1, "unlocked SELECT 1 / 0")),
+            read_on
+        );
+        assert_eq!(read.map_err(|it| it.reason()), Err(Some(Reason::Failure)));
+    }
 }
 
 /// While it is cut, nothing passes. A connection that its client gave up meanwhile stays open at the

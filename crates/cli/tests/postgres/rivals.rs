@@ -125,12 +125,8 @@ async fn so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_
 #[tokio::test]
 async fn a_retired_name_can_be_used_again() {
     let mut fleet = Fleet::start(2).await;
-    fleet.stop_service(1).await;
-    eventually(async || fleet.hosts[1].status().await.unwrap().servers.len() == 1).await;
-    let mut retire = Command::new(BINARY);
-    retire.args(["retire", "db", "--delete-its-data", "--dir"]).arg(fleet.cluster.layout().host(1));
-    assert!(retire.status().unwrap().success());
-    fleet.start_service(1);
+    fleet.retire(1).await;
+    let _service = fleet.serve(1, fleet.take_over(1).await);
     eventually(async || fleet.hosts[1].status().await.unwrap().servers.len() == 2).await;
     assert_eq!(fleet.read(1, 0).await, 0);
 }

@@ -502,3 +502,27 @@ async fn one_that_already_shares_that_row_is_not_turned_away() {
     others.into_iter().chain([upgraded]).for_each(Result::unwrap);
     assert_eq!(fleet.read(1, 0).await, 5);
 }
+
+/// All who queue for the row wait for this transaction, which need wait for none of them.
+#[tokio::test]
+async fn nor_is_one_that_has_locked_its_table() {
+    let (fleet, row) = (Fleet::start(16).await, &*bump(0));
+    // The first round has four connections parse the statement. Until then they wait outside the queue.
+    for first in [&*get(0), "SELECT sum(n) FROM cells", "UPDATE cells SET n = 0", "LOCK cells"] {
+        let holder = fleet.hosts[0].with_yielding(true).begin().await.unwrap();
+        sql(&holder, 1, first).await.unwrap();
+        let others = join_all((0..4).map(async |_| {
+            let txn = fleet.begin().await;
+            sql(&txn, 1, row).await?;
+            txn.commit().await
+        }));
+        let write = async {
+            fleet.wait_until_blocked(1, 4).await;
+            sql(&holder, 1, row).await?;
+            holder.commit().await
+        };
+        let (others, written) = tokio::join!(others, write);
+        assert_eq!(written, Ok(()), "{first}");
+        others.into_iter().for_each(Result::unwrap);
+    }
+}

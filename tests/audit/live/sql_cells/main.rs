@@ -1,4 +1,4 @@
-//! `audit-sql-cells SOCKET NAME DATABASE` serves cells as `../service.py` does, but makes no calls.
+//! `audit-sql-cells SOCKET NAME DATABASE HOME` serves cells as `../service.py` does, but makes no calls.
 
 use amalgam::{Bytes, Error, Result};
 use amalgam_postgres::{Database, Sql};
@@ -45,9 +45,10 @@ async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let [_, socket, name, database] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err(Error::rejected("give a socket, a name and a database"));
+    let [_, socket, name, database, home] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err(Error::rejected("give a socket, a name, a database and the host that it was made for"));
     };
     let database = Database::new(database)?.with_connections(CONNECTIONS);
+    let database = database.adopted_by(&format!("{name}@{home}"));
     match amalgam_postgres::serve(socket, name, database, handle).await? {}
 }

@@ -1,0 +1,18 @@
+# A trigger that a deferred trigger put off again ran after other servers had let go
+
+New. Fixed.
+
+## How it showed
+A deferred trigger ran `SET CONSTRAINTS ALL DEFERRED` and wrote a row, whose own trigger then took a seat that a later writer had freed. Both transactions committed, and no serial order explained the two.
+
+## The cause
+[The last call](bug-postgres-deferred-constraint-sees-a-mix.md) made the checks once, and took it that none was left. The second trigger ran in `PREPARE TRANSACTION`.
+
+## The fix
+Where a trigger of the user's may be deferred, the checks are repeated until a round writes nothing, and so can have left nothing.
+
+## What it costs
+One more round of five short statements in such a last call, if the first wrote or locked a row.
+
+## Tests
+`nor_is_a_trigger_that_a_deferred_trigger_defers`.
