@@ -167,6 +167,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
 |  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
+|  | [Last calls were still made after one of them had aborted the transaction](bug-last-call-after-an-abort.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
 |  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](bug-marker-directory-taken.md) | fixed |
@@ -177,6 +178,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
+|  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
 |  | [A commit that was finished at a former primary was missed at its successor](bug-postgres-commit-finished-at-a-former-primary.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
@@ -184,17 +186,22 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An owner whose session PostgreSQL had ended was shown a mix](bug-postgres-ended-session-shows-a-mix.md) | fixed |
 |  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
 |  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
+|  | [A service that was retired, or followed under an earlier version, took its database back unasked](bug-postgres-former-service-needs-no-word.md) | fixed |
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
+|  | [A service that was said to have stopped for good takes its database back if that is restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | **open** |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
 |  | [A read by an index that was then dropped, or by a row's address, took no lock](bug-postgres-reads-that-no-count-shows.md) | fixed |
-|  | [A database that goes back to before its last service came is taken as it is by another service](bug-postgres-restored-to-before-any-service.md) | **open** |
+|  | [A database that went back to before any service was taken as it was by a new one](bug-postgres-restored-to-before-any-service.md) | fixed |
 |  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](bug-postgres-rows-thrash.md) | fixed |
+|  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](bug-postgres-savepoint-shows-a-mix.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |
 |  | [The adapter used a table of commits that a stranger had made](bug-postgres-strangers-table.md) | fixed |
 |  | [A service that was new to a database could not tell that it was on an old disk](bug-postgres-successor-on-an-old-disk.md) | fixed |
+|  | [A transaction that had locked a table was turned away from the queue that waited for it](bug-postgres-table-holder-is-turned-away.md) | fixed |
+|  | [A trigger that a deferred trigger put off again ran after other servers had let go](bug-postgres-trigger-deferred-again.md) | fixed |
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |

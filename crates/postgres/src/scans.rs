@@ -143,7 +143,8 @@ impl Scans {
                 || table.blocks != before.blocks && !has_inserted
                 || is_new("AccessShareLock")
                 || is_new("RowShareLock")
-                || has_inserted && (may_hide_read || !connection.query(HIDES_READS, &[]).await?.is_empty());
+                || has_inserted
+                    && (may_hide_read || !connection.query(HIDES_READS, &[]).await?.is_empty());
             if !was_read {
                 continue;
             }

@@ -72,7 +72,12 @@ pub async fn sign(adapter: &Adapter, warrant: &Warrant<'_>) -> Result<(), Troubl
     history.check(adapter, &voted)?;
     // An heir is a newcomer until it has logged its signature.
     let is_newcomer = warrant.vouched.is_some() && voted.is_empty();
-    let predecessor = warrant.check(&connection, names.identity(), is_newcomer).await?;
+    // The row of a prepared transaction does not show yet, but no other service has come since its vote.
+    let is_at_work = voted.iter().any(|(gid, _)| history.prepared.contains_key(gid));
+    let predecessor = match is_at_work && history.heir.is_none() {
+        true => None,
+        false => warrant.check(&connection, names.identity(), is_newcomer).await?,
+    };
 
     let is_heir = predecessor.is_some() || history.heir.is_some();
     let is_logged = voted.iter().any(|(_, promise)| promise.is_committed() && promise.has_row);

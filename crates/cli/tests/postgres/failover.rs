@@ -15,7 +15,10 @@ use tempfile::tempdir;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    fleet::{BANKS, Fleet, LIMIT, PATIENCE, bump, connect, eventually, get, index, obey, signal, sql, tenure},
+    fleet::{
+        BANKS, Fleet, LIMIT, PATIENCE, bump, connect, eventually, get, index, obey, signal, sql,
+        tenure,
+    },
     tripwire::Tripwire,
 };
 
@@ -414,9 +417,13 @@ async fn nor_does_one_that_was_followed_under_an_earlier_version() {
 async fn one_that_took_over_under_an_earlier_version_needs_no_word() {
     let mut fleet = Fleet::start(2).await;
     fleet.bypass(1).await.batch_execute(STRANGER).await.unwrap();
+    // Its only commit is still prepared at the first start, and finished at the second.
+    let end = fleet.wire(1).hold("End");
     bump_both(&fleet).await;
+    let mut end = Some(end.await);
     for _ in 0..2 {
         fleet.stop_service(1).await;
+        drop(end.take());
         fleet.start_service(1);
         assert_eq!(fleet.read(1, 0).await, 1);
     }

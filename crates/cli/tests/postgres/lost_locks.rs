@@ -149,10 +149,8 @@ async fn so_is_one_whose_statement_failed_after_a_savepoint_of_its_own() {
             writer.commit().await.unwrap();
             sql(&reader, 2, &get(0)).await
         };
-        let (_, read) = tokio::join!(
-            timeout(PATIENCE, sql(&reader, 1, "unlocked SELECT 1 / 0")),
-            read_on
-        );
+        let (_, read) =
+            tokio::join!(timeout(PATIENCE, sql(&reader, 1, "unlocked SELECT 1 / 0")), read_on);
         assert_eq!(read.map_err(|it| it.reason()), Err(Some(Reason::Failure)));
     }
 }

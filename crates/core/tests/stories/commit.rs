@@ -205,6 +205,34 @@ fn a_last_call_that_is_rejected_or_slow_or_outlasts_a_readers_locks_aborts() {
     }
 }
 
+/// The first last call fails at once, since its host is known to be down.
+#[test]
+fn no_last_call_is_made_for_a_transaction_that_another_has_aborted() {
+    let mut stage = Stage::new(5);
+    let owner = stage.owner(0);
+    let servers @ [gone, far, near] = [1, 2, 0].map(|host| stage.server(host, "s"));
+    let txn = stage.begin(owner);
+    for server in servers {
+        stage.send_call(owner, None, txn, server);
+        put_off_work(&mut stage, server);
+        assert_eq!(stage.returned(owner), Ok(()));
+    }
+    stage.crash(1);
+    let other = stage.owner(0);
+    let probe = stage.begin(other);
+    stage.send_call(other, None, probe, gone);
+    stage.pass_ms(stage.patience_ms() + 500);
+    assert_eq!(stage.returned(other), Err(Reason::Failure));
+    stage.kill(other);
+    stage.commit(owner, txn);
+    stage.pass_ms(50);
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+    assert_eq!(stage.counter(0, "calls_to_down_hosts"), 1);
+    assert!(!stage.ended(far) && !stage.ended(near));
+    assert_eq!([far, near].map(|server| stage.next(server)), [None, None]);
+    assert_eq!(stage.host(0).leftovers(), [""; 0]);
+}
+
 #[test]
 fn one_phase_servers_hear_the_end_each_at_its_time() {
     let mut stage = Stage::new(5);

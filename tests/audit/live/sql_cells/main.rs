@@ -46,7 +46,9 @@ async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let [_, socket, name, database, home] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err(Error::rejected("give a socket, a name, a database and the host that it was made for"));
+        return Err(Error::rejected(
+            "give a socket, a name, a database and the host that it was made for",
+        ));
     };
     let database = Database::new(database)?.with_connections(CONNECTIONS);
     let database = database.adopted_by(&format!("{name}@{home}"));

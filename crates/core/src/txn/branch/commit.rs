@@ -72,7 +72,7 @@ impl Branch {
         }
         self.deadline = self.deadline.min(cx.now + VOTING_TIME);
         for server in last_calls {
-            if self.failure().is_none() {
+            if self.end().is_none() {
                 cx.out.count("last_calls");
                 self.call(cx, shared, Caller::Root, server, None);
             }
