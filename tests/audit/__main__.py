@@ -64,7 +64,8 @@ def judged(title, record):
     broken = judge(record)
     if why := record.header.get("gave_up"):
         broken["runs_to_its_end"] = [why]
-        broken.pop("written_cells_have_finals", None)
+        for consequence in ("written_cells_have_finals", "enough_happened"):
+            broken.pop(consequence, None)
     outcomes = Counter(attempt.get("reason", attempt["outcome"]) for attempt in record.attempts)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common())
     counts = evidence(record)

@@ -16,7 +16,7 @@ FRESH = "reads_are_fresh old_copies_tell_nothing_stale"
 RIGHT = f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} outcomes_are_remembered volatile_state_dies rejections_are_true"
 DECIDED = "decided_in_5_s locks_are_freed_in_5_s"
 CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields"
-MENDS = "runs_to_its_end honest_work_commits stalls_pass written_cells_have_finals"
+MENDS = "runs_to_its_end honest_work_commits stalls_pass work_commits_in_calm written_cells_have_finals"
 AS_TOLD = "expectations_are_met runs_to_its_end"
 ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
 

@@ -220,6 +220,7 @@ DOCTORINGS = [
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut_link", [0, 1], at_s=3))),
     ("decided_in_5_s", lambda story: (heard_late(story, informants=[1]), beside(story, "cut", [0], at_s=3))),
     ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),
+    ("work_commits_in_calm", lambda story: story.history[0].update(commits_in_calm=0.9)),
     ("stalls_pass", lambda story: story.trace[4].update(after_a_stall=True)),
     ("no_handler_sees_a_mix", lambda story: handler_sees(story, (A, None), (B, "1.0"))),
     ("no_handler_sees_a_mix", lambda story: handler_sees(story, (B, "4.0"))),

@@ -31,7 +31,7 @@ PROMISES = {
     ),
     "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
     "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
-    "Honest work commits": (["commits"], "honest_work_commits stalls_pass no_false_overload"),
+    "Honest work commits": (["commits"], "honest_work_commits stalls_pass work_commits_in_calm no_false_overload"),
     "No failure without a fault": (["attempts"], "no_false_alarm"),
     "The runs were sound": (
         ["faults"],
@@ -44,6 +44,7 @@ PROMISES = {
 KNOWN_ISSUES = {
     # journal/bug-power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
+    "last_pages_are_lost_with_no_operator": {"runs_to_its_end": ".*waits for an operator, since so many copies are lost.*"},
     # journal/bug-whole-group-waits-for-the-fleet.md
     "stopped_hosts_wait_for_nobody": {
         "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"

@@ -44,6 +44,12 @@ def loaded(seed, hosts, aloof=(), **header):
     return trace
 
 
+def with_little_calm(trace, script):
+    """Too little is due outside its faults for the usual floor of commits. So nearly all of that must commit instead."""
+    trace.header.update(needs={"commits": 200}, commits_in_calm=0.85)
+    return trace, script
+
+
 def stock(trace, host, count, start=0):
     """Values of 400 kB that are never written again. Returns their keys."""
     keys = [f"stock-{host}-{index}." for index in range(count)]
@@ -190,8 +196,8 @@ def a_host_returns_while_its_log_is_reopened(seed, calm=3):
 
 @hazard
 def a_host_returns_with_little_calm(seed):
-    """The first form of that scenario, with its seed. It has less time to reach the same floor of commits."""
-    return a_host_returns_while_its_log_is_reopened(f"a_host_returns_while_its_log_is_reopened {seed.split()[-1]}", calm=1)
+    """The first form of that scenario, with its seed."""
+    return with_little_calm(*a_host_returns_while_its_log_is_reopened(f"a_host_returns_while_its_log_is_reopened {seed.split()[-1]}", calm=1))
 
 
 @hazard
@@ -262,8 +268,8 @@ def last_pages_are_lost(seed, calm=6, may_vouch=True):
 
 @hazard
 def last_pages_are_lost_with_little_calm(seed):
-    """That scenario with its seed and its first length, which leaves less time to reach the same floor of commits."""
-    return last_pages_are_lost(f"last_pages_are_lost {seed.split()[-1]}", calm=3)
+    """That scenario with its seed and its first length."""
+    return with_little_calm(*last_pages_are_lost(f"last_pages_are_lost {seed.split()[-1]}", calm=3))
 
 
 @hazard

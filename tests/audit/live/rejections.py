@@ -20,10 +20,11 @@ def pass_on(attempt, now):
 
 
 async def in_python(player, plan, socket):
-    host, tries = amalgam.AsyncHost(socket, patience=plan["rejects"]), []
+    host, tries, called = amalgam.AsyncHost(socket, patience=plan["rejects"]), [], player.now()
 
     async def work(tx):
-        tries.append(attempt := player.begin(plan, len(tries), txn=str(tx.id), **FAILED))
+        asked = tries[-1]["end_us"] if tries else called  # The wait to begin counts against its time, and `work` cannot see that.
+        tries.append(attempt := player.begin(plan, len(tries), txn=str(tx.id), asked_us=asked, **FAILED))
         try:
             await Recording(player.cluster, tx, attempt).run(plan["steps"])
         except amalgam.Aborted as abort:

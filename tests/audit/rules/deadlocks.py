@@ -170,7 +170,7 @@ def deadlines_are_kept(record):
     for attempt in record.attempts:
         plan = record.plans[attempt["id"]]
         allowed, took = plan.get("timeout_ms", 10_000) * MS, attempt["end_us"] - attempt["begin_us"]
-        if attempt.get("reason") == "timeout" and took < allowed - MS:
+        if attempt.get("reason") == "timeout" and attempt["end_us"] - attempt.get("asked_us", attempt["begin_us"]) < allowed - MS:
             yield f"{name(attempt)} timed out after {took} of {allowed}"
         if took <= allowed:
             continue

@@ -72,6 +72,15 @@ def stalls_pass(record):
         yield f"only {done} of {len(marked)} committed in time"
 
 
+def work_commits_in_calm(record):
+    """Of the work that falls due while no fault lasts, and whose owner means to commit, the header's share does."""
+    if share := record.header.get("commits_in_calm"):
+        hosts = set(range(record.header["hosts"]))
+        due = [id for id, plan in record.plans.items() if "end" not in plan and not record.faults_on(hosts, plan["at_us"], plan["at_us"])]
+        if (done := sum(any(map(committed, record.tries[id])) for id in due)) < share * len(due):
+            yield f"only {done} of {len(due)} committed"
+
+
 def blames_a_host(record, attempt):
     """Only a try with tries to spare may yield for a lock. Any other that yields has taken a host for silent."""
     if attempt.get("reason") == "conflict":
@@ -124,6 +133,7 @@ RULES = [
     locks_are_freed_in_5_s,
     honest_work_commits,
     stalls_pass,
+    work_commits_in_calm,
     no_false_alarm,
     no_false_overload,
 ]
