@@ -45,6 +45,9 @@ KNOWN_ISSUES = {
     # journal/bug-power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
     "last_pages_are_lost_with_no_operator": {"runs_to_its_end": ".*waits for an operator, since so many copies are lost.*"},
+    # journal/bug-readers-force-by-default.md
+    "forces_are_counted": {"expectations_are_met": ".*whether a reader forces nothing.*"},
+    "forces_are_counted+log": {},
     # journal/bug-whole-group-waits-for-the-fleet.md
     "stopped_hosts_wait_for_nobody": {
         "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"
@@ -67,7 +70,7 @@ class Verdicts:
         return [each for each in self.scenarios if not self.is_as_expected(each)]
 
     def is_as_expected(self, scenario):
-        known = KNOWN_ISSUES.get(base(scenario), {})
+        known = KNOWN_ISSUES.get(scenario, KNOWN_ISSUES.get(base(scenario), {}))
         broken = {rule: where[scenario] for rule, where in self.broken.items() if scenario in where}
         return broken.keys() == known.keys() and all(re.fullmatch(known[rule], each, re.S) for rule in known for each in broken[rule])
 

@@ -44,6 +44,13 @@ fn and_where_machines_may_be_set_back_the_return_prepare_and_the_vote_each_take_
     assert_eq!(cost_of(Vote::Recoverable), [2, 2]);
 }
 
+// Known issue: journal/bug-readers-force-by-default.md
+#[test]
+#[should_panic(expected = "a reader forced the log")]
+fn a_reader_forces_nothing_with_the_defaults_too() {
+    assert_eq!(forces_of(Stage::new(5), Vote::ReadOnly), [0, 0], "a reader forced the log");
+}
+
 /// On the birth host and on the voter's.
 fn forces_of(mut stage: Stage, vote: Vote) -> [u64; 2] {
     let (owner, server) = (stage.owner(0), stage.server(1, "s"));
