@@ -289,7 +289,7 @@ def three_disks_are_damaged(trace, rounds, damage):
             for at, keys in rounds:
                 outage, machines = await lose_power(cluster, [3]), [cluster.machines[host] for host in (0, 1, 2)]
                 await asyncio.sleep((at - cluster.now()) / SECOND)
-                while not all(harms.holding(machine, keys[-1]) for machine in machines):
+                while not all(harms.holding(machine, key) for machine in machines for key in keys[-3:]):
                     await asyncio.sleep(0.02)
                 await asyncio.sleep(0.3)
                 await outage.begin([0, 1, 2])
@@ -307,7 +307,8 @@ def newest_frames_rot_on_three_disks(seed):
     trace = loaded(seed, 4)
     rounds = [(at, [f"newest-{at}-{index}." for index in range(3)]) for at in range(4 * SECOND, 30 * SECOND, 6200 * MS)]
     for at, keys in rounds:
-        trace.begin(at, [add((0, 1, key), 1) | {"bytes": 5000} for key in keys], 0, retries=30, must_commit=True)
+        for key in keys:  # They take turns at one lock, so that no two share a record or a force.
+            trace.begin(at, [add((0, 1, "turn"), 1), add((0, 1, key), 1) | {"bytes": 5000}], 0, retries=30, must_commit=True)
 
     def damage(cluster, machine, key):
         cluster.expect(f"whether a bit of {key} could be flipped", True, harms.rot(machine, key))

@@ -270,8 +270,8 @@ def postgres_successor_on_an_old_database(seed):
         await asyncio.sleep(2)
         cluster.expect("what the acknowledged commit replaced", 0, await alone(cluster, 2, add((0, SQL, "shared"), 1)))
         await swap(["mv", postgres.directory, true], ["mv", backup, postgres.directory])
-        command = [cluster.sql_cells, cluster.socket(1), "successor", postgres.service_address]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as successor:
+        command = [cluster.sql_cells, cluster.socket(1), "successor", postgres.service_address, "1"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as successor:
             host, seen = amalgam.AsyncHost(cluster.socket(1)), set()
             for _ in range(30):
                 await asyncio.sleep(0.1)
@@ -280,6 +280,7 @@ def postgres_successor_on_an_old_database(seed):
                         seen.add(json.loads(await tx.call(1, "successor", json.dumps({"step": {"key": "shared"}})))[0]["value"])
             await host.close()
             successor.kill()
+            cluster.expect("whether the successor says why it is refused", True, "taken_over_from" in successor.stderr.read())
         cluster.expect("the stale values that the successor told", [], [*seen - {1}])
         postgres.kill()
         postgres.directory.rename(backup)

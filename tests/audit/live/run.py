@@ -14,7 +14,7 @@ from .scenarios import SCENARIOS
 def play(binary, scenario, seed, directory):
     """The trace as far as it ran, and its history."""
     trace, script = SCENARIOS[twins.base(scenario)](f"{twins.base(scenario)} {seed}")
-    trace.header["settings"] = trace.header.get("settings", "") + twins.settings(scenario)
+    trace.header["settings"] = twins.settings(scenario) + trace.header.get("settings", "")
     trace.header["driver"] = "live"
     with isolation.own_namespaces(directory):
         return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 300))
