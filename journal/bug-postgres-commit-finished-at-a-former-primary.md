@@ -13,3 +13,6 @@ It counts only if no new connection has led to another server, and no connection
 
 ## Tests
 `a_commit_that_is_finished_at_a_former_primary_is_not_missed`.
+
+## An independent check
+Its test passed again. By reading, a commit that is noted before a new connection is made is found prepared by that connection's check, and one that is noted later goes to the janitor, so no way round it was found.

@@ -27,3 +27,8 @@ What used to pass as a wrong commit or a `conflict` is now a deadlock. Both prot
 
 Two tests relied on a lock being taken after others had voted. In the second case of `a_deferred_trigger_is_shown_no_mix` the reader must still abort, the writer commit and the trigger leave nothing, but the reason is now `deadlock`, and so the reader begins last.
 `so_is_one_through_what_the_voter_has_prepared_elsewhere` has the same steps and judges, at a service with unlocked reads, which still checks at the vote.
+
+## An independent check
+It had two holes, now fixed: [a trigger that defers another](bug-postgres-trigger-deferred-again.md), and [last calls after an abort](bug-last-call-after-an-abort.md).
+The second showed when the simulator's servers were made, for this check alone, to ask for a last call in a third of their replies. After that fix 3,000 such seeds passed with pledges, and 3,000 without.
+By reading, the two changed tests are as strict as before.

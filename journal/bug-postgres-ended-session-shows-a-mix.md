@@ -16,3 +16,6 @@ One look at `pg_locks` for each such statement while others hold locks, in the r
 
 ## Tests
 `so_is_one_whose_session_was_ended_without_its_hearing`.
+
+## An independent check
+A transaction could lose locks and still be seen to run, [after a savepoint of its own](bug-postgres-savepoint-shows-a-mix.md). That showed the same mix, and is fixed.

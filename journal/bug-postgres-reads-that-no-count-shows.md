@@ -16,3 +16,6 @@ A statement that alters or empties a table runs twice, unless `LOCK` comes first
 
 ## Tests
 `nor_does_one_that_reads_by_an_index_and_then_drops_that` and `a_row_that_is_read_by_its_address_is_locked`.
+
+## An independent check
+A read by address still took no lock [beside an insert into the same table](bug-postgres-address-beside-an-insert.md), whether it was in the statement, a view or a function. That is fixed.

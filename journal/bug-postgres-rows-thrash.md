@@ -31,3 +31,6 @@ At 100 transfers a second those cores committed little even before the pause, an
 ## Tests
 `tries_that_can_yield_are_turned_away_from_a_long_queue_for_a_row` was the expected failure, and passes unchanged. `a_servers_own_lock_that_changes_hands_is_busy_and_takes_no_new_work_in_thrashing` is for other owners, and
 `one_that_already_shares_that_row_is_not_turned_away` for upgrades.
+
+## An independent check
+A transaction that had [locked the whole table](bug-postgres-table-holder-is-turned-away.md) was turned away from the queue that waited for it. That is fixed. The figures were not measured again.

@@ -15,3 +15,6 @@ wait for the row, and nothing is added. Before parsing, the row is named from th
 ## Tests
 `a_cycle_through_a_rows_sharer_is_broken_while_its_writer_waits_for_the_table` was the expected failure, and passes unchanged. `a_writer_that_may_not_want_the_row_makes_no_victim_there` and
 `a_row_has_the_same_name_before_its_statement_is_parsed` guard the fix.
+
+## An independent check
+Its tests passed again. By reading, a writer that is sure of its row can pass that row's sharers only by failing, and nobody can drop or empty the table while they stay, so no false victim was found.

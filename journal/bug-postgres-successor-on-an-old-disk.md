@@ -23,3 +23,7 @@ To move a service now takes the operator's word, once. A successor that began un
 `nor_does_it_through_a_service_that_has_moved_to_another_host`, `nor_after_a_move_that_was_vouched_for`, `a_service_that_was_followed_by_another_does_not_just_come_back` and `a_promoted_standby_takes_no_second_service_while_the_first_stays_with_the_primary`.
 The tests that hand a database to a new service now also give that word, and are otherwise as they were: `a_service_that_moves_off_a_removed_host_does_not_pass_over_its_commits`,
 `an_unfit_or_strange_database_is_refused_with_advice`, `work_that_comes_by_a_token_keeps_the_same_rules`, and those of `http.rs`.
+
+## An independent check
+[Its two exceptions](bug-postgres-former-service-needs-no-word.md) each let a former service back in without a word, and are gone. A service was then moved under the previous version, with real processes, and
+daemons and services were upgraded: the successor went on with every commit, and the first was refused. From the first version the successor went on too. The changed tests only add the word.

@@ -16,8 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     fleet::{
-        BANKS, Fleet, LIMIT, PATIENCE, bump, connect, eventually, get, index, obey, signal, sql,
-        tenure,
+        BANKS, Fleet, LIMIT, bump, connect, eventually, get, index, obey, signal, sql, tenure,
     },
     tripwire::Tripwire,
 };
@@ -306,7 +305,7 @@ async fn nor_through_a_service_whose_name_was_retired() {
     fleet.settle().await;
     fleet.retire(1).await;
     tamper(&fleet, SWAP).await;
-    let why = timeout(PATIENCE, fleet.refusal(1, fleet.database(1))).await.expect("it came back");
+    let why = fleet.refusal(1, fleet.database(1)).await;
     assert!(why.contains("served by db@1"), "{why}");
 }
 
@@ -409,7 +408,7 @@ async fn nor_does_one_that_was_followed_under_an_earlier_version() {
     fleet.settle().await;
     fleet.stop_service(1).await;
     fleet.bypass(1).await.batch_execute(STRANGER).await.unwrap();
-    let why = timeout(PATIENCE, fleet.refusal(1, fleet.database(1))).await.expect("it came back");
+    let why = fleet.refusal(1, fleet.database(1)).await;
     assert!(why.contains("served by db@3"), "{why}");
 }
 

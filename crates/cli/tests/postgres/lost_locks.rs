@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::fleet::{BANKS, Fleet, PATIENCE, bump, eventually, get, index, sql};
+use crate::fleet::{BANKS, Fleet, LIMIT, bump, eventually, get, index, sql};
 
 const SOCKET: &str = ".s.PGSQL.1";
 
@@ -150,7 +150,7 @@ async fn so_is_one_whose_statement_failed_after_a_savepoint_of_its_own() {
             sql(&reader, 2, &get(0)).await
         };
         let (_, read) =
-            tokio::join!(timeout(PATIENCE, sql(&reader, 1, "unlocked SELECT 1 / 0")), read_on);
+            tokio::join!(timeout(LIMIT, sql(&reader, 1, "unlocked SELECT 1 / 0")), read_on);
         assert_eq!(read.map_err(|it| it.reason()), Err(Some(Reason::Failure)));
     }
 }
