@@ -10,11 +10,15 @@ The two guardians that stayed could not tell this from a handover that the ward 
 
 ## The fix
 A leader stores a handover before it sends it. A follower that misses its leader tells the others that it holds one, and one that lacks it copies it. Followers that hold it in its own term, and with the leader make a majority, know that it is committed.
-Every later leader needs the vote of one of them. They do not do this once a member that stays has restarted, since its disk may be old. So a restart within the two seconds that it takes leaves them waiting as before.
+Every later leader needs the vote of one of them. They do not do this once a member that stays has restarted, since its disk may be old. So [a restart within the two seconds that it takes](bug-restart-in-an-unannounced-handover.md) leaves them waiting as before.
 
 ## What it costs
-A move waits for two fsyncs in a row where they were side by side. The peers' protocol has one more message. The model of handovers does not have this rule.
+A move waits for two fsyncs in a row where they were side by side. The peers' protocol has one more message.
 
 ## Tests
 `a_handover_that_was_never_announced_delays_no_decision`, `a_handover_that_only_one_of_those_who_stay_has_stored_is_completed_too` and `a_handover_leaves_its_leader_only_once_it_is_durable_there`.
 `a_roster_that_only_a_lost_ward_knows_counts_once_anybody_else_has_heard_of_it` demanded the wait. It now loses the new message, and demands the same.
+
+## An independent check
+The rule now has a model, `completion`, with three to five replicas and bad disks in turn. The code departed from it where [the leader gives up its own seat](bug-leaving-leader-was-counted.md), which split a group of five and is fixed.
+The changed story is as strict, by reading.

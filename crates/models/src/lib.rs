@@ -8,6 +8,7 @@
 
 mod ballots;
 mod commit;
+mod completion;
 mod deadlock;
 mod era;
 mod fence;

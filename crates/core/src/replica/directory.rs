@@ -115,7 +115,12 @@ impl Directory {
 
     /// This host's copy of a roster that it has found committed, or in the map.
     pub fn found(&self, roster: Roster) -> Roster {
-        Roster { shut_outs: Some(self.map.shut_outs()).filter(|&count| count > 0), ..roster }
+        Roster { shut_outs: self.shut_outs(), ..roster }
+    }
+
+    /// As a message or a roster says it.
+    pub fn shut_outs(&self) -> Option<u32> {
+        Some(self.map.shut_outs()).filter(|&count| count > 0)
     }
 
     /// Whether it may take this from a peer. An honest one that knows of more shut-outs is about to tell

@@ -107,6 +107,9 @@ impl Replicas {
                 out.count("unsealed_messages_refused");
                 return false;
             }
+            // A seal may rest on the sender's word that it had no handover yet. If this host now found
+            // that one committed, its copy of the roster would claim too few shut-outs, and be refuted.
+            _ if message.shut_outs() > self.shared.directory.map.shut_outs() => return false,
             _ => {}
         }
         if find(&mut self.groups, group).is_none()

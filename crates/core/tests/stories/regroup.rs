@@ -394,6 +394,53 @@ fn a_handover_that_only_one_of_those_who_stay_has_stored_is_completed_too() {
     assert_eq!(members(&mut stage, 3), [0, 6, 2, 3]);
 }
 
+/// Host 1 leads, gives up its own seat, and loses its disk when only host 2 has that handover. It is rebuilt
+/// from the three others, of which host 3 then copies the handover.
+#[test]
+fn followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its_disk() {
+    let mut stage = Stage::with(8, |config| config.placement = Placement::ring(8, 5));
+    let (owner, server) = (stage.owner(0), stage.server(5, "stock"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    stage.outcome(1, txn);
+    stage.pass_ms(3000);
+    let is_of_group_0 = |it: &Message| matches!(it, Message::Replica(it) if it.group == 0);
+    stage.lose(move |from, to, it| {
+        from == 0 || to == 0 || is_of_group_0(it) && from == 1 && [3, 4].contains(&to)
+    });
+    let now = stage.now;
+    stage.host(1).move_guardian(now, 0, 1, Some(6)).unwrap();
+    stage.pass_ms(10);
+    let holds = |stage: &mut Stage, it| stage.host(it).replicas().state(0).unwrap().handover;
+    assert_eq!([2, 3, 4].map(|it| holds(&mut stage, it).is_some()), [true, false, false]);
+
+    stage.crash(1);
+    stage.lose(move |from, to, it| match it {
+        Message::Replica(GroupMessage { group: 0, body: Some(Body::Canvass(_)), .. }) => true,
+        _ => is_of_group_0(it) && (from == 2 || to == 2),
+    });
+    stage.swap_disk(1, MemoryStorage::new());
+    stage.pass_ms(1000);
+    assert!(!stage.host(1).replicas().state(0).unwrap().at_gate);
+
+    let side = |host| [0, 1, 4].contains(&host);
+    stage.lose(move |from, to, _| side(from) != side(to));
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open);
+    assert_eq!(stage.host(2).replicas().epoch(0), 0, "the epoch has ended, and goes on");
+}
+
+// Known issue: journal/bug-restart-in-an-unannounced-handover.md
+#[test]
+#[should_panic(expected = "three of the new four run, and nothing is decided")]
+fn a_restart_delays_no_handover_that_was_never_announced() {
+    let (mut stage, middle, _) = lose_the_ward_as_it_hands_over();
+    stage.restart(3);
+    stage.pass_ms(30_000);
+    assert!(stage.next(middle).is_some(), "three of the new four run, and nothing is decided");
+}
+
 /// Seed 70137922. Hosts 2 and 3 do not hear from each other that they have the handover, and one
 /// follower alone cannot tell that it is committed.
 #[test]

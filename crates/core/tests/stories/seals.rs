@@ -131,6 +131,36 @@ fn true_rosters_from_before_and_after_a_seal_reach_a_host_that_missed_it() {
     assert_eq!(stage.host(7).replicas().copies_aside(), []);
 }
 
+/// Any two members may be all that the operator has reached. They had no handover then, so the seal has none.
+#[test]
+fn a_move_that_races_with_a_seal_is_not_taken_for_a_forgery() {
+    for (reached, is_announced) in [([2, 3], true), ([0, 1], true), ([0, 1], false)] {
+        let mut stage = Stage::new(8);
+        let txn = commit(&mut stage);
+        stage.give_map(stage.config(0).placement.clone().with_seals(2, Vec::new()), &reached);
+        let now = stage.now;
+        stage.lose(move |from, _, it| {
+            !is_announced && from == 0 && matches!(it, Message::Replica(it) if it.epoch() == 1)
+        });
+        stage.host(0).move_guardian(now, 0, 1, Some(6)).unwrap();
+        stage.pass_ms(200);
+        if !is_announced {
+            [0, 1].into_iter().for_each(|host| stage.crash(host));
+            stage.pass_ms(4000);
+            [0, 1].into_iter().for_each(|host| stage.restart(host));
+        }
+        stage.heal();
+        stage.may_be_overruled = Some(0);
+        seal(&mut stage, &[], &Vec::from_iter(0..8));
+        stage.pass_ms(10_000);
+        for host in 0..8 {
+            assert_eq!(stage.host(host).replicas().copies_aside(), [], "{reached:?}");
+        }
+        assert!(stage.status(0).open);
+        assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+    }
+}
+
 /// Nobody waits for its doubts. Only host 3 has not heard of the removal, and still talks to it.
 #[test]
 fn a_removed_host_that_runs_on_is_never_told_that_its_commit_is_forgotten() {

@@ -3,7 +3,8 @@
 //! A host that has missed several shut-outs can take those keys for a majority, and must, or a host that
 //! is merely cut off with true ones could not go on. So each shut-out is followed by a *seal*, which lists
 //! the rosters that the hosts knew once they had its decree. Any true roster that is later is found
-//! committed by a host which has that decree, and its copies say so.
+//! committed by a host which has that decree, and its copies say so. That is because every majority includes
+//! a member that has answered, and while it holds a handover no host that lacks the decree listens to it.
 
 use std::{
     collections::BTreeSet,

@@ -24,7 +24,7 @@ use rand::Rng;
 use super::Group;
 use crate::{
     Time,
-    replica::{Seat, Turn, WARD, store::handover},
+    replica::{Seat, Turn, WARD, directory::is_sensible, store::handover},
 };
 
 const LOOKS_PER_GRACE: u32 = 4;
@@ -337,7 +337,8 @@ impl Group {
 
     fn hand_over(&mut self, ticket: u64, turn: &mut Turn) {
         let Some(Move { seat, newcomer, .. }) = self.end_move() else { return };
-        let mut roster = Roster { ticket, ..self.next_roster() };
+        let leaving_leader = (seat == self.seat).then(|| self.store.promises.incarnations[seat]);
+        let mut roster = Roster { ticket, leaving_leader, ..self.next_roster() };
         (roster.members[seat], roster.incarnations[seat]) = (newcomer, 0);
         roster.tickets.resize(self.seats(), 0);
         roster.tickets[seat] = ticket;
@@ -381,15 +382,20 @@ impl Group {
     fn has_leaders_handover(&self) -> bool {
         let (last, term) = (self.node.last(), self.node.term());
         let is_last = |next: &Roster| next.after.index + 1 == last.index && last.term == term;
+        // Only a move has a ticket.
+        let is_move = |next: &Roster| next.ticket != 0 && is_sensible(next);
+        let Some(next) = self.store.handover().filter(is_last).filter(is_move) else {
+            return false;
+        };
+        let stays = |seat| next.members.get(seat) == self.roster().members.get(seat);
+        let is_same_run = |(seat, &now)| match stays(seat) {
+            true => next.incarnations[seat] == now,
+            false => next.leaving_leader.is_none_or(|then| then == now),
+        };
+        // The others would not notice that the leaver has restarted, so it takes no part.
         self.wrote_in != Some(term)
-            && self.store.handover().filter(is_last).is_some_and(|next| {
-                let mut known = next.incarnations.iter().zip(&self.store.promises.incarnations);
-                // Only a move has a ticket. It leaves out the leaver's incarnation, so that one takes no part.
-                next.ticket != 0
-                    && next.incarnations.len() == self.seats()
-                    && known.all(|(&then, &now)| then == now || then == 0)
-                    && next.incarnations[self.seat] != 0
-            })
+            && stays(self.seat)
+            && self.store.promises.incarnations.iter().enumerate().all(is_same_run)
     }
 
     /// The same members, after all of this log.
@@ -401,6 +407,7 @@ impl Group {
             incarnations: self.store.promises.incarnations.clone(),
             ticket: 0,
             shut_outs: None,
+            leaving_leader: None,
             ..self.roster().clone()
         }
     }

@@ -80,6 +80,7 @@ impl Group {
             epoch: Some(self.roster().epoch).filter(|&epoch| epoch > 0),
             end: (!matches!(body, Body::Append(_) | Body::Poll(_))).then(|| self.node.end()),
             seal: turn.directory.seal_of(self.store.group),
+            shut_outs: turn.directory.shut_outs().filter(|_| self.store.has_handover()),
             ward_in_service: self.store.promises.ward_in_service,
             body: Some(body),
         };
