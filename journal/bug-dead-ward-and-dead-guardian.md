@@ -10,7 +10,7 @@ A ward keeps its seat until it is removed, so its group has no replica to spare,
 
 ## The fix
 None was built. Two guardians cannot tell this from a cut between them and the other two. They could reopen the group by themselves, since any two of three guardians overlap, but that would void the log of a ward that is only cut off, and it
-[loses commits beside a machine that was set back](bug-reopening-from-a-set-back-survivor.md). Left to try: lend a dead ward's seat to another host after the grace, and give it back.
+[would lose commits beside a machine that was set back](bug-reopening-from-a-set-back-survivor.md). Left to try: lend a dead ward's seat to another host after the grace, and give it back.
 
 ## Tests
 `a_group_outlives_a_ward_and_a_guardian_that_die_long_after_each_other` is expected to fail.

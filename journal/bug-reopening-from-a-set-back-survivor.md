@@ -1,20 +1,22 @@
-# A reopening loses a commit if a survivor's machine was set back with its memory
+# A reopening lost a commit if a survivor's machine had been set back with its memory
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-Two replicas of four are down, and one of the other two is reverted to a snapshot with its memory. `fleet reopen` then asks for no word, and the log goes on without the commits that the fourth had missed.
-
-A story in memory shows it. The missing members keep their copies aside and raise an alert if they return. A survivor that starts from an old disk is at the gate, and is refused without the operator's word.
+Two replicas of four were down, and one of the other two was reverted to a snapshot with its memory. `fleet reopen` asked for no word, said that it lost nothing, and the log went on without the commits that the fourth had missed.
+A missing member that had such a commit, but had not noted it as committed, also dropped its copy without an alert when it returned.
 
 ## The cause
-Both survivors are, bit for bit, what they were when the snapshot was taken. So the command sees what it would have seen had the other two died at that moment, when it loses nothing.
+Survivors that had passed the gate counted as proven. But both may be, bit for bit, what they were when the snapshot was taken. Only a missing member could tell, and pledges do not help, since they are in that same log.
 
 ## The fix
-A survivor whose [hypervisor shows a generation](bug-hypervisor-generation-was-ignored.md) starts again at the gate, and is refused without the word. Elsewhere:
+The command now refuses without `--no-disk-was-restored`, as it does after a reboot, unless all survivors have `machines_are_never_set_back`. A reopening on that word is not proven, so whoever returns with any later entry keeps its copy and raises the alert.
+`remove` reopens what it leaves of two replicas. It needs no word if the ward has just shown that its guardian has all of the log.
 
-Nothing that the survivors hold can tell the two apart, so the command could only demand `--no-disk-was-restored` every time. That was not done: it moves the loss to a false word, and makes the word a habit where it matters most, after a reboot.
-It is still left to try, for sites that do not rule snapshots out.
+## What it costs
+With the defaults every reopening takes the word, also the one that finishes an interrupted removal with two replicas. A ward that returns with last writes which nobody was told of raises the alert more often. A false word still loses the commit from the log. The replicas' reports gained an optional field.
 
 ## Tests
-`a_reopening_that_asks_for_no_word_loses_no_commit` is expected to fail. `what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return`.
+`a_reopening_that_asks_for_no_word_loses_no_commit` passes unchanged, and `what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return` now gives a false word, also just after the commit.
+On real processes, `survivors_that_may_have_been_set_back_need_the_word`.
+The tests that demanded a reopening without a word or without an alert run under the setting, and others give the word.

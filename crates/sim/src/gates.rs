@@ -15,6 +15,8 @@ struct Member {
     is_lost: bool,
     /// It was found to lack a commit, in a group that has had a bad disk.
     is_behind: bool,
+    /// Its disk is bad, or its seat may be new to it.
+    may_have_forgotten: bool,
     /// It vouches, although it may be at the gate.
     is_proven: bool,
     /// It has had proof since its start, and so needs only a majority.
@@ -65,6 +67,7 @@ impl World {
         Member {
             host,
             is_behind,
+            may_have_forgotten: may_be_lost,
             is_outranked,
             has_passed,
             is_lost,
@@ -88,8 +91,13 @@ impl World {
         let is_vouched_for = vouchers >= if member.is_intact { group.len() / 2 } else { needed };
         let rests_on_one_disk = member.is_lost && shown == needed && vouchers < needed;
         let is_in_doubt = |it: &&Member| it.is_behind || it.is_lost || self.is_removed(it.host);
+        // Only a minority can have missed a commit without a bad disk, whatever the replicas say.
+        let is_explained = |it: &&Member| it.may_have_forgotten || self.is_removed(it.host);
+        let in_doubt = group.iter().filter(is_in_doubt);
+        let laggards = in_doubt.clone().filter(|it| !is_explained(it)).count();
         let is_majority_behind = group.iter().any(|it| it.is_behind)
-            && group.iter().filter(is_in_doubt).count() > group.len() / 2;
+            && in_doubt.count() > group.len() / 2
+            && 2 * laggards < group.len();
         let knows_its_epoch =
             member.is_proven || vouchers > group.len() / 2 || self.reaches_most(member.host, group);
         knows_its_epoch

@@ -57,7 +57,7 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
 
 #[test]
 fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
-    let cluster = Fixture::plain(8);
+    let cluster = Fixture::implicit(8, |spec| spec);
     let directory = cluster.directory();
     cluster.deposit(0, &ALL);
     assert_says(&fleet(directory, "reopen")["message"], "Every log has a majority");
@@ -68,6 +68,24 @@ fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
     cluster.heal(paused).unwrap();
     let report = fleet(directory, "show --wait");
     assert_eq!(report["hosts"][2]["guards"].to_string(), "[3]");
+    cluster.deposit(2, &ALL);
+    assert_eq!(ALL.map(|host| cluster.balance(host)), [3, 3, 2, 2, 2, 2, 2, 2]);
+    assert!(cluster.exits().is_empty());
+}
+
+#[test]
+fn survivors_that_may_have_been_set_back_need_the_word() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &ALL);
+    fleet(directory, "show --wait");
+    let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
+    refused(directory, "reopen 0", "reverted to a snapshot");
+    fleet(directory, "reopen 0 1 --no-disk-was-restored");
+    cluster.deposit(0, &[0, 1]);
+
+    cluster.heal(paused).unwrap();
+    fleet(directory, "show --wait");
     cluster.deposit(2, &ALL);
     assert_eq!(ALL.map(|host| cluster.balance(host)), [3, 3, 2, 2, 2, 2, 2, 2]);
     assert!(cluster.exits().is_empty());
@@ -95,7 +113,10 @@ fn the_other_half_is_never_reopened_once_one_half_has_begun() {
     let directory = cluster.directory();
     cluster.deposit(0, &ALL);
     let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
-    let (_, said) = amalgam(directory, &["fleet", "reopen", "0", "--dir", ".", "--timeout", "0"]);
+    let (_, said) = amalgam(
+        directory,
+        &["fleet", "reopen", "0", "--no-disk-was-restored", "--dir", ".", "--timeout", "0"],
+    );
     assert_says(said, "gave up waiting");
 
     let others = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
@@ -121,7 +142,7 @@ fn it_leaves_a_group_alone_once_a_missing_host_has_returned() {
         }
     };
     let mut operator = Fleet::open(cluster.layout().clone(), LIMIT, narrate).unwrap();
-    operator.reopen(0, false).unwrap();
+    operator.reopen(0, true).unwrap();
     operator.wait_for_majorities(&[0]).unwrap();
     assert_eq!(
         (&operator.survey().groups[0].members[..], cluster.balance(0)),

@@ -16,7 +16,8 @@
 //! So they may return, and the operator may stop, at any moment.
 //!
 //! Two things are left to the caller. The missing members must never be reopened as well, and no
-//! survivor may have an old disk, which only the gate could have shown.
+//! survivor may have an old disk, which only the gate could have shown. Nor may one have been set back
+//! with its memory, which only a missing member could have shown.
 
 use std::collections::BTreeMap;
 
@@ -55,6 +56,9 @@ pub enum Refusal {
     /// It is at the gate, and the operator has not vouched for its disk.
     #[error("host {0} has restarted, and cannot tell whether its disk was restored from a backup")]
     MayBeOld(HostId),
+    /// It has run all along in its own eyes, and nobody has ruled out that it went back with its memory.
+    #[error("host {0} cannot tell whether its machine was reverted to a snapshot")]
+    MayBeSetBack(HostId),
     /// Another member or epoch has turned up since it began.
     #[error("its members have changed meanwhile")]
     Changed,
@@ -77,7 +81,7 @@ pub fn survivors_needed(replicas: usize) -> usize {
 }
 
 impl Reopening {
-    /// With `no_disk_is_old`, the operator vouches for survivors that are at the gate.
+    /// With `no_disk_is_old`, the operator vouches for survivors that are at the gate or may have been set back.
     pub fn begin(states: &States, no_disk_is_old: bool) -> Result<Self, Refusal> {
         let rosters = states.values().map(|state| &state.roster);
         let roster = rosters.max_by_key(|roster| roster.epoch).ok_or(Refusal::NoReplica)?.clone();
@@ -88,11 +92,13 @@ impl Reopening {
 
         let (sound, needed) = (survivors.len(), survivors_needed(roster.members.len()));
         let at_gate = survivors.iter().find(|host| states[host].at_gate);
-        match at_gate {
+        let unsure = survivors.iter().find(|host| !states[host].is_never_set_back());
+        match (at_gate, unsure) {
             _ if sound < needed => Err(Refusal::TooFew { sound, needed }),
             _ if answering > needed => Err(Refusal::NotNeeded),
-            None if sound > roster.members.len() / 2 => Err(Refusal::NotNeeded),
-            Some(&host) if !no_disk_is_old => Err(Refusal::MayBeOld(host)),
+            (None, _) if sound > roster.members.len() / 2 => Err(Refusal::NotNeeded),
+            (Some(&host), _) if !no_disk_is_old => Err(Refusal::MayBeOld(host)),
+            (_, Some(&host)) if !no_disk_is_old => Err(Refusal::MayBeSetBack(host)),
             _ => Ok(Self { roster, survivors }),
         }
     }
@@ -155,7 +161,7 @@ impl Reopening {
             Some(roster) if has_appended => Ok(Next::Publish(roster.clone())),
             _ => {
                 let (members, survivors) = (members.to_vec(), self.survivors.clone());
-                let is_proven = Some(those(&|state| state.at_gate).is_empty());
+                let is_proven = Some(Self::begin(states, false).is_ok());
                 let proposal =
                     Proposal { after: states[&first].last, members, survivors, is_proven };
                 order(vec![first], term, Step::Propose(proposal))

@@ -2,6 +2,7 @@
 
 use amalgam_core::{log::MemoryStorage, replica::Standing};
 use amalgam_wire::{HostId, Outcome, replica::Body};
+use rand::Rng;
 
 use crate::{
     gate::{assert_nothing_lost, commit_without_host_3},
@@ -207,6 +208,37 @@ fn a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of() {
             }
         }
         (0..3).for_each(|host| world.assert_waits(host, &["waits for an operator", "refound"]));
+    }
+}
+
+/// Different replicas lag at different times, and are found behind at gates that they do not get through.
+#[test]
+fn power_losses_and_cuts_alone_never_ask_for_an_operator() {
+    for (seed, replicas) in (0..40).flat_map(|seed| [3, 4, 5].map(|it| (seed, it))) {
+        let mut world = open(seed, replicas);
+        for _ in 0..40 {
+            let [one, other] = [(); 2].map(|()| world.rng.random_range(0..replicas));
+            match world.rng.random_range(0..8) {
+                0 => world.black_out(one),
+                1 => world.kill(world.runs[one as usize]),
+                2 => world.weather.cuts.extend([(one, other), (other, one)]),
+                3 => _ = world.weather.slow_disks.insert(one, ms(other as u64 * 20 + 1)),
+                4 => world.weather.cuts.clear(),
+                _ => (0..replicas).for_each(|host| world.start(host)),
+            }
+            let ward = world.processes.get(&world.runs[0]);
+            if ward.is_some_and(|it| it.replicas.standing() == Standing::Open) {
+                world.start_force(5);
+            }
+            let pause = 1 << world.rng.random_range(0..10);
+            world.pass(ms(pause));
+        }
+        world.weather = Default::default();
+        world.black_out(1);
+        world.start(1);
+        world.pass(ms(5000));
+        let is_caught_up = |host| world.process(host).replicas.is_caught_up();
+        assert!((0..replicas).all(is_caught_up), "seed {seed} with {replicas} replicas");
     }
 }
 

@@ -211,7 +211,7 @@ fn a_handover_that_may_have_been_committed_is_kept() {
 
 #[test]
 fn it_is_refused_unless_just_enough_replicas_answer_and_all_of_them_are_sound() {
-    let mut stage = Stage::new(8);
+    let mut stage = Stage::implicit(8);
     let refusal = |stage: &mut Stage, hosts: &[HostId], no_disk_is_old| {
         Reopening::begin(&states(stage, hosts), no_disk_is_old).err()
     };
@@ -351,8 +351,8 @@ fn the_one_replica_that_has_what_three_old_disks_lost_says_so_and_keeps_it() {
 
 #[test]
 fn a_last_write_that_the_survivors_never_had_raises_an_alert_only_if_they_were_vouched_for() {
-    for have_restarted in [false, true] {
-        let mut stage = Stage::new(8);
+    for (may_be_set_back, have_restarted) in [(false, false), (false, true), (true, false)] {
+        let mut stage = Stage::with(8, |it| it.machines_are_never_set_back = !may_be_set_back);
         let server = stage.server(0, "s");
         stage.pass_ms(1000);
         stage.lose(|from, to, _| from == 0 && to != 3);
@@ -365,7 +365,8 @@ fn a_last_write_that_the_survivors_never_had_raises_an_alert_only_if_they_were_v
         stage.publish(roster, &[1, 2, 6]);
         stage.restart(0);
         stage.pass_ms(5000);
-        assert_eq!(stage.host(0).replicas().copies_aside().len(), usize::from(have_restarted));
+        let were_vouched_for = have_restarted || may_be_set_back;
+        assert_eq!(stage.host(0).replicas().copies_aside().len(), usize::from(were_vouched_for));
     }
 }
 
@@ -437,14 +438,18 @@ fn a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_wh
 
 /// Host 2 is the one survivor that had the commit, and its machine goes back to a snapshot with its memory.
 fn reopen_with_a_survivor_that_was_set_back() -> (Stage, TxnId) {
+    set_back_and_reopen(3000, false)
+}
+
+fn set_back_and_reopen(idle_ms: u64, is_vouched_for: bool) -> (Stage, TxnId) {
     let (mut stage, snapshot) = (Stage::new(8), Stage::new(8));
     stage.lose(|from, to, _| (from, to) == (0, 1));
     let txn = commit(&mut stage);
-    stage.pass_ms(3000);
+    stage.pass_ms(idle_ms);
     [0, 3].into_iter().for_each(|host| stage.crash(host));
     stage.set_back(2, snapshot);
     stage.heal();
-    if Reopening::begin(&states(&mut stage, &[1, 2]), false).is_ok() {
+    if Reopening::begin(&states(&mut stage, &[1, 2]), is_vouched_for).is_ok() {
         let roster = agree(&mut stage, &[1, 2], 10).unwrap();
         stage.publish(roster, &[1, 2, 4, 5, 6, 7]);
     }
@@ -452,9 +457,7 @@ fn reopen_with_a_survivor_that_was_set_back() -> (Stage, TxnId) {
     (stage, txn)
 }
 
-// Known issue: journal/bug-reopening-from-a-set-back-survivor.md
 #[test]
-#[should_panic(expected = "the reopening has lost a commit")]
 fn a_reopening_that_asks_for_no_word_loses_no_commit() {
     let (mut stage, txn) = reopen_with_a_survivor_that_was_set_back();
     assert_ne!(stage.outcome(4, txn), Outcome::Aborted, "the reopening has lost a commit");
@@ -462,12 +465,14 @@ fn a_reopening_that_asks_for_no_word_loses_no_commit() {
 
 #[test]
 fn what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return() {
-    let (mut stage, _) = reopen_with_a_survivor_that_was_set_back();
-    for host in [0, 3] {
-        stage.restart(host);
-        stage.pass_ms(3000);
-        let copies = stage.host(host).replicas().copies_aside();
-        assert!(copies.iter().any(|copy| copy.group == 0 && copy.excess.is_some()));
+    for idle_ms in [3000, 0] {
+        let (mut stage, _) = set_back_and_reopen(idle_ms, true);
+        for host in [0, 3] {
+            stage.restart(host);
+            stage.pass_ms(3000);
+            let copies = stage.host(host).replicas().copies_aside();
+            assert!(copies.iter().any(|copy| copy.group == 0 && copy.excess.is_some()));
+        }
     }
 }
 

@@ -13,9 +13,9 @@ use amalgam_core::replica::reopening::survivors_needed;
 use amalgam_wire::{
     HostId,
     fleet::{Order, Reopen, Restate, State},
-    replica::Roster,
+    replica::{Position, ReplicaState, Roster},
 };
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, GroupView, line, list};
 use crate::Cluster;
@@ -82,10 +82,12 @@ impl Fleet {
         let need = |fleet: &Self| {
             fleet.need_for(host).filter(|_| !accepts_loss && fleet.has_only_copy(host))
         };
+        let mut last = None;
         if self.state(host)? != State::Removed {
             if !is_dead {
                 self.close(host)?;
                 self.wait(need)?;
+                last = self.await_only_guardian(host)?;
             }
             let before = self.cluster.clone();
             self.restate(host, State::Removed)?;
@@ -97,8 +99,16 @@ impl Fleet {
             let next = Some(Roster { group: host, epoch: 1, ..Roster::default() });
             self.decree(Reopen { group: host, epoch: 0, survivors: Vec::new(), next })?;
         } else if self.group(host).is_ok_and(|it| it.members.len() == 2 && it.members[0] == host) {
-            // Its one guardian is no majority, but has every commit.
-            self.reopen(host, false)?;
+            // Its one guardian is no majority, but has every commit. The ward has shown that it was not set back.
+            let is_level =
+                |it: &ReplicaState| !it.at_gate && last.is_some_and(|last| it.last >= last);
+            let is_sure = self.states(host).values().all(is_level);
+            self.reopen(host, is_sure).with_context(|| {
+                format!(
+                    "host {host} is shut out, but its log is not reopened; see `amalgam fleet reopen \
+                     {host}`, and then run this command again"
+                )
+            })?;
         }
         self.wait(|fleet| fleet.duties(host, true))?;
         self.seal()?;
@@ -136,6 +146,18 @@ impl Fleet {
             )),
             None => Some(format!("host {host} does not answer")),
         })
+    }
+
+    /// With two replicas, returns where the host's log ends, once its guardian has all of that.
+    fn await_only_guardian(&mut self, host: HostId) -> Result<Option<Position>> {
+        let is_pair = self.group(host).is_ok_and(|it| it.members.len() == 2);
+        let own = self.states(host).remove(&host).filter(|it| is_pair && !it.at_gate);
+        let last = own.map(|it| it.last);
+        self.wait(|fleet| {
+            let is_behind = fleet.states(host).values().any(|it| Some(it.last) < last);
+            is_behind.then(|| format!("the guardian of host {host} lacks the end of its log"))
+        })?;
+        Ok(last)
     }
 
     /// No guardian could answer for it.

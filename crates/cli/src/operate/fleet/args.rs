@@ -116,8 +116,8 @@ pub(super) enum Command {
     Reopen {
         /// The hosts whose logs they are [default: all that have no majority]
         hosts: Vec<HostId>,
-        /// You know that no surviving host was started from a backup or a snapshot. One that has
-        /// restarted cannot tell, and if it was, commits may be lost
+        /// You know that no surviving host was started from a backup or reverted to a snapshot. It
+        /// cannot tell that itself, and if it was, commits may be lost
         #[arg(long)]
         no_disk_was_restored: bool,
     },

@@ -263,7 +263,9 @@ fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Re
             continue;
         };
         let advice = match error.downcast_ref() {
-            Some(Refusal::MayBeOld(_)) => " If you know that none was, say --no-disk-was-restored.",
+            Some(Refusal::MayBeOld(_) | Refusal::MayBeSetBack(_)) => {
+                " If you know that none was, say --no-disk-was-restored."
+            }
             Some(Refusal::TooFew { .. }) => {
                 " Bring a host back with its disk. If none can be, see `amalgam fleet refound`."
             }

@@ -11,13 +11,13 @@ use super::Group;
 use crate::replica::{
     Turn,
     consensus::NUMBER_MAX,
-    directory::{bare, is_sensible},
+    directory::{Directory, bare, is_sensible},
     disk::Disk,
     store::handover,
 };
 
 impl Group {
-    pub fn state(&self, disk: &Disk) -> ReplicaState {
+    pub fn state(&self, disk: &Disk, directory: &Directory) -> ReplicaState {
         let vote = (0..self.seats()).find(|&seat| self.node.has_voted_for(seat));
         ReplicaState {
             roster: bare(self.roster()),
@@ -29,6 +29,7 @@ impl Group {
             at_gate: self.gate.is_some(),
             lacks_records: self.store.lacks_records(),
             on_disk: disk.is_durable(self.store.written),
+            is_never_set_back: Some(directory.machines_are_never_set_back),
         }
     }
 
