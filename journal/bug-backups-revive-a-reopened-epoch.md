@@ -16,3 +16,6 @@ A member that reboots before the group has logged anything waits for most of the
 
 ## Tests
 `former_members_that_are_restored_to_just_after_a_reopening_revive_nothing`.
+
+## An independent check
+By reading only, and nothing was found.

@@ -17,3 +17,6 @@ Reads of at most 10 MB a second, in chunks of 512 kB that an fsync may have to w
 
 ## Tests
 `a_record_that_rots_on_one_running_host_after_another_is_mended_each_time`. The dropping of cached pages has no test.
+
+## An independent check
+By reading only, and nothing was found.

@@ -16,3 +16,6 @@ An optional field in promises and messages, which is left out except while a war
 
 ## Tests
 `a_dead_copy_and_a_takeover_leave_no_host_down_for_good`, and for the other side `an_old_copy_stays_down_although_its_successor_and_the_guardians_have_rebooted`.
+
+## An independent check
+By reading only, and nothing was found.

@@ -17,3 +17,6 @@ One optional field. The names of all decrees still share one frame with a page, 
 
 ## Tests
 `a_host_can_be_told_the_map_however_often_it_has_changed` and `pages_of_decrees_add_up_to_the_map_and_a_removed_host_is_still_told_why`. With pages of 100 bytes, the tests of rotations and of hosts that missed many changes passed on real daemons.
+
+## An independent check
+By reading only, and nothing was found. Real daemons have still not been made to page.

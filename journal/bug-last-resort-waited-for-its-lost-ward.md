@@ -16,3 +16,6 @@ One more kind of order.
 
 ## Tests
 `what_the_last_resort_has_lost_is_kept_through_restarts_until_it_is_discarded`.
+
+## An independent check
+By reading only: the word reaches only replicas in the new epoch, and covers none that is being rebuilt.

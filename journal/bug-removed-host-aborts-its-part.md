@@ -17,3 +17,6 @@ An optional field. A removal or a rotation puts the forgetting off by up to an e
 
 ## Tests
 `a_removed_host_that_runs_on_is_never_told_that_its_commit_is_forgotten`.
+
+## An independent check
+By reading only, and nothing was found.

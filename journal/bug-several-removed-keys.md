@@ -25,4 +25,5 @@ A host that the operator did not reach is not heard in its groups until gossip b
 `a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` passes since the host has the seal before it answers the operator. `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas`, and the stories in `seals`. The first reproducer passes.
 
 ## An independent check
-A story of a move that races with a seal had [a true roster refuted](bug-true-roster-refuted-by-a-seal.md), which is fixed.
+A story of a move that races with a seal had [a true roster refuted](bug-true-roster-refuted-by-a-seal.md), which is fixed. Clusters that two earlier builds had made, with a removal, a rotation, a reopening and moves, were upgraded on real processes.
+They were then sealed by `remove`, `rotate` and `replace`, and restarted. No host forgot a roster, and every deposit was there.

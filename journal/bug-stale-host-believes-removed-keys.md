@@ -17,3 +17,7 @@ They do not undo what the keys have said of transactions. Only certificates that
 
 ## Tests
 `a_host_that_reaches_only_removed_keys_does_not_act_on_their_word` is expected to fail.
+
+## An independent check
+By reasoning only, the proof holds. The keys can replay what their hosts would have sent had they never been removed, and the stale host's disk is the same in both histories. Only its clock could
+differ, and not even that if the removals took less time than a cut may last.

@@ -21,3 +21,7 @@ Two bad disks beside a laggard that has rebooted now wait for the operator, alth
 `two_old_disks_beside_a_laggard_without_proof_wait_for_a_word_about_it` replaces the test of the alert. It demands the wait where that demanded the alert, and as before that nothing is lost.
 The audit's `two_restored_beside_a_silent_third` now demands the wait too, and vouches for the laggard alone.
 The simulator's judge excuses the new wait only in a group that has had a bad disk or a new member. The first reproducer passes.
+
+## An independent check
+`power_losses_and_cuts_alone_never_ask_for_an_operator` tries 120 random histories with sound disks and three to five replicas, and none waits. The simulator's judge took any number of replicas at their word
+that they were behind, once one disk was bad. It now believes that of no more sound ones than can miss a commit. The audit's changed scenario has the same faults and judges, by reading.
