@@ -25,6 +25,7 @@ pub struct SessionId(pub u64);
 
 /// One thing for the driver to do.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most are of the large kind")]
 pub enum Output {
     /// Tell a local process. Notices to one session keep their order.
     Notice(SessionId, Notice),
