@@ -8,7 +8,7 @@ use amalgam_lab::{
     faults::Fault,
 };
 use amalgam_wire::{
-    HostId,
+    HostId, Outcome,
     fleet::{Decrees, Gossip},
     frame::Framed,
     peer::Message,
@@ -114,6 +114,19 @@ fn with_two_replicas_the_guardian_of_a_removed_host_answers_for_it() {
     assert!(!members(&fleet(cluster.directory(), "remove 0 --yes"), 0).contains(&0));
     cluster.heal(down).unwrap();
     assert_eq!(cluster.balance(4), 2);
+}
+
+#[test]
+fn a_host_is_not_removed_while_its_own_log_needs_it_for_a_majority() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    let txn = cluster.deposit(0, &[4]);
+    fleet(directory, "show --wait");
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(directory, "remove 0 --yes", "would have no majority without it");
+    fleet(directory, "move 0 --from 3");
+    fleet(directory, "remove 0 --yes");
+    assert_eq!(eventually(|| decided(cluster.probe(6).outcome(txn)?)), Outcome::Committed);
 }
 
 #[test]

@@ -63,6 +63,15 @@ impl Fleet {
                 stalled.ward
             );
         }
+        // Its seat in its own group moves only once it is shut out. A group of two is then reopened.
+        if let Some(own) = self.group(host).ok().filter(|it| own_too && it.members.len() > 2) {
+            let others = own.members.iter().filter(|&&it| it != host && self.reply(it).is_some());
+            ensure!(
+                2 * others.count() > own.members.len(),
+                "the log of host {host} would have no majority without it; bring its guardians back, \
+                 or give their seats to others with `amalgam fleet move`"
+            );
+        }
         // What a host that answers needs from another that runs is only a matter of time.
         let is_hopeless = is_dead || !self.silent_besides(host).is_empty();
         match self.need_for(host).filter(|_| !own_too && is_hopeless && !accepts_loss) {
