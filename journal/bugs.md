@@ -157,6 +157,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
 |  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
+|  | [A member that returned during a reopening raised the alert about lost commits](bug-false-alert-after-a-reopening.md) | fixed |
 |  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](bug-false-alert-of-old-disks.md) | fixed |
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
@@ -216,6 +217,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
 |  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](bug-removal-forgot-smaller-fleets.md) | fixed |
+|  | [Removing a running host while one of its guardians was down left its log without a majority](bug-removal-stalled-its-own-log.md) | fixed |
 |  | [A removed host that ran on could be told that its commit was forgotten, and abort its part](bug-removed-host-aborts-its-part.md) | fixed |
 |  | [A reopening lost a commit if a survivor's machine had been set back with its memory](bug-reopening-from-a-set-back-survivor.md) | fixed |
 |  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |

@@ -8,10 +8,10 @@
 use amalgam_wire::{
     HostId,
     inspect::CopyAside,
-    replica::{Aside, Point, Roster},
+    replica::{Aside, Entry, Founding, Point, Roster},
 };
 
-use super::{Replicas, consensus::are_forked, group::Group};
+use super::{Replicas, consensus::are_forked, group::Group, store::handover};
 use crate::{Outbox, Time};
 
 impl Group {
@@ -28,12 +28,24 @@ impl Group {
             Some(founding) if applied.index > founding.after.index || self.has_overrun(roster) => {
                 Some("it has commits that were missing when the log was reopened or founded anew")
             }
+            Some(founding) if self.adds_nothing_to(founding) => None,
             Some(founding) if last > founding.after && !founding.is_proven() => Some(
                 "its last entries, which may have been committed, were missing when the log was \
                  reopened or founded anew",
             ),
             Some(_) => None,
         }
+    }
+
+    /// A member that returns during a reopening may store its handover, or the empty entry of a new term.
+    fn adds_nothing_to(&self, founding: Founding) -> bool {
+        let known = founding.after.index.saturating_sub(self.store.applied.index);
+        let is_harmless = |entry: Entry| {
+            entry.batch.is_empty()
+                || handover::decode(&entry).is_some_and(|it| it.founding == Some(founding))
+        };
+        self.has_reached(founding.after)
+            && self.store.unapplied().skip(known as usize).all(is_harmless)
     }
 
     /// Former members with bad disks can revive an epoch that has ended, and commit in it.

@@ -141,6 +141,19 @@ fn the_missing_members_may_return_after_any_step() {
 }
 
 #[test]
+fn a_member_that_returns_in_time_to_copy_the_handover_raises_no_alert() {
+    let mut stage = Stage::new(8);
+    commit(&mut stage);
+    stage.crash(3);
+    stage.lose(|from, to, _| from == 2 || to == 2);
+    agree(&mut stage, &[0, 1], 10).unwrap();
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_eq!(stage.host(2).replicas().epoch(0), 1);
+    assert!(stage.host(2).replicas().copies_aside().iter().all(|copy| copy.excess.is_none()));
+}
+
+#[test]
 fn a_survivor_that_then_loses_its_log_makes_no_majority_with_the_missing() {
     let mut stage = Stage::new(8);
     commit_and_lose_0_and_3(&mut stage);

@@ -198,6 +198,10 @@ impl Group {
         self.node.last()
     }
 
+    pub fn has_reached(&self, position: Position) -> bool {
+        self.node.has(position)
+    }
+
     /// Not while it holds a handover: a later epoch may have begun, and this disk have forgotten it.
     pub fn has_passed_gate(&self, disk: &Disk) -> bool {
         self.gate.is_none() && !self.store.has_handover() && disk.is_durable(self.passed_with)
