@@ -3,8 +3,28 @@
 Each bug's file says what its fix costs in kind. This page has the measurements, against `7223469`.
 
 ## Speed
-`amalgam bench`, release builds of `7223469` and `1cb8555` in turn, on a machine with 32 cores that ran nothing else. The three runs of each are given in their order. Every run passed its check.
-The fixes that came after `1cb8555` are not in these figures.
+`amalgam bench`, release builds of `7223469` and `26030a2` in turn, on a virtual machine with 32 cores that ran nothing else. The three runs of each are given in their order. Every run passed its check.
+Its host was busy at times, most of all in the first run of `7223469` and the third of `26030a2`. Later fixes are not in these figures. "The setting" is `machines_are_never_set_back`.
+
+| | build | p50, ms | p99, ms | commits per core-second | TCP segments a transaction |
+| --- | --- | --- | --- | --- | --- |
+| `--hosts 8 --rate 3000 --seconds 10 --ordered` | before | 3.6, 3.4, 3.1 | 6.9, 6.5, 6.1 | 618, 660, 694 | 16 |
+| | the defaults | 19, 18, 20 | 474, 229, 500 | 339, 346, 330 | 50 to 53 |
+| | the setting | 5.5, 5.1, 6.0 | 11, 11, 13 | 468, 486, 448 | 35 to 36 |
+| `--hosts 8 --rate 1200 --seconds 8 --round-trip-ms 1.5 --fsync-ms 0.5` | before | 8.9, 8.6, 8.4 | 21, 19, 19 | 363, 377, 403 | 16 |
+| | the defaults | 48, 107, 47 | 8,430, 10,760, 8,510 | 141, 137, 141 | 74 to 80 |
+| `--hosts 40 --rate 6000 --seconds 8 --warm-up 3` | before | 12, 3.1, 3.2 | 42, 6.1, 6.5 | 444, 539, 517 | 16 |
+| | the defaults | 60, 44, 172 | 10,080, 7,800, 16,410 | 187, 203, 162 | 77 to 81 |
+| | the setting | 6.9, 4.2, 6.3 | 20, 11, 19 | 352, 374, 354 | 33 to 35 |
+| `--hosts 8 --rate 15000 --seconds 6 --ordered` | before | 2,050, 6.7, 8.6 | 24,240, 16, 23 | 787, 1181, 1141 | 9 to 10 |
+| | the defaults | 44, 41, 91 | 5,690, 5,170, 13,230 | 826, 847, 601 | 14 to 18 |
+
+**[Pledges](bug-set-back-forgets-what-was-not-logged.md) are by far the dearest fix.** With the defaults the median is five times as long or more, and locks are held for so long that the hottest keys are past their limit
+at the brief's 150 transactions a second for each host. A quarter to two fifths of all tries are then turned away as `overload`, and their owners wait for seconds. One transaction of one run never committed.
+The fix stays, since without it one reverted machine loses commits.
+
+### Before pledges
+The same, for `7223469` and `1cb8555`.
 
 | | build | p50, ms | p99, ms | commits per core-second | TCP segments a transaction |
 | --- | --- | --- | --- | --- | --- |
@@ -19,7 +39,7 @@ The fixes that came after `1cb8555` are not in these figures.
 
 So a transaction takes 1.5 to 2.2 times as long, and below the highest rate twice the packets and about 40% more processor time.
 
-Simulation shows that nearly all of it is [the poll before each call](bug-frozen-clock.md). These are single runs of `sim-load --hosts 16 --rate 2400 --seconds 8 --tail-ms 8`, made as that fix and
+Simulation shows that nearly all of that was [the poll before each call](bug-frozen-clock.md). These are single runs of `sim-load --hosts 16 --rate 2400 --seconds 8 --tail-ms 8`, made as that fix and
 [the end of yielding](bug-cycles-ended-as-conflict.md) were written. They give p50 and p99 in ms:
 
 | | `7223469` | with `machines_never_freeze` | the defaults |
@@ -37,8 +57,11 @@ Simulation shows that nearly all of it is [the poll before each call](bug-frozen
 | a power loss leaves one member of a group down | it went on after 1.5 s, and could lose a commit | it [waits](bug-power-loss-with-a-host-down.md) for that host or the operator |
 | a machine reboots beside a silent member, or a whole group does | it asked only its group | it needs [most of the fleet in reach](bug-restored-host-revives-an-ended-epoch.md) |
 | a host is replaced beside a dead guardian | it went on | it waits for that guardian or the operator |
+| a birth group loses its majority during a commit | the owner could still be told of an abort | it hears `unknown`, and prepared branches wait |
+| two bad disks beside a member that has rebooted and lags | it went on, with a false alert at times | it [waits for the operator](bug-three-bad-disks-across-reboots.md) |
+| a service is new to a database in PostgreSQL | it started | it needs [an operator's word](../docs/postgres.md) |
 | a host falls silent while others wait for its locks | they were free after 0.1 s | after about 1 s |
 
 ## Formats
-The log's format and the peers' protocol are both at version 5, and [all hosts upgrade at once](../docs/installing.md#upgrading-and-removing). The stores' checkpoints and the records of the
+The log's format and the peers' protocol are both at version 6, and [all hosts upgrade at once](../docs/installing.md#upgrading-and-removing). The stores' checkpoints and the records of the
 adapter for PostgreSQL have changed too. Each reads what the last version wrote, but there is no way back.
