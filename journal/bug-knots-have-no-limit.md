@@ -10,8 +10,8 @@ Choosing victims takes [more than linear time](bug-large-knots.md). Each host bo
 
 ## The fix
 There are two limits now, and a transaction that is beyond one is aborted as `overload`.
-- **65,536 waits in knots.** A sweep counts them as soon as it has found the knots, which takes linear time. It turns away the youngest members of the largest knots, and chooses victims among the rest. Fewer are allowed if they wait for many holders each.
-- **524,288 queues and claims in one sweep.** Each host says how many it has before it shows them. If they are too many, the fullest hosts get a ration, and turn away their newest waits. A host with less than an even share of half the limit loses none.
+- **65,536 waits in [large knots](bug-tiny-knots-turned-a-ring-away.md).** A sweep counts them as soon as it has found the knots, which takes linear time. It turns away the youngest members of the largest knots, and chooses victims among the rest. Fewer are allowed if they wait for many holders each: the knots may have 262,144 nodes, and each wait takes one for every holder.
+- **524,288 queues and claims in one sweep.** Each host says how many it has before it shows them. If they are too many, the hosts that answer once half of the room is taken get a ration, and turn away the newest waits of [their fullest servers](bug-full-sweep-turned-bystanders-away.md). A host with less than an even share of half the limit loses none.
 
 So a wait that is too many is refused by the next sweep, and not as it begins. No host knows the sum at that moment, and a fixed share would leave each of 400 hosts only 160 waits.
 

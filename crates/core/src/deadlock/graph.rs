@@ -21,6 +21,10 @@ use super::{
 /// How many claims are gone through in one turn of the event loop.
 const CLAIMS_PER_TURN: usize = 1 << 14;
 
+/// Knots of up to so many nodes take time in proportion to their number, and so count against no limit.
+/// Otherwise a crowd of tiny ones could have all the members of an ordinary cycle turned away.
+const SMALL_KNOT_NODES_MAX: usize = 1 << 10;
+
 /// A node is stuck if any of its successors is, except for a wait at a pool, which needs all.
 pub(super) type Graph = petgraph::Graph<Node, ()>;
 
@@ -248,13 +252,14 @@ impl Knots {
     pub fn surplus(&self, waits_max: usize, nodes_max: usize) -> Vec<TxnId> {
         let is_wait =
             |node: &&NodeIndex| matches!(self.graph[**node].role, Role::Wait | Role::PoolWait);
-        let waits = self.parts.iter().flatten().filter(is_wait).count();
-        let nodes: usize = self.parts.iter().map(Vec::len).sum();
+        let large = &self.parts[..self.parts.partition_point(|it| it.len() > SMALL_KNOT_NODES_MAX)];
+        let waits = large.iter().flatten().filter(is_wait).count();
+        let nodes: usize = large.iter().map(Vec::len).sum();
         // Nodes are not lost in step with waits, so it aims low, or it would have to come back many times.
         let share = if nodes > nodes_max { waits * (nodes_max / 2) / nodes } else { waits };
         let mut excess = waits - share.min(waits_max);
         let mut surplus = Vec::new();
-        for part in &self.parts {
+        for part in large {
             if excess == 0 {
                 break;
             }

@@ -229,6 +229,21 @@ mod tests {
         assert!(turns < 300, "{turns} turns");
     }
 
+    /// Each of the others waits four times for a pool of which it is the only holder.
+    #[test]
+    fn a_ring_beside_a_crowd_of_smaller_knots_loses_one_victim_and_nobody_as_overload() {
+        let ring = (0..8).map(|id| queue(id, &[(id + 1) % 8], Standing::Queued, &[id]));
+        let pool = |id| Queue { pool: true, ..queue(id, &[id / 4], Standing::Queued, &[id / 4]) };
+        let queues = ring.chain((32..80_000).map(pool)).map(Arc::new).collect();
+        let mut untangling = Untangling::new(queues, (0..20_000).map(|it| (txn(it), 0)).collect());
+        let mut victims = Vec::new();
+        while !untangling.is_done() {
+            victims.extend(untangling.advance(Time(0)).iter().map(|it| it.precedence.victim));
+        }
+        assert!(untangling.take_turned_away().iter().all(|it| it.sequence >= 8));
+        assert_eq!(victims.iter().filter(|it| it.sequence < 8).count(), 1);
+    }
+
     /// Each of many victims is stuck only because all the holders of a pool are, so each accusation has them all.
     #[test]
     fn a_knot_that_is_made_to_be_hard_gets_only_its_share() {

@@ -501,3 +501,19 @@ fn a_cycle_is_broken_although_its_holders_have_no_branch_and_no_link_where_they_
         assert_broken(&mut stage, &servers, &[], &members);
     }
 }
+
+/// A server on each of six hosts invents 100,000 claims for its own caller. An honest one has the newest wait of each.
+#[test]
+fn servers_that_fill_a_sweep_have_no_waits_of_other_servers_turned_away() {
+    let mut stage = Stage::new(8);
+    let [holder, hog, honest] = parties(&mut stage);
+    let mut servers = Vec::from_iter((0..6).map(|at| called_by(&mut stage, (at, "hog"), &[hog])));
+    for &server in &servers {
+        let queues = (0..100).flat_map(|id| queue(id, false, &[holder.1; 998], &[hog.1]));
+        report(&mut stage, server, queues.collect());
+    }
+    stage.pass_ms(1);
+    servers.extend((0..6).map(|at| block(&mut stage, (at, "s"), honest, &[holder])));
+    assert_eq!(SlowServers::new(&servers, 0).pass_ms(&mut stage, 1000, &[honest]), None);
+    assert_eq!(stage.returned(hog.0), Err(Reason::Overload));
+}

@@ -5,7 +5,7 @@
 mod inspect;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     time::Duration,
 };
 
@@ -156,24 +156,33 @@ impl Queues {
         }
     }
 
-    /// Drops the newest waits until it has no more entries than this, and returns their transactions.
+    /// Drops waits until it shows no more entries than this, and returns their transactions. Each is the newest
+    /// of the server that then has the most, so that one server cannot have the callers of another turned away.
     pub fn shrink_to(&mut self, entries_max: usize) -> Vec<TxnId> {
         if self.entries <= entries_max {
             return Vec::new();
         }
-        // A queue in which nobody waits is shown to no sweep.
-        let idle = self.copies.values().filter(|copy| copy.is_idle());
-        let mut unseen: usize = idle.map(QueueCopy::size).sum();
-        let since = |wait: ClaimId| self.copies[&wait.queue].places[&wait.place.2].1;
-        let mut waits = Vec::from_iter(self.waits.iter().map(|&(txn, it)| (since(it), txn, it)));
-        waits.sort_unstable_by_key(|&(since, ..)| since);
-        let mut turned_away = Vec::new();
-        while self.entries - unseen > entries_max
-            && let Some((_, txn, ClaimId { queue, place: (.., id) })) = waits.pop()
+        let mut servers = BTreeMap::<u64, (usize, BinaryHeap<_>)>::new();
+        for (id, copy) in &self.copies {
+            servers.entry(id.reporter).or_default().0 += copy.shown_size();
+        }
+        for &(txn, wait) in &self.waits {
+            let since = self.copies[&wait.queue].places[&wait.place.2].1;
+            servers.entry(wait.queue.reporter).or_default().1.push((since, txn, wait));
+        }
+        let mut fullest = BinaryHeap::from_iter(servers.iter().map(|(&id, it)| (it.0, id)));
+        let (mut shown, mut turned_away) = (fullest.iter().map(|it| it.0).sum::<usize>(), vec![]);
+        while shown > entries_max
+            && let Some((size, reporter)) = fullest.pop()
+            && let Some((_, txn, ClaimId { queue, place: (.., id) })) =
+                servers.get_mut(&reporter).and_then(|(_, waits)| waits.pop())
         {
+            let before = self.copies[&queue].shown_size();
             self.version += 1;
             self.remove(queue, id);
-            unseen += self.copies.get(&queue).filter(|it| it.is_idle()).map_or(0, QueueCopy::size);
+            let freed = before - self.copies[&queue].shown_size();
+            shown -= freed;
+            fullest.push((size - freed, reporter));
             turned_away.push(txn);
         }
         turned_away
@@ -402,6 +411,11 @@ impl QueueCopy {
 
     fn size(&self) -> usize {
         size_of_queue(self.pool, self.claims.len(), self.holders)
+    }
+
+    /// A queue in which nobody waits is shown to no sweep.
+    fn shown_size(&self) -> usize {
+        if self.is_idle() { 0 } else { self.size() }
     }
 
     /// For each claim in order, or nothing if none is lasting. A part of a pool's holders would make it look stuck.
