@@ -5,7 +5,7 @@ H1. Fixed.
 ## How it showed
 If a small fleet's load took a third of its network or more, a cut of a few seconds could leave it committing next to nothing for as long as the load lasted. Decisions then took up to 6.6 s.
 
-That is from `sim-load --hosts 6 --services 2 --hottest-rate 5 --rate 100 --seconds 41 --packets 7000 --fault cut@3s+4s:0-2`. Three and four hosts stayed down too.
+That is from `sim-load --hosts 6 --services 2 --hottest-rate 5 --rate 100 --seconds 41 --packets 7000 --machines-are-never-set-back --fault cut@3s+4s:0-2`. Three and four hosts stayed down too.
 
 ## The cause
 [A slow start](bug-full-network.md) needed six late peers, and these hosts have five at most. Besides, a peer counts as late after a silence, and each of a few peers sends a steady stream of answers, however old they are.

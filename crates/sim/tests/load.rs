@@ -219,6 +219,25 @@ fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
     }
 }
 
+/// For 20 s the six hosts are offered ten times their load, and polls take seconds.
+#[test]
+fn a_small_fleet_gets_back_to_its_load_after_a_long_rush() {
+    let usual =
+        |seconds, seed| Workload { hottest_rate: 5.0, ..Workload::new(6, 2, 100.0, seconds, seed) };
+    let bursts = Some("10:20s/25s".parse().unwrap());
+    let mut trace: Trace = Workload { bursts, ..usual(25.0, 1) }.trace().collect();
+    let afterwards: Trace = usual(60.0, 2).trace().collect();
+    for mut it in afterwards.transactions {
+        (it.id, it.at_us) = (trace.transactions.len() as u64, it.at_us + 25_000_000);
+        trace.transactions.push(it);
+    }
+    let (stories, _) = play(&trace, wide(Some(7000)), 1);
+    let is_late_commit =
+        |it: &&Story| matches!(it.end, Some((35_000_000..85_000_000, Ending::Done)));
+    let commits = stories.iter().filter(is_late_commit).count();
+    assert!(commits >= 4500, "it stays down, with {commits} commits in the last 50 s");
+}
+
 #[test]
 fn hosts_without_guardians_do_not_take_their_idle_time_for_a_queue() {
     for hosts in [4, 64] {

@@ -69,6 +69,8 @@ pub(super) struct SlowStart {
     signs: u8,
     /// Whether the last poll that was timed showed it.
     was_jammed: bool,
+    /// If it did, the next may take until then. The rounds in which none ends meanwhile are not good ones.
+    awaited_until: Time,
     /// The quickest of this round.
     poll_time: Option<Duration>,
     usual_poll_time: Option<Duration>,
@@ -164,6 +166,9 @@ impl SlowStart {
             let rounds = queue_time.div_duration_f64(ROUND).ceil() as u32;
             self.signs |= !u8::MAX.checked_shl(rounds).unwrap_or(0);
         }
+        if is_timed {
+            self.awaited_until = if is_jammed { now + 2 * queue_time } else { now };
+        }
         let is_widespread = is_jammed || answers.late_peers >= LATE_PEERS_MIN;
         if has_sign && is_widespread && self.signs.count_ones() >= SIGNS_MIN {
             let (rate, old_demand) = (self.commits.rate, self.demand.rate);
@@ -184,7 +189,7 @@ impl SlowStart {
         if has_sign || queue_time > queue_time_max {
             ramp.rate = RATE_MIN.max(ramp.rate * CUT);
             (ramp.good_rounds, ramp.easy_rounds) = (0, 0);
-        } else {
+        } else if now >= self.awaited_until {
             (0..rounds).for_each(|_| ramp.grow(self.demand.rate));
         }
         if ramp.easy_rounds >= EASY_ROUNDS {
