@@ -10,7 +10,7 @@ chain of waits on its host that had stood for 100 ms.
 Such a chain is the sign of lock thrashing, and for the next 200 ms all new work of that host queued behind nobody for a busy lock.
 
 ## The fix
-One chain now means nothing to such an owner. Once a second blocker has given the sign, it waits in admission, where it holds nothing, until the signs end (`contention/thrashing.rs`). It then begins unmarked, as backlog, under a limit that starts at what is under way and does not grow for half a second.
+One chain now means nothing to such an owner. Once a second blocker has given the sign, it waits in admission, where it holds nothing, until the signs end (`contention/thrashing.rs`). It then begins unmarked. Where [much of the work meets busy locks](bug-two-chains-throttled-a-host.md) it does so as backlog, under a limit that starts at what is under way and does not grow for half a second.
 It waits for a quarter of its timeout at most, and is marked only once the signs have gone on for 2 s, or it has waited that long itself.
 
 Merely marking it later had been tried, and jammed the hot keys for good. So does holding it back without the limit, since all who waited then fall upon those keys at once.

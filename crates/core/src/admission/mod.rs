@@ -12,7 +12,8 @@
 //! some turns in each epoch in any case, more as its oldest gets older, and in the end all of them.
 //!
 //! When locks begin to thrash, work that cannot be tried again is *held* here, since a lock would have to
-//! turn it away. It then joins the backlog, so that it does not fall upon the locks all at once.
+//! turn it away. It must not then fall upon the locks all at once. So it joins the backlog, under a limit, if
+//! much of this host's work meets busy locks, and is otherwise only spread out.
 
 mod limit;
 mod retries;
@@ -42,6 +43,8 @@ const FRESH: Duration = Duration::from_millis(100);
 const BACKLOG_SHARE: f64 = 0.25;
 /// Nobody passes one who has been due for this long.
 const OVERDUE: Duration = Duration::from_secs(5);
+/// Work that was held, and needs no limit, is let go over so many times as long.
+const RELEASE_FACTOR: u32 = 4;
 /// As many may wait to begin as may be under way, and this many in any case.
 const QUEUE_LENGTH_MIN: usize = 256;
 
@@ -55,6 +58,8 @@ pub(crate) struct Admission {
     /// How many of the backlog have begun in this epoch.
     backlog_begun: usize,
     ping_at: Time,
+    /// The peer that was the first to answer the latest pings, and when those were sent.
+    nearest: Option<(HostId, Time)>,
     wake_at: Option<Time>,
 }
 
@@ -78,6 +83,7 @@ impl Admission {
             retries,
             backlog_begun: 0,
             ping_at: Time::default(),
+            nearest: None,
             wake_at: None,
         }
     }
@@ -116,17 +122,24 @@ impl Admission {
         self.limit.note_call(took);
     }
 
-    /// A host without guardians has no polls to time. So now and then it pings one that has just answered.
+    /// A host without guardians has no polls to time. So now and then it pings one that has just answered, and
+    /// the nearest that it knows. Only the first answer counts, since a far or slow peer is no sign of a full network.
     pub fn time_round_trip(&mut self, cx: &mut Context, peer: HostId) {
         if !cx.replicas.has_guardians() && peer != cx.config.host && cx.now >= self.ping_at {
             self.ping_at = cx.now + ROUND / 2;
-            cx.send(peer, Ping { sent_us: Some(cx.now.0) });
+            let nearest = self.nearest.map(|(host, _)| host).filter(|&it| it != peer);
+            for host in nearest.into_iter().chain([peer]) {
+                cx.send(host, Ping { sent_us: Some(cx.now.0) });
+            }
         }
     }
 
-    pub fn handle_pong(&mut self, now: Time, pong: Pong) {
-        if let Some(sent_us) = pong.sent_us {
-            self.slow_start.note_poll(now.since(Time(sent_us)));
+    pub fn handle_pong(&mut self, now: Time, from: HostId, pong: Pong) {
+        if let Some(sent) = pong.sent_us.map(Time).filter(|&sent| sent <= now)
+            && self.nearest.is_none_or(|(_, latest)| latest < sent)
+        {
+            self.nearest = Some((from, sent));
+            self.slow_start.note_poll(now.since(sent));
         }
     }
 
@@ -170,9 +183,15 @@ impl Admission {
                 cx.out.add("begins_held", (!is_held).into());
                 self.enqueue(cx.now + EPOCH, Applicant { is_held: true, ..applicant });
             } else if is_held {
-                self.limit.impose();
-                // The hold earns it no more turns, or the backlog would crowd the locks again.
-                self.enqueue(backlog_time(cx.now), Applicant { is_held: false, ..applicant });
+                let due = if thrashing.is_common() {
+                    self.limit.impose();
+                    // The hold earns it no more turns, or the backlog would crowd the locks again.
+                    backlog_time(cx.now)
+                } else {
+                    let left = applicant.hold_ends_by().since(cx.now);
+                    self.retries.within(cx.now, left.min(RELEASE_FACTOR * thrashing.length()))
+                };
+                self.enqueue(due, Applicant { is_held: false, ..applicant });
             } else if (is_doomed || lacks_budget && !is_old) && cx.now < applicant.pause_ends_by() {
                 let due = self.retries.again(cx.now).min(applicant.pause_ends_by());
                 self.enqueue(due, applicant);

@@ -100,4 +100,9 @@ impl Retries {
     pub fn again(&mut self, now: Time) -> Time {
         now + self.random.random_range(Duration::from_micros(1)..=TROUBLE_TIME)
     }
+
+    /// A random time in the next `spread`.
+    pub fn within(&mut self, now: Time, spread: Duration) -> Time {
+        now + spread.mul_f64(self.random.random())
+    }
 }

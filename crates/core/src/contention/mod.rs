@@ -18,7 +18,7 @@ mod thrashing;
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
-    Marks, TxnId,
+    Abort, Marks, Reason, TxnId,
     deadlock::{Change, Report, Standing, change::Kind},
     local::Begin,
     peer::Blocking,
@@ -127,7 +127,17 @@ impl Contention {
         }
     }
 
-    pub fn handle_ended(&mut self, cx: &mut Context, detector: &mut Detector, txn: TxnId) {
+    pub fn handle_ended(
+        &mut self,
+        cx: &mut Context,
+        detector: &mut Detector,
+        txn: TxnId,
+        abort: Option<&Abort>,
+    ) {
+        if txn.birth == cx.config.host {
+            let is_turned_away = abort.is_some_and(|it| it.reason() == Reason::Overload);
+            self.thrashing.note_end(is_turned_away || cx.marks.get(txn).contains(Marks::WAITED));
+        }
         cx.marks.remove(txn);
         if self.blockers.remove(&txn).is_some_and(|blocker| blocker.probed_since.is_some()) {
             detector.end_probe(txn);

@@ -14,6 +14,9 @@ use crate::Time;
 const SIGN_TIME: Duration = Duration::from_millis(200);
 /// Thrashing that has lasted this long is no passing stall, and those who need no busy lock must get on.
 const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
+/// Trouble with locks is common if this share of about so many of the host's latest transactions have had some.
+const COMMON_SHARE: f64 = 0.125;
+const LATEST: f64 = 256.0;
 
 /// The latest run of signs.
 #[derive(Clone, Copy, Default)]
@@ -22,6 +25,7 @@ pub(crate) struct Thrashing {
     until: Time,
     /// The one that gave all of its signs, if one did.
     only_blocker: Option<TxnId>,
+    troubled_share: f64,
 }
 
 impl Thrashing {
@@ -31,6 +35,21 @@ impl Thrashing {
         }
         self.only_blocker.take_if(|only| *only != blocker);
         self.until = now + SIGN_TIME;
+    }
+
+    /// A transaction that was born here has ended. It is troubled if it waited for a lock, or was turned away.
+    pub(super) fn note_end(&mut self, is_troubled: bool) {
+        self.troubled_share += (f64::from(is_troubled) - self.troubled_share) / LATEST;
+    }
+
+    /// Two stuck chains give the sign, but are no reason to limit a host whose other work flows.
+    pub fn is_common(self) -> bool {
+        self.troubled_share >= COMMON_SHARE
+    }
+
+    /// How long the run has been, which is as long as it may have held work back.
+    pub fn length(self) -> Duration {
+        self.until.since(self.since)
     }
 
     /// Whether a transaction that begins now, and asked to at `asked_at`, is marked. One that has waited out

@@ -177,7 +177,7 @@ impl Host {
                 contention.handle_call(cx, txn, marks.into());
                 txns.handle_message(cx, from, message);
                 if txns.table().age(txn).is_none() {
-                    contention.handle_ended(cx, detector, txn);
+                    contention.handle_ended(cx, detector, txn, None);
                 }
             }
             Message::Return(ref returned) => {
@@ -241,7 +241,7 @@ impl Host {
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
             Message::Ping(Ping { sent_us }) => cx.send(from, Pong { sent_us }),
-            Message::Pong(pong) => admission.handle_pong(cx.now, pong),
+            Message::Pong(pong) => admission.handle_pong(cx.now, from, pong),
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
             // The daemon spreads the map and paces its links itself.
             Message::Fleet(_) | Message::Receipt(_) => {}
@@ -326,7 +326,7 @@ impl Host {
             } else if let Some(message) = self.cx.loopback.pop_front() {
                 self.handle_message(self.cx.config.host, message);
             } else if let Some(txn::Event::Ended { txn, age, abort }) = self.txns.poll_event() {
-                self.contention.handle_ended(&mut self.cx, &mut self.detector, txn);
+                self.contention.handle_ended(&mut self.cx, &mut self.detector, txn, abort.as_ref());
                 if txn.birth == self.cx.config.host {
                     self.admission.handle_ended(self.cx.now, txn, age, abort.as_ref());
                 }

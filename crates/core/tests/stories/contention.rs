@@ -1,8 +1,8 @@
 //! Who is marked as a blocker, when locks count as thrashing, and under what name a wait ends.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use amalgam_core::Input;
+use amalgam_core::{Input, Time};
 use amalgam_wire::{
     Marks, Outcome, Stamp, TxnId, Vote,
     deadlock::{
@@ -569,4 +569,68 @@ fn a_short_pause_of_a_members_host_does_not_rename_its_cycle() {
     first.block(&mut stage, one.1, other);
     stage.starve_ms(2, 200);
     assert_deadlock(&mut stage, [&first, &second], [one, other]);
+}
+
+/// It cannot yield, asks to begin 400 times a second, needs no lock, and commits after 40 ms.
+struct Bystander {
+    owner: Process,
+    asked_at: Vec<Time>,
+    under_way: VecDeque<(Time, TxnId)>,
+    waits: Vec<Duration>,
+}
+
+impl Bystander {
+    fn pass_ms(&mut self, stage: &mut Stage, ms: u64) {
+        for _ in 0..ms / 5 {
+            for _ in 0..2 {
+                let (tag, timeout_ms) = (self.asked_at.len() as u64, 10_000);
+                self.asked_at.push(stage.now);
+                stage.ask(self.owner, Begin { tag, timeout_ms, age: None, can_yield: None });
+            }
+            while let Some((_, txn)) = self.under_way.pop_front_if(|it| it.0 <= stage.now) {
+                stage.commit(self.owner, txn);
+            }
+            while let Some(notice) = stage.next(self.owner) {
+                match notice {
+                    Notice::Begun(it) => {
+                        self.waits.push(stage.now.since(self.asked_at[it.tag as usize]));
+                        self.under_way.push_back((stage.now + Duration::from_millis(40), it.txn));
+                    }
+                    Notice::Finished(it) => assert_eq!(it.abort, None),
+                    _ => {}
+                }
+            }
+            stage.pass_ms(5);
+        }
+    }
+}
+
+/// Every so often two blockers of host 0 stand for a moment behind somebody who waits too.
+#[test]
+fn a_few_stuck_chains_do_not_throttle_a_host_whose_other_work_needs_no_lock() {
+    for period_ms in [400, 1000] {
+        let mut stage = Stage::new(8);
+        let (owner, (asked_at, under_way, waits)) = (stage.owner(0), Default::default());
+        let mut bystander = Bystander { owner, asked_at, under_way, waits };
+        let stuck = blockers(&mut stage, 2 * (7000 / period_ms as usize), true);
+        let (holder, idler) = (begin(&mut stage, 2, false), begin(&mut stage, 3, false));
+        let mut lock = Lock::held_by(&mut stage, 5, holder);
+        let mut last = Lock::held_by(&mut stage, 6, idler);
+        last.block(&mut stage, idler.1, holder);
+        for pair in stuck.chunks(2) {
+            lock.confirm(&mut stage);
+            pair.iter().for_each(|&party| lock.block(&mut stage, holder.1, party));
+            for _ in 0..5 {
+                bystander.pass_ms(&mut stage, 50);
+                [&lock, &last].into_iter().for_each(|lock| lock.confirm(&mut stage));
+            }
+            pair.iter().for_each(|&(owner, txn)| stage.ask(owner, Cancel { txn }));
+            bystander.pass_ms(&mut stage, period_ms - 250);
+        }
+        let asked = bystander.asked_at.len();
+        bystander.pass_ms(&mut stage, 2600);
+        assert!(stage.counter(0, "begins_held") > 100, "too tame");
+        let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= 2550).count();
+        assert!(in_time == bystander.waits.len() && in_time >= asked, "{in_time} of {asked}");
+    }
 }

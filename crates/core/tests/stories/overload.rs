@@ -6,7 +6,7 @@ use std::{
     rc::Rc,
 };
 
-use amalgam_core::Input;
+use amalgam_core::{Input, Placement};
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Outcome, Reason, Vote,
     local::{Begin, Cancel, Notice, Reply},
@@ -495,5 +495,38 @@ fn and_to_one_that_is_long_only_at_times() {
         commits_in(30_000);
         let commits = commits_in(10_000);
         assert!(commits >= 190, "{commits} of 200 commit");
+    }
+}
+
+/// Host 0 has no guardians, and calls a far server in three of four transactions and a near one in the other.
+#[test]
+fn a_host_without_guardians_does_not_take_a_far_peer_for_a_queue() {
+    for (hosts, far_ms) in [(64, 80), (4, 250)] {
+        let mut stage = Stage::with(hosts, |it| it.placement = Placement::ring(hosts, 1));
+        let (owner, servers) = (stage.owner(0), [1, 2].map(|host| stage.server(host, "s")));
+        let mut under_way = VecDeque::new();
+        stage.lose(|from, _, _| from == 2);
+        for step in 0..1000 {
+            if step % 7 == 0 {
+                let txn = stage.begin(owner);
+                stage.send_call(owner, None, txn, servers[usize::from(step % 4 != 0)]);
+            }
+            for server in servers {
+                while let Some(notice) = stage.next(server) {
+                    if let Notice::Invoke(it) = notice {
+                        stage.reply(server, it.call);
+                    }
+                }
+            }
+            under_way.push_back(std::mem::take(&mut stage.lost));
+            stage.pass_ms(10);
+            if step >= far_ms / 10 {
+                for (from, to, it) in under_way.pop_front().unwrap() {
+                    stage.input(to, Input::Message(from, it));
+                }
+            }
+            while stage.next(owner).is_some() {}
+            assert_eq!(stage.counter(0, "slow_start_rounds"), 0, "{hosts} hosts, step {step}");
+        }
     }
 }
