@@ -20,3 +20,6 @@ A sweep that is shown such claims builds its graph twice, and they take a byte m
 
 ## Tests
 `a_server_that_renews_what_it_denies_keeps_no_cycle_of_its_callers_standing`, and `nor_does_one_that_answers_slowly_or_has_old_lies_in_stock` with 96 cases, in which the liar denies after 0 to 1.4 s or ignores the check.
+
+## An independent check
+By reading only: the looks change which cycle is accused and never what confirms it, so they can make no false victim. No way was found for one liar alone, beyond those of the open bug.

@@ -18,3 +18,6 @@ During a lull a sweep may repeat up to 32 questions a second, where one that awa
 
 ## Tests
 `detours_are_in_time_during_a_lull_too` and `a_lull_makes_no_race_beside_cuts_late`.
+
+## An independent check
+By reading only: the changed test keeps its seed and its judges, and adds three seeds. Nothing was found.

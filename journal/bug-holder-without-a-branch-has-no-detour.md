@@ -17,3 +17,6 @@ Two more small letters for each repeat, while such a host is silent.
 
 ## Tests
 `a_cycle_is_broken_although_its_holders_have_no_branch_and_no_link_where_they_are_awaited`.
+
+## An independent check
+By reading only: the new letters carry no testimony, so they can make no false victim. Nothing was found.

@@ -24,3 +24,7 @@ Beyond the first limit, members of real cycles end as `overload` and not as `dea
 
 ## Tests
 `so_is_one_of_twice_as_many`, whose helper now makes its `Untangling` by a constructor, `so_is_one_of_fewer_waits_for_many_holders_each`, `a_knot_of_too_many_waits_loses_its_youngest_as_overload` and `of_more_waits_than_a_sweep_has_time_for_the_fullest_hosts_turn_away_their_newest`.
+
+## An independent check
+Two attacks in memory succeeded, and are fixed: a server could have [the callers of others turned away](bug-full-sweep-turned-bystanders-away.md), and tiny knots [the members of a ring](bug-tiny-knots-turned-a-ring-away.md).
+By reading, a host that answers after the rations were shared is given room of its own, so stragglers can take a sweep beyond its limit. The first reproducer was not run again.

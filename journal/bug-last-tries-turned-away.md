@@ -38,3 +38,6 @@ On real processes that shared five cores with other work, earlier forms of this 
 
 Two stories demanded the bug itself, the mark on such an owner after one chain. `a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash` now looks for the same sign on an owner that can yield, and
 `a_blocker_with_tries_to_spare_marks_new_work_once_it_has_long_been_stuck` demands that only that owner is marked. The fourth test above demands the mark on the other, for both kinds of blocker.
+
+## An independent check
+Work that needs no lock was run beside a few stuck chains, and [was refused as overload](bug-two-chains-throttled-a-host.md), which is fixed. By reading, the two changed stories had demanded what the expected failure forbids, and their replacements are as strict.

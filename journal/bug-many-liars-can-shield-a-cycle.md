@@ -12,6 +12,7 @@ A sweep accuses a victim of one cycle in each [look](bug-a-called-server-can-shi
 ## The fix
 None was built. To leave a server out for longer only takes more liars, and makes the second case likelier. To ask every server about a sample of its waits is no cure, since a liar can say yes to those.
 Left to try: to doubt all the servers of one user together, which the core cannot tell yet.
+Or to ask each server about all its lasting waits at a steady pace, and answer confirmations from those checks alone. A liar could then not tell which check to deny. That changes what servers are asked.
 
 The liars gain little. Any one of them could abort the same transactions by a veto, or hold them until their deadlines by never replying.
 

@@ -20,3 +20,6 @@ Where a rush leaves owners with timeouts of over 10 s waiting for 5 s, fresh wor
 `newcomers_keep_nobody_from_beginning_for_five_seconds` and `nobody_passes_one_who_has_waited_for_five_seconds_however_long_the_backlog`.
 
 The audit's `birth_hosts_lost` still fails on five busy cores, which committed about 1,400 of the 2,000 a second that it asks for. Its slowest probes waited 5.1 s to begin, against 6.1, and now mostly for older work: 14 to 59 newer ones passed them, against 142 to 235.
+
+## An independent check
+By reading only: the turns and the rule of 5 s hold for whoever is due. One that is held for thrashing is due anew each time, so for it they count from its release.

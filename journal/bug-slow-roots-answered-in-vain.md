@@ -17,3 +17,6 @@ A confirmation that awaits a dead host is kept for 2 s longer. It sends nothing 
 
 ## Tests
 `cycles_are_broken_although_their_roots_answer_after_the_last_repeat`.
+
+## An independent check
+By reading only: every fact is still vouched for after the confirmation began, and each new round asks fewer roots, so it ends. A late root is not asked again, so a cycle may lose a second member, though never a false one.

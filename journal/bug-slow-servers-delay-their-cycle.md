@@ -18,3 +18,6 @@ A paused server that has a part in a cycle is sent that cycle's checks, about si
 
 ## Tests
 `a_cycle_is_broken_in_time_although_its_servers_take_over_a_second_to_answer`, and `a_cycle_needs_only_one_answer_from_each_of_its_servers` for up to 2.3 s.
+
+## An independent check
+By reading only: an accusation of the last look is confirmed like any other, and its surplus is not turned away. Nothing was found.

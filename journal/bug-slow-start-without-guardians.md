@@ -13,3 +13,6 @@ The polls of a group of one are not timed.
 
 ## Tests
 `hosts_without_guardians_do_not_take_their_idle_time_for_a_queue`.
+
+## An independent check
+The pings that took the place of these polls [had a false sign of their own](bug-far-peer-passed-for-a-queue.md), which is fixed.

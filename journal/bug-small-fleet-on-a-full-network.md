@@ -22,3 +22,7 @@ Pings and pongs have a new field. With one replica, a busy host sends eight more
 
 ## Tests
 `a_fleet_of_six_whose_network_was_full_gets_back_to_its_load` and `so_do_smaller_fleets_and_those_with_leases_or_without_guardians`. The six hosts are back at their load 5 s after the cut, and their slowest decision takes 1.3 s.
+
+## An independent check
+The first reproducer recovers, and so does the same cut with the default settings and twice the packets. A long rush [kept six hosts down](bug-slow-start-grew-between-slow-polls.md), and the new pings [took a far peer for a queue](bug-far-peer-passed-for-a-queue.md); both are fixed.
+In 113 tests of real processes on two shared cores, no daemon began a slow start.

@@ -13,3 +13,6 @@ The list takes no new suspect once it has 131,072, which is as many as a host ca
 
 ## Tests
 `suspects_do_not_pile_up_behind_a_server_that_reports_faster_than_they_are_looked_at`.
+
+## An independent check
+By reading only: a suspect that is dropped still plans a sweep, and repeats can exceed the bound only by the searches under way. Nothing was found.

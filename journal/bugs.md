@@ -159,8 +159,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
 |  | [A member that returned during a reopening raised the alert about lost commits](bug-false-alert-after-a-reopening.md) | fixed |
 |  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](bug-false-alert-of-old-disks.md) | fixed |
+|  | [A host without guardians took a far peer for a full network](bug-far-peer-passed-for-a-queue.md) | fixed |
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
+|  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
 |  | [In a gridlock beside hosts that are 400 ms slower than the rest, a cycle can stand for 3 s](bug-gridlock-beside-slow-hosts.md) | **open** |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
@@ -231,6 +233,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
 |  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
+|  | [After a long rush, a small fleet on a full network stayed down](bug-slow-start-grew-between-slow-polls.md) | fixed |
 |  | [Round trips that were long only at times kept a host of a wide fleet at a fraction of its load](bug-slow-start-under-changing-round-trips.md) | fixed |
 |  | [With one replica, a lightly loaded wide fleet took its idle time for a full network](bug-slow-start-without-guardians.md) | fixed |
 |  | [A network so full that polls took a second started no slow start](bug-slowest-polls-were-no-sign.md) | fixed |
@@ -245,7 +248,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
+|  | [Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload](bug-tiny-knots-turned-a-ring-away.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
+|  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
 
