@@ -5,6 +5,7 @@
 
 use std::{collections::HashSet, sync::Mutex, time::Duration};
 
+use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::{
@@ -52,7 +53,7 @@ pub async fn run(adapter: &Adapter) {
         }
         adapter.promises.set_away(swept.is_err());
         let pause = if swept.unwrap_or(false) { PERIOD } else { PAUSE };
-        _ = tokio::time::timeout(pause, adapter.promises.chores.notified()).await;
+        _ = timeout(pause, adapter.promises.chores.notified()).await;
     }
 }
 
@@ -90,12 +91,16 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
             _ => {}
         }
     }
-    for (gid, entry) in history.prepared.iter().filter(|(gid, _)| !promises.contains(gid)) {
-        if entry.is_in_reach {
-            is_done &= finish(connection, gid, entry, false).await?;
-        } else {
-            tracing::debug!(gid, "another role has prepared a transaction under our name");
-        }
+    let unknown = history.prepared.iter().filter(|(gid, _)| !promises.contains(gid));
+    let (unknown, foreign): (Vec<_>, Vec<_>) = unknown.partition(|(_, entry)| entry.is_in_reach);
+    for (gid, _) in foreign {
+        tracing::debug!(gid, "another role has prepared a transaction under our name");
+    }
+    if !unknown.is_empty() && timeout(PERIOD, promises.prove_current()).await != Ok(true) {
+        return Ok(false);
+    }
+    for (gid, entry) in unknown {
+        is_done &= finish(connection, gid, entry, false).await?;
     }
     history.tidy(adapter, connection).await?;
     Ok(is_done)

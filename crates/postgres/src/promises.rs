@@ -191,6 +191,12 @@ impl Promises {
         reserved.contains(gid) || open.contains_key(gid) || kept.contains_key(gid)
     }
 
+    /// Whether it has forgotten no promise. A machine that is set back with its memory can force no new
+    /// record, once its host has passed on a vote that it has forgotten.
+    pub async fn prove_current(&self) -> bool {
+        self.log.write(None, self.header.clone()).is_ok() && self.log.force().await.is_ok()
+    }
+
     pub fn set_away(&self, is_away: bool) {
         self.state
             .send_if_modified(|state| std::mem::replace(&mut state.is_away, is_away) != is_away);

@@ -6,12 +6,21 @@ use amalgam_lab::{
     trace::{Trace, Transaction},
     workload::Workload,
 };
-use amalgam_sim::load::{Conditions, Ending, Story, play};
+use amalgam_sim::{
+    Counters,
+    load::{Conditions, Ending, Story, play},
+};
 use amalgam_wire::Reason;
+
+type Play = fn(&Trace, Conditions, u64) -> (Vec<Story>, Counters);
 
 /// The standard mix, with round trips so long that its hottest keys are at their limit.
 #[test]
 fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
+    mix_at_its_limit(play);
+}
+
+fn mix_at_its_limit(play: Play) {
     let trace = Workload { waits: 1000, ..Workload::new(12, 3, 1200.0, 6.0, 1) }.trace().collect();
     let ms = Duration::from_millis;
     let conditions = Conditions {
@@ -122,6 +131,10 @@ fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() 
 
 #[test]
 fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
+    pause_at_hot_keys(play);
+}
+
+fn pause_at_hot_keys(play: Play) {
     let faults = vec!["pause@2s+500ms:3".parse().unwrap()];
     let trace: Trace =
         Workload { retries: 2, faults, ..Workload::new(16, 6, 2400.0, 6.0, 1) }.trace().collect();
@@ -150,6 +163,10 @@ fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
 
 #[test]
 fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
+    stalls_at_hot_keys(play);
+}
+
+fn stalls_at_hot_keys(play: Play) {
     for fault in ["pause@1s+500ms:3", "pause@1s+300ms:0-7"] {
         let faults = vec![fault.parse().unwrap()];
         let workload = Workload { retries: 0, faults, ..Workload::new(16, 6, 2400.0, 3.0, 1) };
@@ -162,6 +179,10 @@ fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
 
 #[test]
 fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
+    keys_past_their_limit(play);
+}
+
+fn keys_past_their_limit(play: Play) {
     let workload =
         Workload { retries: 0, hottest_rate: 200.0, ..Workload::new(16, 6, 2400.0, 8.0, 1) };
     let conditions = Conditions { tail: Duration::from_millis(8), ..wide(None) };
@@ -173,6 +194,10 @@ fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
 /// Two faults fill for a moment a network that carries the usual load with ease.
 #[test]
 fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
+    full_network(play);
+}
+
+fn full_network(play: Play) {
     let usual = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 100.0, 24.0, 1) };
     let cut = Workload { faults: vec!["cut@3s+3s:0-23".parse().unwrap()], ..usual.clone() };
     for workload in [cut, Workload { waits: 1000, ..usual }] {
@@ -193,6 +218,10 @@ fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_t
 /// The usual load takes under half of this network.
 #[test]
 fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
+    full_network_of_six(play);
+}
+
+fn full_network_of_six(play: Play) {
     let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
     let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, 1) };
     let (stories, _) = play(&workload.trace().collect(), wide(Some(7000)), 1);
@@ -204,6 +233,10 @@ fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
 
 #[test]
 fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+    full_small_networks(play);
+}
+
+fn full_small_networks(play: Play) {
     let cases = [(3, 4000, 4, false), (4, 6000, 4, false), (6, 4000, 4, true), (6, 3000, 1, false)];
     for (hosts, packets, replicas, machines_never_freeze) in cases {
         let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
@@ -253,6 +286,10 @@ fn hosts_without_guardians_do_not_take_their_idle_time_for_a_queue() {
 
 #[test]
 fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
+    dead_hosts(play);
+}
+
+fn dead_hosts(play: Play) {
     for fault in ["power_loss@1s+6s:0-9", "pause@1s+3s:0-9", "cut@1s+6s:0-11"] {
         let (hottest_rate, faults) = (5.0, vec![fault.parse().unwrap()]);
         let workload = Workload { hottest_rate, faults, ..Workload::new(48, 2, 100.0, 10.0, 1) };
@@ -345,4 +382,79 @@ fn assert_cycles_are_broken((mut trace, conditions): (Trace, Conditions), slowne
     };
     let late = Vec::from_iter((1..=8).filter(has_late_cycle));
     assert!(late.is_empty(), "a cycle stood with the seeds {late:?}");
+}
+
+/// The same without `machines_are_never_set_back`.
+mod with_the_defaults {
+    use super::*;
+
+    fn as_it_is(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+        play(trace, Conditions { machines_are_never_set_back: false, ..conditions }, seed)
+    }
+
+    /// Locks are held for about three times as many round trips and forces. This puts the keys as near their limit.
+    fn quicker(trace: &Trace, it: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+        let (round_trip, tail, fsync) = (it.round_trip / 3, it.tail / 3, it.fsync / 3);
+        as_it_is(trace, Conditions { round_trip, tail, fsync, ..it }, seed)
+    }
+
+    /// A transaction takes a little over twice the packets. This leaves the network no more room.
+    fn wider(trace: &Trace, it: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+        let packets_per_second = it.packets_per_second.map(|rate| rate * it.replicas.min(2));
+        as_it_is(trace, Conditions { packets_per_second, ..it }, seed)
+    }
+
+    #[test]
+    fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
+        mix_at_its_limit(quicker);
+    }
+
+    #[test]
+    fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
+        pause_at_hot_keys(quicker);
+    }
+
+    #[test]
+    fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
+        stalls_at_hot_keys(quicker);
+    }
+
+    #[test]
+    fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
+        keys_past_their_limit(quicker);
+    }
+
+    #[test]
+    fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
+        full_network(as_it_is);
+    }
+
+    #[test]
+    fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
+        full_network_of_six(wider);
+    }
+
+    #[test]
+    fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+        full_small_networks(wider);
+    }
+
+    #[test]
+    fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
+        dead_hosts(as_it_is);
+    }
+
+    // Known issue: journal/bug-defaults-carry-less-load.md
+    #[test]
+    #[should_panic(expected = "pause@1s+500ms:3")]
+    fn the_same_machines_carry_the_same_hot_keys() {
+        stalls_at_hot_keys(as_it_is);
+    }
+
+    // Known issue: journal/bug-defaults-carry-less-load.md
+    #[test]
+    #[should_panic(expected = "it stays down")]
+    fn the_same_network_carries_the_same_load() {
+        full_network_of_six(as_it_is);
+    }
 }

@@ -216,6 +216,24 @@ async fn a_predecessors_stragglers_are_undone_and_nobody_elses() {
     assert_eq!(BTreeSet::from_iter(fleet.prepared(1).await), others.into());
 }
 
+/// A service that was set back with its machine finds just this: a transaction that is prepared under its
+/// own name, of which it knows nothing, and a log that it cannot force.
+#[tokio::test]
+async fn what_a_service_does_not_know_is_undone_only_once_its_log_has_been_forced() {
+    let fleet = Fleet::start(2).await;
+    let txn = fleet.begin().await;
+    let name = sql(&txn, 1, "SHOW application_name").await.unwrap();
+    txn.commit().await.unwrap();
+    let fault = fleet.cluster.apply(Fault::Kill, &[0, 3]).unwrap();
+    let prepare = format!("BEGIN; {}; PREPARE TRANSACTION '{name}:999'", bump(0));
+    fleet.bypass(1).await.batch_execute(&prepare).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(fleet.prepared(1).await.len(), 1, "it may have been part of a commit");
+    fleet.cluster.heal(fault).unwrap();
+    eventually(async || fleet.prepared(1).await.is_empty()).await;
+    assert_eq!(fleet.read(1, 0).await, 0);
+}
+
 #[tokio::test]
 async fn an_abort_that_overtakes_prepare_leaves_nothing() {
     let fleet = Fleet::start(1).await;

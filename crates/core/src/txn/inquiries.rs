@@ -18,10 +18,9 @@ use amalgam_wire::{
     Abort, HostId, Outcome, TxnId,
     local::{AskOutcome, Finished, Known},
     peer::{Inquire, Verdict, Verdicts},
-    record::Ended,
 };
 
-use super::{owner, table::Table};
+use super::{owner, pledges::pledge_abort, table::Table};
 use crate::{SessionId, Time, context::Context, replica::Ticket};
 
 /// After this long, whoever still cares has asked again.
@@ -156,9 +155,7 @@ impl Inquiries {
 
     fn pledge(&mut self, cx: &mut Context, txn: TxnId) {
         if self.pledging.len() < QUESTIONS_MAX && !self.pledging.contains_key(&txn) {
-            cx.out.count("pledges");
-            cx.replicas.write(Ended { txn, committed: false }.into());
-            self.pledging.insert(txn, cx.replicas.force());
+            self.pledging.insert(txn, pledge_abort(cx, txn));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
-    Abort, HostId, Reason, Stamp, TxnId,
+    Abort, HostId, Outcome, Reason, Stamp, TxnId,
     peer::{
         Call, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem, Verdicts,
         Vouch, Vouched,
@@ -107,8 +107,8 @@ impl Manager {
 
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
-        let is_pledged = cx.config.makes_pledges() && Pledges::covers(from, &call);
-        let last = self.last_calls.entry((from, is_pledged)).or_default();
+        // The caller may make pledges although this host makes none.
+        let last = self.last_calls.entry((from, Pledges::covers(from, &call))).or_default();
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller
@@ -216,6 +216,9 @@ impl Manager {
             if is_replica(cx, from, txn) || from == cx.config.host {
                 self.shared.inquiries.tell_all(cx, txn, outcome);
                 self.step(cx, txn, |it, cx, shared| it.obey(cx, shared, outcome));
+                if outcome == Outcome::Aborted {
+                    self.shared.pledges.handle_aborted(cx, txn);
+                }
             }
         }
     }

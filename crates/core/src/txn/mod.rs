@@ -189,7 +189,8 @@ impl Manager {
     pub fn watch_at(&self) -> Option<Time> {
         let Shared { inquiries, held, .. } = &self.shared;
         let waits = !(inquiries.is_empty() && held.is_empty() && self.bearers.is_empty());
-        (waits || !self.shared.orphans.is_empty() || self.table.len() > 0).then_some(self.watch_at)
+        let has_aborts = !self.shared.orphans.is_empty() || self.shared.pledges.has_untold();
+        (waits || has_aborts || self.table.len() > 0).then_some(self.watch_at)
     }
 
     /// The transaction of a call that is outstanding from here, the call's stamp, and when it was made.
@@ -329,6 +330,7 @@ impl Manager {
         let now = cx.now;
         self.watch_at = now + WATCH_INTERVAL;
         self.shared.inquiries.expire(cx);
+        self.shared.pledges.watch(cx, &mut self.shared.inquiries);
         self.bearers.watch(cx);
         self.shared.orphans.watch(cx, &mut self.shared.eras);
         // A host that is not open would hold calls for long.

@@ -179,6 +179,16 @@ impl Participants {
         self.list.extract_if(.., is_told).for_each(|it| it.tell(cx, ending));
     }
 
+    /// Takes out those that may have prepared work on another machine, where a set-back would not undo its end.
+    pub fn take_outside_voters(&mut self, servers: &Servers) -> Self {
+        let is_one = |it: &mut Participant| {
+            it.standing != Standing::Working
+                && !it.has_only_read()
+                && !servers[it.server].coordinator_log
+        };
+        Self { list: self.list.extract_if(.., is_one).collect(), ..Self::default() }
+    }
+
     /// The participants of the next transaction in a chain. Their locks are not in its records.
     pub fn bequeath(&mut self, cx: &Context) -> Result<Self, Abort> {
         let mut heirs = Self::default();

@@ -12,34 +12,53 @@
 //! - **A late call** is pledged, since it alone may reopen a prepared branch.
 //! - **A voucher** is pledged, also in a call or a return, so no host forgets a lock that others rely on.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
-//!   branch takes no other word for it.
+//!   branch takes no other word for it. And it is pledged before a local server that has voted hears of it, unless
+//!   that server keeps all in the log, and so is set back too.
 //!
 //! Other calls and returns are not pledged, so a branch may have met both histories. [`Traffic`] shows that
 //! before the root decides.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     Abort, CallResult, HostId, Reason, Stamp, TxnId,
     peer::{Call, Message},
-    record::Pledge,
+    record::{Ended, Pledge},
 };
 use crc32c::{crc32c, crc32c_append};
 
-use super::{call::Caller, orphans::Orphans, table::Table};
+use super::{
+    call::Caller,
+    inquiries::Inquiries,
+    orphans::Orphans,
+    participants::{Ending, Participants},
+    table::Table,
+};
 use crate::{
+    Time,
     context::{Awaiting, Context},
     replica::Ticket,
 };
 
 /// With this much waiting, no more calls or returns join it.
 const BYTES_MAX: usize = 64 << 20;
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The messages that wait for their pledges.
 #[derive(Default)]
 pub(super) struct Pledges {
     held: Awaiting<(TxnId, HostId, Message)>,
     bytes: usize,
+    untold: Vec<Untold>,
+    ask_at: Time,
+}
+
+/// Servers that have voted, and wait to hear of an abort.
+struct Untold {
+    servers: Participants,
+    ending: Ending,
+    force: Ticket,
+    since: Time,
 }
 
 impl Pledges {
@@ -71,6 +90,38 @@ impl Pledges {
         Some(force)
     }
 
+    /// Tells these servers of an abort, once this host has pledged it or the birth group has.
+    pub fn tell(&mut self, cx: &mut Context, servers: Participants, ending: Ending) {
+        if !servers.is_empty() {
+            let force = pledge_abort(cx, ending.txn);
+            self.untold.push(Untold { servers, ending, force, since: cx.now });
+        }
+    }
+
+    pub fn has_untold(&self) -> bool {
+        !self.untold.is_empty()
+    }
+
+    /// A host that cannot force still owes its servers the end, if it can reach the birth group.
+    pub fn watch(&mut self, cx: &Context, inquiries: &mut Inquiries) {
+        if cx.now < self.ask_at {
+            return;
+        }
+        self.ask_at = cx.now + ASK_INTERVAL.max(cx.peers.lull());
+        for it in self.untold.iter().filter(|it| cx.now.since(it.since) >= ASK_INTERVAL) {
+            inquiries.ask(cx, it.ending.txn, cx.now.since(it.since) >= cx.config.patience, true);
+        }
+    }
+
+    /// The birth group says that the transaction has aborted.
+    pub fn handle_aborted(&mut self, cx: &mut Context, txn: TxnId) {
+        self.tell_if(cx, |it| it.ending.txn == txn);
+    }
+
+    fn tell_if(&mut self, cx: &mut Context, is_due: impl Fn(&mut Untold) -> bool) {
+        self.untold.extract_if(.., is_due).for_each(|mut it| it.servers.tell(cx, it.ending, false));
+    }
+
     /// A branch that has ended meanwhile has aborted. All that is still of use is word that a call is over.
     pub fn handle_forced(
         &mut self,
@@ -79,6 +130,7 @@ impl Pledges {
         orphans: &mut Orphans,
         done: Ticket,
     ) {
+        self.tell_if(cx, |it| it.force <= done);
         while let Some((txn, to, message)) = self.held.pop_done(done) {
             self.bytes -= message.encoded_len();
             if table.get(txn).is_none() && !matches!(message, Message::Return(_)) {
@@ -127,8 +179,14 @@ impl Pledges {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.held.is_empty()
+        self.held.is_empty() && self.untold.is_empty()
     }
+}
+
+pub(super) fn pledge_abort(cx: &mut Context, txn: TxnId) -> Ticket {
+    cx.out.count("pledges");
+    cx.replicas.write(Ended { txn, committed: false }.into());
+    cx.replicas.force()
 }
 
 /// The checksums of the calls and returns that a branch has sent, less those of the ones that it has received.

@@ -1,7 +1,8 @@
 //! A machine is set back to a snapshot with its memory. Host 0 has hosts 1 to 3 as its guardians.
 
+use amalgam_core::{Input, Placement};
 use amalgam_wire::{
-    HostId, Outcome, TxnId, Vote,
+    HostId, Outcome, Style, TxnId, Vote,
     local::{Checkpoint, Force, Notice, Write},
     peer::Message,
 };
@@ -348,4 +349,143 @@ fn a_branch_that_prepared_in_one_history_has_no_part_in_the_commit_of_the_other(
     stage.commit(owner, txn);
     stage.pass_ms(10_000);
     assert!(!stage.ended(other), "the decision did not count its vote");
+}
+
+/// A server that may keep its data on another machine has voted on host 0 or 4. Its host waits for the vote
+/// of a server on host 8. Of the twins that this gives, the second is the snapshot.
+fn after_one_vote(host: HostId) -> (Stage, Stage, [Process; 3], TxnId) {
+    let [(stage, processes, txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(12);
+        let (owner, outside, slow) =
+            (stage.owner(0), stage.server(host, "database"), stage.server(8, "slow"));
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, outside, slow]);
+        stage.commit(owner, txn);
+        stage.vote(outside, Vote::Recoverable);
+        hears!(stage, slow, Prepare);
+        (stage, [owner, outside, slow], txn)
+    });
+    (stage, snapshot, processes, txn)
+}
+
+#[test]
+fn a_host_that_was_set_back_has_no_server_undo_its_part_of_a_commit() {
+    for host in [0, 4] {
+        let (mut stage, snapshot, [owner, outside, slow], txn) = after_one_vote(host);
+        stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
+        stage.cast(slow, txn, Vote::Recoverable);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        while stage.next(outside).is_some() {}
+        stage.set_back(host, snapshot);
+        stage.input(host, Input::LinkLost(8));
+        stage.pass_ms(5000);
+        assert_eq!(stage.next(outside), None, "on host {host}");
+    }
+}
+
+#[test]
+fn nor_does_it_commit_what_a_server_has_undone() {
+    for host in [0, 4] {
+        let (mut stage, snapshot, [owner, outside, slow], txn) = after_one_vote(host);
+        stage.lose(move |from, _, _| from == host);
+        stage.input(host, Input::LinkLost(8));
+        let has_undone = stage.next(outside).is_some();
+        stage.heal();
+        stage.set_back(host, snapshot);
+        stage.cast(slow, txn, Vote::Recoverable);
+        assert!(!has_undone || stage.finished(owner) != Ok(Outcome::Committed), "on host {host}");
+    }
+}
+
+#[test]
+fn a_server_that_has_voted_hears_of_an_abort_as_soon_as_that_is_pledged() {
+    for host in [0, 4] {
+        let (mut stage, _, [_, outside, slow], txn) = after_one_vote(host);
+        stage.cast(slow, txn, Vote::Abort);
+        assert!(!stage.ended(outside) && stage.is_idle());
+    }
+}
+
+#[test]
+fn or_from_the_birth_group_if_its_own_host_has_no_majority() {
+    let (mut stage, _, [_, outside, slow], txn) = after_one_vote(4);
+    cut_off(&mut stage, &[5, 6]);
+    stage.cast(slow, txn, Vote::Abort);
+    stage.pass_ms(1000);
+    assert!(!stage.ended(outside));
+}
+
+// Known issue: journal/bug-set-back-with-an-odd-number-of-replicas.md
+#[test]
+#[should_panic(expected = "a second record is forced in the place of the first")]
+fn a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard() {
+    let [(mut stage, server), (snapshot, _)] = [(); 2].map(|()| {
+        let mut stage = Stage::with(6, |config| config.placement = Placement::ring(6, 3));
+        let server = stage.server(0, "s");
+        stage.pass_ms(1000);
+        (stage, server)
+    });
+    cut_off(&mut stage, &[2]);
+    write_for_good(&mut stage, server, 1);
+    cut_off(&mut stage, &[1]);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 0..1, FALSE);
+    stage.pass_ms(1000);
+    let is_forced = matches!(stage.next(server), Some(Notice::Forced(_)));
+    assert!(!is_forced, "a second record is forced in the place of the first");
+}
+
+/// So it is while the setting is being changed, one host at a time.
+#[test]
+fn a_call_that_overtakes_a_pledged_one_aborts_nothing_on_a_host_that_makes_no_pledges() {
+    let mut stage = Stage::with(8, |config| config.machines_are_never_set_back = config.host == 4);
+    let (owner, local, far) = (stage.owner(0), stage.server(0, "s"), stage.server(4, "s"));
+    let (pledged, plain) = (stage.begin(owner), stage.begin(owner));
+    stage.call(pledged, &[owner, local]);
+    stage.lose(|_, _, it| matches!(it, Message::Replica(_)));
+    [pledged, plain].into_iter().for_each(|txn| stage.send_call(owner, None, txn, far));
+    stage.deliver_lost();
+    stage.pass_ms(100);
+    assert_eq!(stage.next(owner), None);
+    assert_eq!([(); 2].map(|()| hears!(stage, far, Invoke).txn), [plain, pledged]);
+}
+
+#[test]
+fn hosts_with_and_without_the_setting_commit_and_abort_together() {
+    for mask in 0..8 {
+        let mut stage = Stage::with(12, |config| {
+            config.machines_are_never_set_back = mask >> (config.host / 4) & 1 == 1;
+        });
+        let (owner, stores) = (stage.owner(0), [4, 8].map(|host| stage.server(host, "store")));
+        for commits in [true, false, true] {
+            let (txn, voter) = (stage.begin(owner), stage.server(0, "voter"));
+            stores.iter().for_each(|&store| stage.offer(store, txn, Vote::Recoverable));
+            stage.call(txn, &[owner, voter, stores[0], stores[1]]);
+            stage.commit(owner, txn);
+            stage.vote(voter, if commits { Vote::Recoverable } else { Vote::Abort });
+            assert_eq!(stage.finished(owner).is_ok(), commits, "{mask}");
+            assert_eq!(stores.map(|store| stage.ended(store)), [commits; 2], "{mask}");
+            stage.kill(voter);
+        }
+        assert!(stage.is_idle());
+    }
+}
+
+/// An upgrade is such a change, since earlier versions behaved as if they had the setting.
+#[test]
+fn commits_with_implicit_votes_survive_a_crash_after_which_the_setting_is_off() {
+    for order in [&[4][..], &[0, 4], &[4, 0], &[4, 5, 6, 7, 0, 1, 2, 3]] {
+        let mut stage = Stage::implicit(8);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        (0..3).for_each(|_| _ = stage.transact(owner, &[store]));
+        let undecided = stage.work(owner, &[store], Vote::Recoverable);
+        order.iter().for_each(|&host| stage.crash(host));
+        for &host in order {
+            stage.reconfigure(host, |config| config.machines_are_never_set_back = false);
+        }
+        stage.pass_ms(15_000);
+        let (store, in_doubt) = stage.attach(4, "store", Style::TwoPhase);
+        assert_eq!((in_doubt, stage.outcome(4, undecided)), (vec![], Outcome::Aborted));
+        assert_eq!(stage.scan(store).iter().filter(|&&aborted| !aborted).count(), 3, "{order:?}");
+    }
 }

@@ -269,6 +269,12 @@ impl Stage {
         &self.configs[host as usize]
     }
 
+    /// The host starts again with other settings.
+    pub fn reconfigure(&mut self, host: HostId, adjust: impl Fn(&mut Config)) {
+        adjust(&mut self.configs[host as usize]);
+        self.restart(host);
+    }
+
     pub fn has_timeout(&self) -> bool {
         self.configs[0].disks_are_never_restored
     }

@@ -277,6 +277,24 @@ fn a_reader_is_not_shown_what_was_written_after_its_host_was_set_back() {
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }
 
+/// Host 4 would let go without a new era, since it has forgotten that it vouched for this one.
+#[test]
+fn nor_if_the_host_has_forgotten_only_that_it_vouched_again() {
+    let (mut scene, snapshot) = (Scene::having_read_x(), Scene::having_read_x());
+    let (near, other) = (scene.stage.owner(9), scene.stage.server(8, "other"));
+    let txn = scene.stage.begin(near);
+    scene.stage.call(txn, &[near, other]);
+    scene.stage.kill(other);
+    scene.read_y();
+    assert_eq!((scene.returned(), scene.total("validations") > 0), (Ok(()), true));
+
+    scene.stage.set_back(4, snapshot.stage);
+    let writer = scene.stage.owner(12);
+    let txn = scene.stage.begin(writer);
+    scene.stage.send_call(writer, None, txn, scene.x);
+    assert_eq!(scene.stage.next(scene.x), None, "it serves as if it had not vouched");
+}
+
 // Known issue: journal/bug-processes-that-are-set-back.md
 #[test]
 #[should_panic(expected = "it is shown the new y beside the old x")]

@@ -176,6 +176,10 @@ impl Branch {
         self.log_end(cx, false);
         let reason = Some(abort.reason());
         let ending = Ending { txn, outcome: Outcome::Aborted, reason, heir: None };
+        // One that has voted or decided aborts only on what the birth group has logged.
+        if cx.config.makes_pledges() && !self.is_prepared() && !self.is_deciding() {
+            shared.pledges.tell(cx, self.participants.take_outside_voters(&cx.servers), ending);
+        }
         self.participants.tell(cx, ending, false);
         // A callee hears of the abort after the call itself, on the same link.
         let [is_final, is_pending] = [word == Word::Final, is_pending].map(|is| is.then_some(true));

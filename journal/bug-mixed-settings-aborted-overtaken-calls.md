@@ -1,0 +1,15 @@
+# A host with `machines_are_never_set_back` aborted calls of hosts without it
+
+New. Fixed.
+
+## How it showed
+While the setting was being changed one host at a time, healthy transactions aborted with "a call was repeated or overtaken".
+
+## The cause
+A call that waits for its pledge can be overtaken by one that needs none. The callee allowed for that only if it made pledges itself.
+
+## The fix
+Every host keeps the two orders apart.
+
+## Tests
+`a_call_that_overtakes_a_pledged_one_aborts_nothing_on_a_host_that_makes_no_pledges`.
