@@ -20,3 +20,6 @@ power loss. Each pair differs only in what happened to hosts that are out of rea
 `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out` and `backups_from_before_the_fleet_grew_revive_nothing` are expected to fail.
 `a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote` passes. So does
 `backups_from_between_a_reopening_and_its_first_entry_revive_nothing`, which was a third way.
+
+## An independent check
+By reading, both proofs hold: in each pair the hosts in reach hold the same bits and hear the same messages, and promise 2 demands progress in one of the two.

@@ -21,3 +21,6 @@ One system call in each turn, where the device exists. That was not measured. A 
 ## Tests
 `a_machine_that_goes_back_with_its_marker_to_another_generation_vouches_for_no_empty_disk` and `a_daemon_stops_once_the_hypervisor_shows_another_generation` run real daemons, but **with a plain file for the
 device**, laid out as Linux's header has it. No real device, revert or packaged unit was tried.
+
+## An independent check
+The magic, both offsets and the flag agree with two other published copies of Linux 7.0's layout. `systemd-analyze verify` accepts the unit's new lines, and by reading, neither can fail for want of the device. The unit was not run.

@@ -20,7 +20,7 @@ The coordinator log could not be kept. A branch that is prepared from its return
 commits on hearing that its id did, although the ledger's one bit cannot say that the decision counted this branch. A chain of polls in the guardians' memory would save
 the fsyncs, but is lost when they restart.
 
-Like the checksums, this takes an even number of replicas. It also takes the default on every host. A host without a majority still frees its own locks, and those of all branches that have not voted. [What the machine's own processes do](bug-processes-that-are-set-back.md) is still open.
+Like the checksums, this takes [an even number of replicas](bug-set-back-with-an-odd-number-of-replicas.md). It also takes the default on every host. A host without a majority still frees its own locks, and those of all branches that have not voted. [What the machine's own processes do](bug-processes-that-are-set-back.md) took further pledges, which the table does not count.
 
 ## What it costs
 | with four replicas, in the simulator | with the setting | the defaults |
@@ -37,7 +37,11 @@ waits for another group. There is a new kind of record, and two optional fields 
 ## Tests
 `a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one` passes unchanged. `stories::two_histories` sets each of three hosts back from every step of a commit to every earlier one, with
 its processes and the messages in its buffers. `a_reader_is_not_shown_what_was_written_after_its_host_was_set_back` covers locks, and five more stories in `set_back` the other rules. Each
-rule but the pledge of a repeated voucher was switched off in turn, and a story failed. With `--defaults` one seed in three of the simulator begins with this
+rule was switched off in turn, and a story failed. With `--defaults` one seed in three of the simulator begins with this
 fault, whether or not the host has logged anything. Its owners are still stopped, since the judges know a transaction by its id. No real machine was reverted.
 
 Tests of implicit votes, fences and their costs run unchanged under the setting, and so do the simulator's earlier seeds. All others now run with pledges.
+
+## An independent check
+It did not cover [a database on another machine](bug-set-back-host-undoes-an-outside-part.md), and [hosts with mixed settings aborted healthy calls](bug-mixed-settings-aborted-overtaken-calls.md); both are fixed. The tests of load had no twins, and six of them
+[fail with the defaults](bug-defaults-carry-less-load.md) for want of capacity. The three planted bugs, put in by hand, each failed a story. A repeated voucher now has a story that fails without its pledge, and in another, commits with implicit votes survive a crash after which the setting is off.

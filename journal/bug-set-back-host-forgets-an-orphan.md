@@ -1,17 +1,15 @@
-# A machine that is set back can forget a call, whose handler is then shown a mix
+# A machine that was set back could forget a call, whose handler was then shown a mix
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If a machine is set back with its memory to a moment before a call that is still at work, and its transaction then aborts, that call's handler may see a mix until its host next asks about the transaction, which takes about a second.
-No owner is shown it, but whatever the handler does outside the transaction stays.
+A machine was set back with its memory to a moment before a call that was still at work, and its transaction then aborted. That call's handler could see a mix, until its host next asked about the transaction.
 
 ## The cause
-A root calls an abort final once it knows of [no orphans](bug-handler-sees-a-mix.md). A call is pledged only if it carries its own host's voucher, and nothing is forced before an abort is called final.
+A root calls an abort final once it knows of [no orphans](bug-handler-sees-a-mix.md). A call was pledged only if it carried its own host's voucher, and nothing was forced before an abort was called final.
 
 ## The fix
-None was built, for lack of time. An era for each abort would do, but [feeds back in a jam](doomed-readers.md#what-it-costs). Left to try: pledge every call that carries any voucher, and each word that a call is over or an abort final.
-That costs a force for nearly every call.
+[Both are now pledged](bug-processes-that-are-set-back.md), at the cost that is given there. So a host that has forgotten such a call cannot say that the abort is final, and an era begins instead.
 
 ## Tests
-`a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix` is expected to fail.
+`a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix`. It now lets 100 ms pass before the writer begins, whose first reply rightly waits for that era. With that step it still fails without the fix.

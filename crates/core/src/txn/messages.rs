@@ -108,7 +108,7 @@ impl Manager {
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
         // The caller may make pledges although this host makes none.
-        let last = self.last_calls.entry((from, Pledges::covers(from, &call))).or_default();
+        let last = self.last_calls.entry((from, Pledges::covers(&call))).or_default();
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller

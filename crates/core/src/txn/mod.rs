@@ -141,6 +141,7 @@ impl Manager {
         self.shared.eras.handle_forced(cx, done);
         self.forgetter.handle_forced(cx, done);
         self.shared.pledges.handle_forced(cx, &self.table, &mut self.shared.orphans, done);
+        self.shared.orphans.handle_forced(cx, done);
         self.shared.inquiries.handle_forced(cx, done);
         self.advance_branches(cx);
         self.handle_advanced(cx, cx.config.host);

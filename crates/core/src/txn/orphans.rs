@@ -17,7 +17,12 @@ use std::{
 use amalgam_wire::{Abort, HostId, Stamp, TxnId, local::Reply, peer};
 
 use super::{call::Caller, era::Eras};
-use crate::{Time, context::Context, servers::ServerId};
+use crate::{
+    Time,
+    context::{Awaiting, Context},
+    replica::Ticket,
+    servers::ServerId,
+};
 
 /// The word takes a few round trips. To give up on it just when those are slow would add to the load.
 const PATIENCE_MIN: Duration = Duration::from_millis(50);
@@ -37,6 +42,8 @@ pub(super) struct Remains {
     /// The era through which locks were vouched for that went without a new one, and their servers.
     pub vouched: Option<u64>,
     pub servers: Vec<ServerId>,
+    /// The force without which no call is said to be over, and no abort to be final.
+    pub pledge: Option<Ticket>,
 }
 
 #[derive(Default)]
@@ -49,6 +56,7 @@ pub(super) struct Orphans {
     /// The calls that those replies answer.
     answered: BTreeSet<u64>,
     released: VecDeque<(ServerId, Reply)>,
+    pledging: Awaiting<TxnId>,
 }
 
 enum Entry {
@@ -66,12 +74,14 @@ impl Orphans {
         for &server in &new.servers {
             self.queues.entry(server).or_default().push_back(Entry::Abort(txn));
         }
+        new.pledge.into_iter().for_each(|force| self.pledging.push(force, txn));
         // A call that was under way may have made a second branch.
         if let Some(old) = self.remains.remove(&txn) {
             new.awaited.extend(old.awaited);
             new.callers.extend(old.callers);
             new.below.extend(old.below);
             new.servers.extend(old.servers);
+            new.pledge = new.pledge.max(old.pledge);
             (new.since, new.vouched) = (old.since, new.vouched.max(old.vouched));
         }
         self.remains.insert(txn, new);
@@ -86,6 +96,12 @@ impl Orphans {
         {
             remains.awaited.remove(&call.sequence);
             self.calls.remove(&call.sequence);
+            self.advance(cx, txn);
+        }
+    }
+
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some(txn) = self.pledging.pop_done(done) {
             self.advance(cx, txn);
         }
     }
@@ -129,6 +145,9 @@ impl Orphans {
 
     fn advance(&mut self, cx: &mut Context, txn: TxnId) {
         let Some(remains) = self.remains.get_mut(&txn) else { return };
+        if remains.pledge.is_some_and(|force| force > cx.replicas.forced()) {
+            return;
+        }
         let last_awaited = remains.awaited.last_key_value().map_or(0, |(&call, _)| call);
         for caller in remains.callers.split_off(&last_awaited).into_values() {
             caller.abort(cx, remains.abort.clone());

@@ -11,11 +11,13 @@
 //! - **Prepare** is pledged, so branches prepare in only one history, and a commit of their id is their own.
 //! - **A late call** is pledged, since it alone may reopen a prepared branch.
 //! - **A voucher** is pledged, also in a call or a return, so no host forgets a lock that others rely on.
+//! - **A call that rests on any lock** is pledged, and so is the word that a call is over or an abort
+//!   [final](super::orphans). So no host forgets an orphan, or goes on with locks that others have freed on its word.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
 //!   branch takes no other word for it. And it is pledged before a local server that has voted hears of it, unless
 //!   that server keeps all in the log, and so is set back too.
 //!
-//! Other calls and returns are not pledged, so a branch may have met both histories. [`Traffic`] shows that
+//! First calls and late returns are not pledged, so a branch may have met both histories. [`Traffic`] shows that
 //! before the root decides.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -63,8 +65,8 @@ struct Untold {
 
 impl Pledges {
     /// Whether a call binds the host that makes it.
-    pub fn covers(caller: HostId, call: &Call) -> bool {
-        call.late || call.vouchers.iter().any(|voucher| voucher.host == caller)
+    pub fn covers(call: &Call) -> bool {
+        call.late || !call.vouchers.is_empty()
     }
 
     /// Sends a message that binds this host. Gives the force for which it waits, if any.

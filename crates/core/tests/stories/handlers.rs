@@ -314,9 +314,7 @@ fn a_bearer_relies_on_all_that_its_issuer_is_shown_while_the_request_lasts() {
     assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the bearer");
 }
 
-// Known issue: journal/bug-set-back-host-forgets-an-orphan.md
 #[test]
-#[should_panic(expected = "the writer could commit beside the orphan")]
 fn a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix() {
     let (snapshot, mut scene) = (Scene::having_read_x(), Scene::having_read_x());
     scene.leave_call_in_hand(scene.y);
@@ -324,6 +322,63 @@ fn a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix() {
     scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
     assert!(!scene.stage.ended(scene.x));
     scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
+    // The replies of `x` wait, until its host has given up on the abort's becoming final.
+    scene.stage.pass_ms(100);
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
+}
+
+/// The reader has read `x`, and calls a relay on host 13. The network holds that call back.
+fn calling_a_relay() -> (Scene, Process) {
+    let mut scene = Scene::having_read_x();
+    let relay = scene.stage.styled_server(13, "relay", Style::Stateless);
+    scene.stage.lose(|_, _, message| matches!(message, Message::Call(_)));
+    scene.stage.send_call(scene.reader, None, scene.txn, relay);
+    (scene, relay)
+}
+
+#[test]
+fn a_handler_that_is_set_back_with_its_host_passes_on_nothing_from_before_its_abort() {
+    for ending in ["reply", "veto", "none"] {
+        let [(mut scene, relay, call), (snapshot, ..)] = [(); 2].map(|()| {
+            let (mut scene, relay) = calling_a_relay();
+            scene.stage.deliver_lost();
+            let call = hears!(scene.stage, relay, Invoke).call;
+            (scene, relay, call)
+        });
+        let result = amalgam_wire::Abort::new(Reason::Vetoed, "").into();
+        match ending {
+            "reply" => scene.stage.reply(relay, call),
+            "veto" => scene.stage.ask(relay, Reply { call, result, ..Reply::default() }),
+            _ => {}
+        }
+        scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
+        assert!(!scene.stage.ended(scene.x));
+        scene.write();
+        scene.commit();
+        scene.stage.set_back(13, snapshot.stage);
+        scene.stage.send_call(relay, Some(call), scene.txn, scene.y);
+        assert_eq!(scene.stage.next(scene.y), None, "{ending}");
+    }
+}
+
+// Known issue: journal/bug-set-back-host-refuses-a-call-that-it-took.md
+#[test]
+#[should_panic(expected = "the writer could commit beside the orphan")]
+fn a_host_that_is_set_back_and_refuses_a_call_that_it_took_leaves_no_orphan_to_be_shown_a_mix() {
+    let ((mut scene, relay), (snapshot, _)) = (calling_a_relay(), calling_a_relay());
+    let unread = scene.stage.lost.clone();
+    scene.stage.deliver_lost();
+    let call = hears!(scene.stage, relay, Invoke).call;
+    scene.stage.send_call(relay, Some(call), scene.txn, scene.y);
+    hears!(scene.stage, scene.y, Invoke);
+    scene.stage.set_back(13, snapshot.stage);
+    scene.stage.host(13).set_intake(amalgam_core::Intake::Nothing);
+    scene.stage.lost = unread;
+    scene.stage.deliver_lost();
+    assert!(!scene.stage.ended(scene.x));
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8 | 13));
+    scene.stage.pass_ms(100);
     scene.write();
     assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
 }

@@ -113,7 +113,8 @@ fn an_answer_that_took_longer_than_a_lease_is_good_only_for_the_calls_before_it(
 
 #[test]
 fn a_quiet_host_takes_a_long_lease_which_every_successor_waits_out() {
-    let mut stage = with_leases();
+    // With pledges each of these visits would write a batch.
+    let mut stage = Stage::implicit_with(8, |config| config.machines_never_freeze = true);
     let server = stage.server(4, "s");
     let visit = |stage: &mut Stage, idle_ms| {
         stage.pass_ms(idle_ms);

@@ -295,9 +295,7 @@ fn nor_if_the_host_has_forgotten_only_that_it_vouched_again() {
     assert_eq!(scene.stage.next(scene.x), None, "it serves as if it had not vouched");
 }
 
-// Known issue: journal/bug-processes-that-are-set-back.md
 #[test]
-#[should_panic(expected = "it is shown the new y beside the old x")]
 fn a_reader_that_is_set_back_with_its_host_is_not_shown_what_followed_its_own_abort() {
     let (mut scene, snapshot) = (Scene::having_read_x(), Scene::having_read_x());
     scene.stage.ask(scene.reader, amalgam_wire::local::Cancel { txn: scene.txn });

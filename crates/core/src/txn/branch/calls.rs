@@ -135,7 +135,7 @@ impl Branch {
         if cx.config.makes_pledges() {
             self.traffic.note_sent(Traffic::of_call(cx.config.host, &call));
         }
-        if Pledges::covers(cx.config.host, &call) {
+        if Pledges::covers(&call) {
             self.pledge = shared.pledges.send(cx, txn, host, call);
         } else {
             cx.send(host, call);
@@ -276,7 +276,7 @@ impl Branch {
         };
         self.fail(cx, shared, abort.clone());
         if let Some(caller) = caller {
-            caller.abort(cx, abort);
+            self.answer_with_abort(cx, shared, caller, abort);
         }
     }
 
@@ -342,7 +342,7 @@ impl Branch {
         result: CallResult,
     ) {
         if let Some(abort) = self.failure() {
-            return caller.abort(cx, abort.clone());
+            return self.answer_with_abort(cx, shared, caller, abort.clone());
         }
         if let Err(abort) = shared.pledges.check_room(cx).and_then(|()| caller.reserve(cx, &result))
         {
@@ -358,7 +358,7 @@ impl Branch {
                 let (era, marks) = (shared.eras.present(), cx.marks.of(self.txn));
                 let returned =
                     Return { call, result, ballots, era, vouchers, marks, may_run_on: None };
-                if returned.vouchers.iter().any(|it| it.host == cx.config.host) {
+                if !self.is_late {
                     self.pledge = shared.pledges.send(cx, self.txn, host, returned);
                 } else {
                     cx.send(host, returned);
@@ -430,7 +430,19 @@ impl Branch {
         abort: Abort,
     ) {
         self.fail(cx, shared, abort.clone());
-        caller.abort(cx, abort);
+        self.answer_with_abort(cx, shared, caller, abort);
+    }
+
+    /// Another host hears of the abort at once, but that its call is over only when that is pledged.
+    fn answer_with_abort(&self, cx: &mut Context, shared: &mut Shared, to: Caller, abort: Abort) {
+        match to {
+            Caller::Peer { host, call } if cx.config.makes_pledges() && !self.is_late => {
+                to.abandon(cx, abort.clone());
+                let over = Return { call, result: abort.into(), ..Return::default() };
+                shared.pledges.send(cx, self.txn, host, over);
+            }
+            _ => to.abort(cx, abort),
+        }
     }
 
     /// Somebody shows a [token](crate::txn::tokens). The first to do so is called in its name.

@@ -21,6 +21,7 @@ use crate::{
         orphans::Remains,
         owner::{self, Owner},
         participants::Ending,
+        pledges::pledge_abort,
         unreachable,
     },
 };
@@ -159,6 +160,8 @@ impl Branch {
         word: Word,
     ) {
         let (txn, word) = (self.txn, if self.is_late { Word::Final } else { word });
+        let needs_pledge = self.could_forget_abort(cx, word);
+        let word = if needs_pledge && self.is_root() { Word::Pending } else { word };
         if word == Word::None {
             self.leave_era(cx, shared);
         }
@@ -171,6 +174,7 @@ impl Branch {
             callers: BTreeMap::new(),
             below: self.hosts_below().into_iter().filter(|_| is_pending).collect(),
             vouched,
+            pledge: needs_pledge.then(|| pledge_abort(cx, txn)),
             servers: self.participants.two_phase().filter(|_| vouched.is_some()).collect(),
         };
         self.log_end(cx, false);
@@ -190,7 +194,9 @@ impl Branch {
         let last_awaited = remains.awaited.last_key_value().map(|(&call, _)| call);
         for Call { stamp, caller, .. } in std::mem::take(&mut self.calls) {
             shared.calls.remove(&stamp.sequence);
-            if matches!(caller, Caller::Peer { .. }) && Some(stamp.sequence) < last_awaited {
+            if matches!(caller, Caller::Peer { .. })
+                && (needs_pledge || Some(stamp.sequence) < last_awaited)
+            {
                 caller.abandon(cx, abort.clone());
                 remains.callers.insert(stamp.sequence, caller);
             } else {
@@ -213,6 +219,19 @@ impl Branch {
         }
         self.chain.orphaned = self.chain.next.map(|_| abort.clone().into());
         self.enter(cx.now, State::Ended(Some(abort.into())));
+    }
+
+    /// Whether other hosts will free locks on its word that nothing runs here, which a set-back would make false.
+    fn could_forget_abort(&self, cx: &Context, word: Word) -> bool {
+        let gives_word = if self.is_root() {
+            // A Prepare that has left was pledged, and so has done as much.
+            let has_asked = self.is_late && self.pledge.is_none_or(|it| it <= cx.replicas.forced());
+            word != Word::None && !has_asked && !self.hosts_below().is_empty()
+        } else {
+            word != Word::Final
+                && self.calls.iter().any(|it| matches!(it.caller, Caller::Peer { .. }))
+        };
+        gives_word && cx.config.makes_pledges()
     }
 
     /// Its locks go, or have gone, although this host has vouched for them.
