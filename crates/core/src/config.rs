@@ -2,13 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use amalgam_wire::{HostId, replica::Roster};
+use amalgam_wire::{HostId, fleet::Reopen, replica::Roster};
 
 /// The cluster's map. It only grows, and hosts may hold different versions of it.
 #[derive(Clone, Debug)]
 pub struct Placement {
     sites: Arc<[Site]>,
     rosters: Arc<[Roster]>,
+    reopenings: Arc<[Reopen]>,
     shut_outs: u32,
     seals: Arc<[Seal]>,
     is_unsettled: bool,
@@ -53,6 +54,7 @@ impl Placement {
         Self {
             sites: sites.into(),
             rosters: Arc::default(),
+            reopenings: Arc::default(),
             shut_outs: 0,
             seals: Arc::default(),
             is_unsettled: false,
@@ -68,6 +70,16 @@ impl Placement {
     /// Those rosters.
     pub fn rosters(&self) -> &[Roster] {
         &self.rosters
+    }
+
+    /// The same, with the reopenings that were begun, whatever came of them.
+    pub fn with_reopenings(self, reopenings: Vec<Reopen>) -> Self {
+        Self { reopenings: reopenings.into(), ..self }
+    }
+
+    /// Those reopenings.
+    pub fn reopenings(&self) -> &[Reopen] {
+        &self.reopenings
     }
 
     /// The same, after keys have been shut out so often.

@@ -238,6 +238,7 @@ impl World {
             self.truth.healthy_since = None;
             self.stage_harassment();
             self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+            self.expect_release(RELEASE_TIME_MAX);
         }
     }
 

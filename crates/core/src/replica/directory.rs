@@ -13,7 +13,7 @@ use std::{cmp::Reverse, collections::BTreeMap, hash::BuildHasher, time::Duration
 
 use amalgam_wire::{
     HostId,
-    replica::{Frame, Roster},
+    replica::{Frame, Involvement, Roster},
 };
 use prost::Message;
 use rustc_hash::FxBuildHasher;
@@ -54,6 +54,11 @@ pub fn is_sensible(roster: &Roster) -> bool {
 /// The roster itself, whichever way this copy has come.
 pub fn bare(roster: &Roster) -> Roster {
     Roster { shut_outs: None, ..roster.clone() }
+}
+
+/// What covers both.
+pub fn merge(one: Involvement, other: Involvement) -> Involvement {
+    Involvement { term: one.term.max(other.term), seats: one.seats | other.seats }
 }
 
 pub fn first_roster(map: &Placement, group: HostId) -> Option<Roster> {
@@ -100,6 +105,19 @@ impl Directory {
 
     pub fn is_dissolved(&self, group: HostId) -> bool {
         self.changed.get(&group).is_some_and(|roster| roster.members.is_empty())
+    }
+
+    /// What the map says of reopenings of that epoch in which `host` was to take part.
+    pub fn involvement(&self, roster: &Roster, host: HostId) -> Option<Involvement> {
+        let reopenings = self.map.reopenings().iter().filter(|it| {
+            (it.group, it.epoch) == (roster.group, roster.epoch) && it.survivors.contains(&host)
+        });
+        let involvements = reopenings.map(|it| {
+            let seats = roster.members.iter().rev().map(|host| it.survivors.contains(host));
+            let seats = seats.fold(0, |seats, has_survived| seats << 1 | u64::from(has_survived));
+            Involvement { term: it.term.unwrap_or(u64::MAX), seats }
+        });
+        involvements.reduce(merge)
     }
 
     /// Equal on hosts that know the same.

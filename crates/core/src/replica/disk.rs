@@ -90,8 +90,8 @@ pub struct Disk {
     synced: Option<Location>,
     readings: FxHashMap<u64, Reading>,
     last_token: u64,
-    /// The last frame of each step of bulk copying that is not durable yet.
-    bulk_steps: VecDeque<Location>,
+    /// The last frame and the size of each step of bulk copying that is not durable yet.
+    bulk_steps: VecDeque<(Location, usize)>,
     bulk_at: Time,
     has_news: bool,
     cramped_since: Option<Time>,
@@ -145,6 +145,11 @@ impl Disk {
         self.log.backlog_bytes() > self.limits.backlog_bytes || self.log.is_cramped(0)
     }
 
+    /// It is further behind than entries and copying alone could make it.
+    pub fn is_swamped(&self) -> bool {
+        self.log.backlog_bytes() > 3 * self.limits.backlog_bytes
+    }
+
     /// Whether there is room for so many bytes at once. If not, the cleaner makes it.
     pub fn ask_for_room(&mut self, bytes: usize) -> bool {
         self.wanted_bytes = self.wanted_bytes.max(bytes);
@@ -190,15 +195,18 @@ impl Disk {
         bytes + 64 <= self.limits.frame_bytes
     }
 
-    /// When the next step of bulk copying may start; none while two still wait for an fsync.
+    /// When the next step of bulk copying may start; none while two still wait for an fsync, unless they
+    /// are less than half of what waits. On a disk that is far behind, two would be next to no share.
     pub fn bulk_at(&self) -> Option<Time> {
-        (self.bulk_steps.len() < 2).then_some(self.bulk_at)
+        let bytes = || self.bulk_steps.iter().map(|&(_, bytes)| bytes).sum::<usize>();
+        let has_turn = self.bulk_steps.len() < 2 || 2 * bytes() < self.log.backlog_bytes();
+        has_turn.then_some(self.bulk_at)
     }
 
     pub fn note_bulk(&mut self, now: Time, bytes: usize, last_frame: Location) {
         let duration = Duration::from_nanos(bytes as u64 * BULK_NANOS_PER_BYTE);
         self.bulk_at = self.bulk_at.max(now) + duration;
-        self.bulk_steps.push_back(last_frame);
+        self.bulk_steps.push_back((last_frame, bytes));
     }
 
     /// Starts to read about a chunk of these records, and returns the LSN of the last that it took.
@@ -233,7 +241,7 @@ impl Disk {
         Some(match self.log.poll_event()? {
             LogEvent::Synced(location) => {
                 self.synced = Some(location);
-                self.bulk_steps.retain(|&step| step > location);
+                self.bulk_steps.retain(|&(step, _)| step > location);
                 Done::Synced
             }
             LogEvent::Read(token, frames) => {

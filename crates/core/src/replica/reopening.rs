@@ -15,14 +15,16 @@
 //! Until the last step this looks to the missing members like an election that they slept through.
 //! So they may return, and the operator may stop, at any moment.
 //!
-//! Two things are left to the caller. The missing members must never be reopened as well, and no
+//! Three things are left to the caller. The missing members must never be reopened as well, and no
 //! survivor may have an old disk, which only the gate could have shown. Nor may one have been set back
-//! with its memory, which only a missing member could have shown.
+//! with its memory, which only a missing member could have shown. And before any order, most hosts must
+//! have the [claim](Reopening::claim) of its term, since a survivor may yet lose its disk.
 
 use std::collections::BTreeMap;
 
 use amalgam_wire::{
     HostId,
+    fleet::Reopen,
     replica::{Proposal, ReopeningOrder, ReplicaState, Roster, Step},
 };
 
@@ -111,6 +113,12 @@ impl Reopening {
     /// In the order of their seats.
     pub fn survivors(&self) -> &[HostId] {
         &self.survivors
+    }
+
+    /// What the map must say before the survivors get orders of this term.
+    pub fn claim(&self, term: u64) -> Reopen {
+        let (Roster { group, epoch, .. }, survivors) = (&self.roster, self.survivors.clone());
+        Reopen { group: *group, epoch: *epoch, survivors, next: None, term: Some(term) }
     }
 
     /// The next members. `successor` names a host that could sit beside the given ones. A ward keeps

@@ -93,12 +93,15 @@ impl Replicas {
         }
         match message.body {
             Some(Body::AskEpoch(AskEpoch { id })) => {
-                out.send(from, letter(group, epoch, SameEpoch { id }));
+                let directory = &self.shared.directory;
+                let involvement =
+                    self.roster(group).and_then(|it| directory.involvement(&it, from));
+                out.send(from, letter(group, epoch, SameEpoch { id, involvement }));
                 return false;
             }
-            Some(Body::SameEpoch(SameEpoch { id })) => {
+            Some(Body::SameEpoch(answer)) => {
                 if let Some(group) = find(&mut self.groups, group) {
-                    group.handle_same_epoch(from, id, &mut self.shared.turn(now, out));
+                    group.handle_same_epoch(from, answer, &mut self.shared.turn(now, out));
                 }
                 return false;
             }

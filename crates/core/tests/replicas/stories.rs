@@ -10,6 +10,7 @@ use amalgam_core::{
 use amalgam_wire::{
     HostId, Outcome, Stamp, TxnId,
     record::{Data, Ended, Forget, Milestone, Record, Tail},
+    replica::{GroupMessage, Knock},
 };
 
 use crate::world::{Process, SEGMENT_BYTES, World, ms};
@@ -376,6 +377,36 @@ fn the_cleaner_does_not_keep_a_disk_full_that_has_room_again() {
     world.turn(run, |it, _| it.storage.set_capacity(None));
     take_many_turns(&mut world);
     assert!(!is_short(&world) && !world.process(0).ward.is_waiting());
+}
+
+/// Two copies of host 3 keep outbidding each other, faster than host 1's disk can note it. Returns the
+/// most segments that its log has had.
+fn swamp_a_disk(world: &mut World) -> u64 {
+    (0..100).for_each(|_| _ = world.force(1));
+    world.kill(world.runs[3]);
+    world.weather.slow_disks.insert(1, ms(100));
+    let mut most = 0;
+    for bid in 0..60_000 {
+        let (incarnations, body) = (vec![0, 0, 0, (1 << 61) + bid], Some(Knock::default().into()));
+        world.inject(3, 1, GroupMessage { incarnations, body, ..GroupMessage::default() });
+        world.pass(Duration::from_micros(500));
+        most = most.max(world.process(1).storage.used_bytes() / u64::from(SEGMENT_BYTES));
+    }
+    most
+}
+
+#[test]
+fn a_flood_of_incarnations_leaves_a_slow_disk_only_seconds_behind() {
+    let mut world = open(0, 4);
+    swamp_a_disk(&mut world);
+    world.start_force(1);
+    assert!(world.finish_force().is_some(), "host 1 is too far behind to make a majority");
+}
+
+#[test]
+fn the_cleaner_keeps_up_on_a_disk_that_is_always_far_behind() {
+    let most = swamp_a_disk(&mut open(0, 4));
+    assert!(most < 100, "its log has grown to {most} segments");
 }
 
 #[test]

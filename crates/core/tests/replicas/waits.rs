@@ -1,7 +1,10 @@
 //! Where a group cannot tell a harmless fault from one that loses a commit, it waits and says why.
 
 use amalgam_core::{log::MemoryStorage, replica::Standing};
-use amalgam_wire::{HostId, Outcome, replica::Body};
+use amalgam_wire::{
+    HostId, Outcome,
+    replica::{Body, GroupMessage, Knock},
+};
 use rand::Rng;
 
 use crate::{
@@ -422,4 +425,20 @@ fn an_old_machine_that_boots_again_must_be_heard_by_all_as_well() {
     world.kill(world.runs[0]);
     world.start(0);
     assert!(world.reopen().unwrap() < ms(100));
+}
+
+// Known issue: journal/bug-outbid-guardian-waits-for-its-own-group.md
+#[test]
+#[should_panic(expected = "three replicas of four are well, and force nothing")]
+fn a_guardian_that_a_dead_copy_has_outbid_serves_although_its_own_group_has_no_majority() {
+    let mut world = World::new(0, 6, 4);
+    world.pass(ms(500));
+    world.force(1);
+    [3, 4].into_iter().for_each(|host| world.kill(world.runs[host]));
+    world.force(1);
+    let (incarnations, body) = (vec![0, 1 << 61, 0, 0], Some(Knock::default().into()));
+    world.inject(1, 0, GroupMessage { incarnations, body, ..GroupMessage::default() });
+    world.pass(ms(10));
+    world.start_force(1);
+    assert!(world.finish_force().is_some(), "three replicas of four are well, and force nothing");
 }

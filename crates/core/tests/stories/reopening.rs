@@ -9,6 +9,7 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
+    fleet::Reopen,
     local::{Force, MoveTail, Notice, Write},
     peer::Message,
     replica::{Body, GroupMessage, Roster},
@@ -39,6 +40,7 @@ fn agree_on(
             Next::Publish(roster) => return Some(roster),
             Next::Await(_) => {}
             Next::Order(hosts, order) => {
+                decree(stage, reopening.claim(order.term), survivors);
                 let now = stage.now;
                 hosts.iter().for_each(|&it| stage.host(it).handle_reopening(now, order.clone()));
             }
@@ -46,6 +48,15 @@ fn agree_on(
         stage.pass_ms(10);
     }
     None
+}
+
+/// It reaches the survivors, and all who are no members.
+fn decree(stage: &mut Stage, claim: Reopen, survivors: &[HostId]) {
+    for host in survivors.iter().copied().chain(4..8) {
+        let map = stage.config(host).placement.clone();
+        let reopenings = [map.reopenings(), std::slice::from_ref(&claim)].concat();
+        stage.give_map(map.with_reopenings(reopenings), &[host]);
+    }
 }
 
 fn commit(stage: &mut Stage) -> TxnId {
@@ -544,4 +555,95 @@ fn backups_from_between_a_reopening_and_its_first_entry_revive_nothing() {
     stage.heal();
     stage.pass_ms(5000);
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+/// The operator stops after so many steps. Host 2 then loses all that it knew of them, and is in reach
+/// of everybody but the other survivor. Returns the roster, if the operator was about to publish one.
+fn lose_a_survivors_disk(stage: &mut Stage, steps: usize, is_wiped: bool) -> Option<Roster> {
+    let (backup, map) = (stage.backup(2), stage.config(2).placement.clone());
+    stage.lose(|from, to, _| [0, 3].contains(&from) != [0, 3].contains(&to));
+    let roster = agree(stage, &[1, 2], steps);
+    stage.lose(|from, to, _| from == 1 || to == 1);
+    stage.restore_directory(2, if is_wiped { MemoryStorage::new() } else { backup }, map);
+    stage.pass_ms(3000);
+    roster
+}
+
+#[test]
+fn a_survivor_that_loses_its_disk_after_any_step_helps_commit_nothing_that_is_then_overwritten() {
+    for (steps, is_wiped) in (0..6).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let mut stage = Stage::new(8);
+        let server = stage.server(0, "s");
+        let roster = lose_a_survivors_disk(&mut stage, steps, is_wiped);
+        stage.ask(server, Write { lsn: 0, txn: None, data: "saved".into() });
+        stage.ask(server, Force { tag: 1 });
+        stage.pass_ms(20);
+        let is_forced = matches!(stage.next(server), Some(Notice::Forced(_)));
+        meet_again(&mut stage, roster);
+        let case = format!("after {steps} steps, wiped: {is_wiped}");
+        assert!(stage.status(0).open || is_wiped && !is_forced, "it stays closed {case}");
+        if is_forced {
+            let server = stage.server(0, "s");
+            assert_eq!(stage.records(server).len(), 1, "a forced record is lost {case}");
+        }
+    }
+}
+
+/// The guardians find each other first, and the operator's last word comes late.
+fn meet_again(stage: &mut Stage, roster: Option<Roster>) {
+    let txn = TxnId { birth: 0, term: 2, sequence: 1000 };
+    stage.crash(0);
+    stage.heal();
+    for _ in 0..5 {
+        stage.outcome(4, txn);
+    }
+    roster.into_iter().for_each(|it| stage.publish(it, &Vec::from_iter(1..8)));
+    stage.restart(0);
+    stage.pass_ms(5000);
+}
+
+// Known issue: journal/bug-wiped-survivor-stalls-its-group.md
+#[test]
+#[should_panic(expected = "too few copies are left")]
+fn a_survivor_that_is_wiped_after_the_handover_was_proposed_stalls_nothing() {
+    let mut stage = Stage::new(8);
+    let roster = lose_a_survivors_disk(&mut stage, 2, true);
+    meet_again(&mut stage, roster);
+    assert!(stage.status(0).open, "{}", stage.status(0).standing);
+}
+
+/// The ward and host 3 answer first, and would vouch for a log without the handover.
+#[test]
+fn a_survivor_that_loses_its_disk_takes_the_handover_back_although_others_vouch_for_it() {
+    let mut stage = Stage::new(8);
+    let (backup, map) = (stage.backup(2), stage.config(2).placement.clone());
+    stage.lose(|from, to, _| [0, 3].contains(&from) != [0, 3].contains(&to));
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.lose(|from, to, message| {
+        let is_copy =
+            matches!(message, Message::Replica(GroupMessage { body: Some(Body::Pulled(_)), .. }));
+        (from == 1 || to == 1) && (is_copy || from != 2 && to != 2)
+    });
+    stage.restore_directory(2, backup, map);
+    stage.pass_ms(3000);
+    assert!(states(&mut stage, &[2])[&2].at_gate);
+    stage.may_be_overruled = Some(0);
+    stage.heal();
+    stage.pass_ms(3000);
+    assert_eq!(stage.host(2).replicas().roster(0), Some(roster));
+}
+
+#[test]
+fn a_reopening_that_was_given_up_holds_nobody_at_the_gate_once_a_later_term_has_an_entry() {
+    let mut stage = Stage::new(8);
+    stage.lose(|from, to, _| [0, 3].contains(&from) != [0, 3].contains(&to));
+    agree(&mut stage, &[1, 2], 1);
+    stage.heal();
+    stage.pass_ms(3000);
+    commit(&mut stage);
+    let backup = stage.backup(2);
+    stage.crash(1);
+    stage.swap_disk(2, backup);
+    stage.pass_ms(3000);
+    commit(&mut stage);
 }

@@ -109,6 +109,29 @@ fn what_a_ward_writes_after_it_was_set_back_replaces_no_commit() {
     }
 }
 
+/// The ward's own disk has neither branch. It copies the longer one, which only host 3 has.
+#[test]
+fn a_ward_that_copies_the_false_branch_at_the_gate_changes_to_the_true_one() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    let disk = stage.backup(0);
+    cut_off(&mut stage, &[3]);
+    write_for_good(&mut stage, server, 2);
+    cut_off(&mut stage, &[1, 2]);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 0..9, FALSE);
+    stage.pass_ms(100);
+    stage.crash(0);
+    stage.heal();
+    // Host 3 is heard first, and the others before the pull ends.
+    stage.lose(|from, to, _| from == 0 && to != 3 || to == 0 && from != 3);
+    stage.swap_disk(0, disk);
+    stage.pass_ms(100);
+    stage.heal();
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "{}", stage.status(0).standing);
+    assert_nothing_lost(&mut stage, server, 2, "");
+}
+
 #[test]
 fn guardians_on_two_branches_elect_nobody_who_lacks_a_commit() {
     let (mut stage, snapshot, server) = twins(|_, _| {});

@@ -129,6 +129,7 @@ impl Cluster {
             self.seals().map(|it| Seal { shut_outs: it.shut_outs, exempt: it.exempt.clone() });
         Placement::of(sites.collect())
             .with_rosters(rosters.collect())
+            .with_reopenings(self.reopenings().filter(|it| it.next.is_none()).cloned().collect())
             .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
     }

@@ -106,7 +106,7 @@ impl Fleet {
         self.wait(need)?;
         if self.has_only_copy(host) && self.epoch(host) == 0 {
             let next = Some(Roster { group: host, epoch: 1, ..Roster::default() });
-            self.decree(Reopen { group: host, epoch: 0, survivors: Vec::new(), next })?;
+            self.decree(Reopen { group: host, epoch: 0, survivors: Vec::new(), next, term: None })?;
         } else if self.group(host).is_ok_and(|it| it.members.len() == 2 && it.members[0] == host) {
             // Its one guardian is no majority, but has every commit. The ward has shown that it was not set back.
             let is_level =

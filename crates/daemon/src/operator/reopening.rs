@@ -2,7 +2,8 @@
 //!
 //! The two halves of a group could each be reopened, by two operators or at two times, and then go
 //! their own ways. So the survivors are first named in a decree, which most hosts must have. Whoever
-//! finds one that names the other half gives up.
+//! finds one that names the other half gives up. The decree also bounds the terms of the orders, and is how a
+//! survivor that loses its disk learns that it may have made promises here.
 
 use amalgam_core::replica::reopening::{Next, Refusal, Reopening, States};
 use amalgam_wire::{
@@ -68,13 +69,6 @@ impl Fleet {
             "no host that answers could take a seat; `amalgam fleet replace` gives a missing member \
              a new machine, which loses nothing either",
         )?;
-        let survivors = reopening.survivors().to_vec();
-        let claim = Reopen { group: ward, epoch: reopening.epoch(), survivors, next: None };
-        self.ensure_unrivalled(&claim)?;
-        self.decree(claim.clone())?;
-        self.ensure_unrivalled(&claim)?;
-
-        let mut outcome = None;
         let term = self.states(ward).values().map(|state| state.term).max();
         // Only a leader writes anything but a handover, and only a majority elects one. So a missing
         // host is back, and more orders would only depose that leader again.
@@ -85,21 +79,31 @@ impl Fleet {
                 false => reopening.next(&states, &members),
             }
         };
-        self.wait(|fleet| match next(fleet.states(ward)) {
-            Ok(Next::Await(host)) => {
-                Some(format!("host {host} has yet to store all of the log of host {ward}"))
+        let mut claim = reopening.claim(term.unwrap_or(0) + 1);
+        let roster = loop {
+            self.ensure_unrivalled(&claim)?;
+            self.decree(claim.clone())?;
+            self.ensure_unrivalled(&claim)?;
+            let mut outcome = None;
+            self.wait(|fleet| match next(fleet.states(ward)) {
+                Ok(Next::Await(host)) => {
+                    Some(format!("host {host} has yet to store all of the log of host {ward}"))
+                }
+                Ok(Next::Order(hosts, order)) if order.term <= claim.term() => {
+                    fleet.tell(hosts.into_iter().map(|host| (host, Some(order.clone().into()))));
+                    Some(format!(
+                        "hosts {} are agreeing on the log of host {ward}",
+                        list(&claim.survivors)
+                    ))
+                }
+                step => outcome.replace(step).and(None),
+            })?;
+            match outcome.expect("the wait has ended")? {
+                Next::Publish(roster) => break roster,
+                Next::Order(_, order) => claim = reopening.claim(order.term),
+                Next::Await(_) => {}
             }
-            Ok(Next::Order(hosts, order)) => {
-                fleet.tell(hosts.into_iter().map(|host| (host, Some(order.clone().into()))));
-                Some(format!(
-                    "hosts {} are agreeing on the log of host {ward}",
-                    list(&claim.survivors)
-                ))
-            }
-            Ok(Next::Publish(roster)) => outcome.replace(Ok(roster)).and(None),
-            Err(refusal) => outcome.replace(Err(refusal)).and(None),
-        })?;
-        let roster = outcome.expect("the wait has ended")?;
+        };
         (self.narrate)(&format!("the log of host {ward} moves to hosts {}", list(&roster.members)));
         self.decree(Reopen { next: Some(roster), ..claim })
     }

@@ -300,11 +300,12 @@ impl World {
     }
 
     fn publish(&mut self, sites: Vec<Site>) {
-        let rosters = self.mix.config.placement.rosters().to_vec();
-        self.publish_map(Placement::of(sites).with_rosters(rosters));
+        let map = &self.mix.config.placement;
+        let (rosters, reopenings) = (map.rosters().to_vec(), map.reopenings().to_vec());
+        self.publish_map(Placement::of(sites).with_rosters(rosters).with_reopenings(reopenings));
     }
 
-    fn publish_map(&mut self, map: Placement) {
+    pub(super) fn publish_map(&mut self, map: Placement) {
         let old = std::mem::replace(&mut self.mix.config.placement, map);
         self.nemesis.fleet.old_maps.push(old);
         (0..self.machines.len()).for_each(|id| self.send_map(id));

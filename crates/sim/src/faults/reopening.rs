@@ -5,7 +5,7 @@ use amalgam_core::{
     State, Time,
     replica::reopening::{Next, Reopening, States, survivors_needed},
 };
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, fleet::Reopen};
 
 use super::Kind;
 use crate::{
@@ -63,10 +63,18 @@ impl World {
 
     /// The operator may go on after the missing hosts are back, without noticing.
     pub(super) fn operate(&mut self, missing: &[HostId], survivors: &[HostId], back_at: Time) {
-        for _ in 0..self.dice.pick(&[LOOKS, LOOKS, LOOKS, 3]) {
+        for _ in 0..self.dice.pick(&[LOOKS, LOOKS, LOOKS, 4]) {
             // What the operator knows is a moment old when the orders arrive.
             let steps =
                 Vec::from_iter(self.hosts().filter_map(|ward| self.next_step(ward, missing)));
+            // What the operator knew before a claim is worth nothing.
+            let steps = Vec::from_iter(steps.into_iter().filter_map(|(reopening, step)| {
+                let is_claimed = match &step {
+                    Next::Order(_, order) => self.claim(reopening.claim(order.term), missing),
+                    _ => true,
+                };
+                is_claimed.then_some(step)
+            }));
             let delay = self.dice.span(ms(1), ms(60));
             self.run_until(self.now() + delay);
             steps.into_iter().for_each(|step| self.take(step));
@@ -77,7 +85,7 @@ impl World {
         }
     }
 
-    fn next_step(&self, ward: HostId, missing: &[HostId]) -> Option<Next> {
+    fn next_step(&self, ward: HostId, missing: &[HostId]) -> Option<(Reopening, Next)> {
         let answering = || self.hosts().filter(|host| !missing.contains(host));
         let state = |host| self.machine_of(host).daemon.as_ref()?.host.replicas().state(ward);
         let states: States = answering().filter_map(|host| Some((host, state(host)?))).collect();
@@ -95,7 +103,21 @@ impl World {
                 is_free && site.state == State::Active && !site.edge
             })
         })?;
-        reopening.next(&states, &members).ok()
+        let step = reopening.next(&states, &members).ok()?;
+        Some((reopening, step))
+    }
+
+    /// Puts it in the maps of all that answer. True if it was there already.
+    fn claim(&mut self, claim: Reopen, missing: &[HostId]) -> bool {
+        let map = self.mix.config.placement.clone();
+        if map.reopenings().contains(&claim) {
+            return true;
+        }
+        self.publish_map(map.clone().with_reopenings([map.reopenings(), &[claim]].concat()));
+        for host in Vec::from_iter(self.hosts().filter(|host| !missing.contains(host))) {
+            self.deliver_map(self.current[host as usize]);
+        }
+        false
     }
 
     fn take(&mut self, step: Next) {

@@ -1,5 +1,6 @@
 //! Tries to revive an epoch. Half of a group is cut off, and the rest is reopened without it. Then a
 //! survivor's whole directory is restored, and it finds itself on the side of those that never heard.
+//! Or it finds the whole fleet but the other survivors, who alone know how far the operator has come.
 
 use std::collections::BTreeSet;
 
@@ -8,9 +9,11 @@ use amalgam_wire::HostId;
 
 use crate::{
     actors::Role,
-    dice::ms,
+    dice::{Permille, ms},
     world::{Cut, Manner, World},
 };
+
+const LONE_SURVIVORS: Permille = 300;
 
 impl World {
     pub fn stage_revival(&mut self) {
@@ -39,7 +42,11 @@ impl World {
         let now = self.now();
         self.network.cuts.iter_mut().for_each(|cut| cut.until = cut.until.min(now));
         let until = until.min(self.now() + self.dice.span(ms(500), ms(3000)));
-        self.set_apart(&[&missing[..], &survivors[..1]].concat(), until);
+        if self.dice.chance(LONE_SURVIVORS) {
+            self.set_apart(&survivors[1..], until);
+        } else {
+            self.set_apart(&[&missing[..], &survivors[..1]].concat(), until);
+        }
         self.count("sim_revivals_tried", 1);
         self.run_until(until);
         (0..self.machines.len()).for_each(|id| self.send_map(id));

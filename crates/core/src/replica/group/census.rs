@@ -10,19 +10,25 @@
 //! hosts have stored. A move begins only after a census has found that they know its own epoch, and a
 //! single move leaves just one member behind. Two quorums share two hosts, so one of those may have a bad
 //! disk. With more bad disks it relies on rosters reaching all hosts, as they do within seconds.
+//!
+//! A census also tells a replica that it was named as a survivor in a reopening which never ended the epoch.
+//! What it promised there is known to the other survivors alone, who are no majority. So the gate must match their logs too.
 
 use std::collections::BTreeSet;
 
 use amalgam_wire::{
     HostId,
-    replica::{AskEpoch, GroupMessage},
+    replica::{AskEpoch, GroupMessage, Involvement, SameEpoch},
 };
 use rand::Rng;
 
 use super::{Group, backoff};
 use crate::{
     State, Time,
-    replica::{Turn, directory::Directory},
+    replica::{
+        Seat, Turn,
+        directory::{Directory, merge},
+    },
 };
 
 #[derive(Default)]
@@ -32,6 +38,8 @@ pub struct Census {
     witnesses: BTreeSet<HostId>,
     /// With fewer, as of the last round, it is not worth going through a large fleet to count them.
     witnesses_min: usize,
+    /// What any of them has told of.
+    involvement: Option<Involvement>,
     rounds: u32,
     is_reported: bool,
     /// Set while somebody waits for it.
@@ -63,8 +71,22 @@ impl Group {
         self.census.witnesses.insert(host);
     }
 
-    pub fn handle_same_epoch(&mut self, from: HostId, id: u64, turn: &mut Turn) {
-        if self.census.ask_at.is_some() && id == self.census.id {
+    pub(super) fn note_involvement(&mut self, told: Option<Involvement>) {
+        self.census.involvement = self.census.involvement.into_iter().chain(told).reduce(merge);
+    }
+
+    /// The other survivors of reopenings in which it may have made promises that it has forgotten. An
+    /// entry of a later term settles those, since its leader had the vote of a survivor that remembered.
+    pub(super) fn fellow_survivors(&self, directory: &Directory) -> impl Iterator<Item = Seat> {
+        let in_map = directory.involvement(self.roster(), directory.host);
+        let involvement = self.census.involvement.into_iter().chain(in_map).reduce(merge);
+        let unsettled = involvement.filter(|it| !self.is_current && self.last().term <= it.term);
+        self.others().filter(move |seat| unsettled.is_some_and(|it| it.seats >> seat & 1 == 1))
+    }
+
+    pub fn handle_same_epoch(&mut self, from: HostId, answer: SameEpoch, turn: &mut Turn) {
+        if self.census.ask_at.is_some() && answer.id == self.census.id {
+            self.note_involvement(answer.involvement);
             self.note_witness(from);
             if self.census.may_be_complete() && self.witnesses_lacking(turn.directory) == 0 {
                 self.census.ask_at = None;

@@ -24,10 +24,15 @@ impl Group {
         let is_unknown = end.position > self.node.last() || self.node.forks_from(end);
         if self.wrote_in == Some(end.position.term) && is_unknown {
             self.note_set_back(turn);
-        } else if self.is_forked_from(from) {
-            self.may_change_branch(turn);
         }
         !self.is_set_back
+    }
+
+    /// Only the longer of two logs can tell, so it may be a pull that brings a fork to light.
+    pub(super) fn look_for_fork(&mut self, turn: &mut Turn) {
+        if self.gate.is_some() && self.others().any(|seat| self.is_forked_from(seat)) {
+            self.may_change_branch(turn);
+        }
     }
 
     pub fn note_set_back(&mut self, turn: &mut Turn) {

@@ -22,7 +22,8 @@
 //! That entry was on a majority, so only a minority can have missed it. If a majority is behind or lost,
 //! one more bad disk among those could have taken the last commits along, and the operator must rule that out.
 //!
-//! All that holds within one epoch. That the epoch has not ended may take a [census](super::census).
+//! All that holds within one epoch. That the epoch has not ended may take a [census](super::census). So may
+//! finding out that a reopening was begun, whose quorum is too small for two answers to overlap.
 //!
 //! A *replacement* must hear everybody in any case. Its old copy may be current in its own eyes, and
 //! would vouch together with any member that has not heard of the replacement.
@@ -242,6 +243,7 @@ impl Group {
             your_machine: self.machine_in(to),
             applied: self.applied_in_epoch(),
             was_behind: self.store.promises.was_behind,
+            involvement: turn.directory.involvement(self.roster(), self.roster().members[to]),
         };
         self.send(to, holding, turn);
     }
@@ -262,6 +264,7 @@ impl Group {
         }
         self.note_forerunner(&holding, turn.now);
         self.note_who_is_behind(from, &holding, turn);
+        self.note_involvement(holding.involvement);
         let answer = match holding.last {
             last if last.index < self.roster().after.index => Answer::Empty,
             last if holding.may_be_old() => Answer::MayBeOld(last),
@@ -425,13 +428,16 @@ impl Group {
         if self.stop_if_succeeded(turn) {
             return;
         }
+        self.look_for_fork(turn);
         let Some(gate) = &self.gate else { return };
         let (own, needed) = (Some(self.node.last()), self.others_needed(gate));
         let vouchers = self.others().filter(|&it| gate.is_current(it) && gate.last_of(it) <= own);
         let vouchers = vouchers.filter(|&seat| !self.could_change_to(seat));
         let fork = self.others().find(|&it| gate.last_of(it).is_some() && self.could_change_to(it));
         let best = self.others().max_by_key(|&seat| gate.last_of(seat));
-        let is_vouched_for = vouchers.count() >= needed;
+        let is_matched = |seat: Seat| gate.answers[seat].is_some() && gate.last_of(seat) <= own;
+        let matches_survivors = self.fellow_survivors(turn.directory).all(is_matched);
+        let is_vouched_for = matches_survivors && vouchers.count() >= needed;
         if is_vouched_for && !self.is_replacement && (gate.is_intact || !self.is_founder()) {
             return self.pass_unless_ended(turn);
         } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own).or(fork) {

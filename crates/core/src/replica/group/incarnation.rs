@@ -99,6 +99,12 @@ impl Group {
             }
             return false;
         }
+        // Each new incarnation costs a write, and two copies of a host can outbid each other without end.
+        let mut seats = told.iter().zip(&self.store.promises.incarnations);
+        if turn.disk.is_swamped() && seats.any(|(told, known)| told > known) {
+            turn.out.count("incarnations_shed");
+            return false;
+        }
         self.learn(told, in_service, turn);
         let own = self.store.promises.incarnations[self.seat];
         if told[self.seat] > own {
