@@ -18,3 +18,6 @@ A cluster that was set to hold only a few transactions may still give `overload`
 
 ## Tests
 The planted bugs `two-strangers-fail-all` and `convoy-is-turned-away`. The judge found [a peer that was given up early](bug-talking-peer-given-up-early.md).
+
+## An independent check
+By reading, the old rule for `failure` still applies beside the new one. A mishandled token excuses any `failure` of its own transaction. The judge raised no false alarm in 33,000 fresh seeds.

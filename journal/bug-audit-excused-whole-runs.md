@@ -19,3 +19,6 @@ by the hosts that were in its group just before and just after. One of over 5 s 
 ## Tests
 Six more doctored histories in `test_each_doctored_history_fails`, and `test_a_move_or_a_mishap_excuses_the_attempts_that_it_befalls`.
 No scenario's load, faults or limits changed, but the service in front of PostgreSQL is no superuser any more, and as root each daemon has a machine's identity and memory of its own.
+
+## An independent check
+The tests of the rules pass. By reading, only a step with a planned mishap excuses an attempt, and a plain call over HTTP does not. Such a mishap excuses any blame of that attempt, whichever host is named.

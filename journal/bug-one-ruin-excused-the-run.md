@@ -16,3 +16,6 @@ Where guardians move, a reckless wipe still excuses every group, since the judge
 
 ## Tests
 The planted bug `one-gate-closes-the-host`.
+
+## An independent check
+By reading, each excuse of `Rest` and of the release of redo is now narrower than it was, or the same.

@@ -17,3 +17,6 @@ In a server with its own state, a handler that never stops keeps its transaction
 
 ## Tests
 `test_nor_does_a_handler_that_is_slow_to_stop`.
+
+## An independent check
+The test passes, and fails once the second wait is taken out. By reading, the locks go only after that wait, and a lost connection starts from a new server.

@@ -20,3 +20,6 @@ Figures of overloaded runs are not comparable with earlier ones, whose hosts wer
 ## Tests
 `the_recorder_aborts_nothing_for_a_host_that_is_merely_slow` stops a daemon for 2 s behind the recorder's back. Its transaction ended as `failure`, and now commits.
 `owners_elsewhere_abort_nothing_for_a_host_that_is_merely_slow` does the same with `--owners-only`.
+
+## An independent check
+By reading the watchdog for `--owners-only`, a machine that takes or refuses a connection keeps its owners, and any other error counts as silence. It was not run.

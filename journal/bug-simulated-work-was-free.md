@@ -22,3 +22,7 @@ cleaned a full log of 55 tiny segments without end. That is not explained, and 5
 The planted bug `wasteful-calls`. The prices found [a peer that was given up early](bug-talking-peer-given-up-early.md).
 
 `Rest` now mends the applications' own transport halfway through its time. Until then an errand with two tokens could fail for 14 s by bad luck alone.
+
+## An independent check
+By reading, the mended transport leaves `Rest` its limit and repairs nothing that a lost token has left stuck, and `Reasons` still judges each failed try. It would miss only a system that cannot rest while tokens go on being lost, which the old judge could not tell from bad luck.
+The endless cleaning was not reproduced: a full disk with hundreds of tiny undecided entries came to rest. By reading, such entries count as live without their frames, and a pass for want of room does not ask whether the last one won anything back.

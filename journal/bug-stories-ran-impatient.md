@@ -14,3 +14,6 @@ All of them then passed, so they had hidden no bug.
 
 ## Tests
 All of `crates/core/tests/stories`.
+
+## An independent check
+By reading, each story that was changed waits longer by exactly the difference of the two patiences, and not at all with the short one. All 346 stories passed both ways.

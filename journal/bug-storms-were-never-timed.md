@@ -24,3 +24,6 @@ The new season adds about a fifth to the transactions of a range of seeds.
 
 ## Tests
 The planted bugs `stranger-delays-takeover` and `stranger-stops-detector`. Few seeds catch them: about one in 2,000, and one in 200.
+
+## An independent check
+By reading, the earlier judges of time still run with their old limits, and the new ones raised no false alarm in 33,000 fresh seeds. Nothing demanded that held redo is released after a harassment; now it is. No audit follows that season, so only later reads show that its commits last.

@@ -16,3 +16,6 @@ It sees nothing if nobody waits that long, or only within nested calls. A killed
 
 ## Tests
 The five in `crates/lab/tests/check/stranded.rs`. Without the rule, the four that hold a doctored history fail.
+
+## An independent check
+By reading, the rule only adds to the others, and has the blind spots that are named here. Its tests were not run again.

@@ -18,3 +18,6 @@ While all answers are slow, a peer that talks but does not hear is given up afte
 
 ## Tests
 `a_peer_that_talks_while_all_answers_are_slow_is_not_given_up_early`, and the seed.
+
+## An independent check
+By reading, no other message brings a beat forward for a peer that is up. One beat can still count for 75 ms more than it took, when answers have just become slow or a link has just come back. The test passes.

@@ -183,6 +183,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
+|  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
@@ -229,6 +230,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
 |  | [A restart keeps the followers from completing a handover whose leader was lost](bug-restart-in-an-unannounced-handover.md) | **open** |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
+|  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
 |  | [Damage to the promises that three disks have just made stalls their group](bug-rot-in-fresh-promises.md) | **open** |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
 |  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
@@ -250,6 +252,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
 |  | [A request that is streamed while its sender makes other calls can show a handler a mix](bug-streamed-request-shows-a-mix.md) | **open** |
 |  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
+|  | [A disk that was far behind starved its cleaner, and rival copies could put it ever further behind](bug-swamped-disk-starved-its-cleaner.md) | fixed |
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
@@ -257,7 +260,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
+|  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
+|  | [A survivor that is wiped during a reopening can stall its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
