@@ -11,14 +11,14 @@ A start could not tell what the damaged frames had done to its ledgers and promi
 ## The fix
 A missing or short file is now a hole like any other. Before the last save it costs only its records.
 
-After it, the start *salvages* the log. Each replica keeps its latest snapshot and the entries that follow from it by their running checksums, and holds the others as *loose* entries. Every 500 bytes or so the log now has a frame
+After it, the start *salvages* the log. Each replica keeps its latest snapshot and the entries that follow from it by their running checksums, and holds the others as *loose* entries. Each force now ends in a frame
 that says where every replica's log ends, with a checksum of its promises. So a start knows which replicas a hole has touched. Those count as lost disks, but pull from each other, add their loose entries,
 and are *mended* once they are back at their former ends. A commit that is on no disk therefore still stalls its group, and is never passed over.
 
-If the damage takes the end of a log, nothing can say whether a commit followed, and three such disks need the last resort. That now gives up only what no disk has. [Lost promises](bug-rot-in-fresh-promises.md) do the same.
+If the damage takes [the last page of a log](bug-last-page-of-three-logs.md), nothing can say whether a commit followed, and three such disks need the last resort. That now gives up only what no disk has.
 
 ## What it costs
-About 85 bytes for such a frame, on a host with four replicas. That is at most a sixth more, and no fsync. The log's format is 6, so earlier daemons refuse it. `Rebuilding` has one more field.
+50 to 100 bytes for each force, on a host with four replicas, and no fsync. The log's format is 6, so earlier daemons refuse it. `Rebuilding` has one more field.
 A start that salvages reads all of its log before it listens.
 
 ## Tests

@@ -1,16 +1,20 @@
-# Damage to the promises that three disks have just made stalls their group
+# Damage to the promises that three disks had just made stalled their group
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If three hosts of a group stop within a second of an election or a restart, and each has damage in the very frame that recorded it, the group waits for the last resort. That finds all of the log, so nothing is lost.
-Within a second of a change of members, such a host gives up its whole log and keeps the files.
+If three hosts of a group stopped within a second of an election or a restart, and each had damage in the very frame that recorded it, the group waited for the last resort.
+Within a second of a change of members, any damage before that change made a host give up its whole log.
 
 ## The cause
-A [salvaged](bug-rot-after-the-last-save.md) replica can fetch entries from the others, but not what it had promised. It knows that a promise is gone, and counts as a lost disk.
+A [salvaged](bug-rot-after-the-last-save.md) replica can fetch entries from the others, but not what it had promised. And it could not tell of which epoch its last snapshot was.
 
 ## The fix
-None has been tried. New promises could be written again with the next force, in another page.
+New promises are written twice in one force, and a third time once the log has come to another page. A replica that enters an epoch writes a snapshot in the same force.
+[The loss of the last page](bug-last-page-of-three-logs.md) is left.
+
+## What it costs
+Two more frames of about 130 bytes for each new promise, and a snapshot for each epoch. None takes a force of its own.
 
 ## Tests
-`rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody` is expected to fail.
+`rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody`, `a_lost_sector_with_the_latest_promises_of_three_hosts_stalls_nobody` and `damage_just_before_a_change_of_members_loses_nothing`.

@@ -19,6 +19,7 @@ pub(super) struct Forcing {
     pub start: Position,
     pub bytes: Bytes,
     last_frame: Option<Location>,
+    trailer_at: Option<Position>,
     next: Position,
     started_at: Time,
     is_done: bool,
@@ -42,6 +43,17 @@ impl SharedLog {
             || sent.segment == self.durable.segment
                 && sent.offset.is_multiple_of(self.page_bytes());
         self.pace.next_at(self.forcing.len()).filter(|_| due && has_work && is_apart)
+    }
+
+    /// Whether the next [`Self::flush`] may start a force.
+    pub fn is_force_due(&self, now: Time) -> bool {
+        self.force_at().is_some_and(|at| at <= now)
+    }
+
+    /// Whether the next frame would begin in a later page than the one in which this frame ends.
+    pub fn has_left_page_of(&self, frame: Location) -> bool {
+        let end = self.open.end();
+        (end.segment, end.offset / PAGE_BYTES) > (frame.segment, frame.end_offset() / PAGE_BYTES)
     }
 
     /// In proportion for tiny segments, so that tests with those overlap too.
@@ -74,7 +86,7 @@ impl SharedLog {
             batch.vouch_only_for(self.durable.offset);
             out.count("fsyncs_overlapped");
         }
-        let Batch { start, bytes, last_frame, .. } = batch;
+        let Batch { start, bytes, last_frame, trailer_at, .. } = batch;
         let bytes = Bytes::from(bytes);
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
         out.count("fsyncs");
@@ -82,7 +94,8 @@ impl SharedLog {
         let force = Work::Force(Force { file, offset: start.offset, bytes: bytes.clone() });
         out.push(Output::Disk(DiskRequest(force)));
         let (started_at, is_done) = (now, false);
-        self.forcing.push_back(Forcing { start, bytes, last_frame, next, started_at, is_done });
+        let force = Forcing { start, bytes, last_frame, trailer_at, next, started_at, is_done };
+        self.forcing.push_back(force);
         self.pace.note_start(now);
     }
 
@@ -94,6 +107,7 @@ impl SharedLog {
         self.pace.note_end(now.since(force.started_at));
         while let Some(forced) = self.forcing.pop_front_if(|force| force.is_done) {
             (self.durable, self.waits_since) = (forced.next, None);
+            self.relied_on = forced.trailer_at.unwrap_or(forced.next);
             self.backlog_bytes -= forced.bytes.len();
             if let Some(frame) = forced.last_frame {
                 self.last_durable_frame = frame;

@@ -192,12 +192,15 @@ pub struct Batch {
     pub identity: Identity,
     pub start: Position,
     pub bytes: Vec<u8>,
+    /// Not counting a trailer.
     pub last_frame: Option<Location>,
+    /// Where its trailer begins, if it ends in one.
+    pub trailer_at: Option<Position>,
 }
 
 impl Batch {
     pub fn new(identity: Identity, start: Position) -> Self {
-        Self { identity, start, bytes: Vec::new(), last_frame: None }
+        Self { identity, start, bytes: Vec::new(), last_frame: None, trailer_at: None }
     }
 
     /// An empty one at the start of the next segment.
@@ -223,7 +226,14 @@ impl Batch {
         let Position { segment, offset } = self.end();
         let location = Location { segment, offset, len: frame.len() as u32 };
         self.put(location.len, frame);
+        self.trailer_at = None;
         *self.last_frame.insert(location)
+    }
+
+    pub fn push_trailer(&mut self, frame: &[u8]) -> Location {
+        let (last_frame, location) = (self.last_frame, self.push(frame));
+        (self.last_frame, self.trailer_at) = (last_frame, Some(location.start()));
+        location
     }
 
     /// Says that the log goes on in the next segment, whose label must be durable by now.

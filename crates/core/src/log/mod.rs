@@ -89,6 +89,8 @@ pub struct SharedLog {
     /// Oldest first, and all in one segment.
     forcing: VecDeque<Forcing>,
     durable: Position,
+    /// The same, short of a last trailer.
+    relied_on: Position,
     last_durable_frame: Location,
     /// How far a sync has been asked for.
     wanted: Position,
@@ -162,6 +164,7 @@ impl SharedLog {
             closed: VecDeque::new(),
             forcing: VecDeque::new(),
             durable: found.end,
+            relied_on: found.end,
             last_durable_frame: found.last_frame,
             wanted: found.end,
             waits_since: None,
@@ -191,12 +194,25 @@ impl SharedLog {
 
     /// Appends a frame. It reaches the disk with the next sync; on a full disk it waits in memory.
     pub fn append(&mut self, frame: &[u8]) -> Location {
+        self.make_room_for(frame);
+        self.open.push(frame)
+    }
+
+    /// Appends a frame that only tells of those before it, and asks for a sync. While it is the last, no label or
+    /// event says that it is durable. So damage to it alone passes for a torn tail, and rightly so.
+    pub fn append_trailer(&mut self, frame: &[u8]) -> Location {
+        self.make_room_for(frame);
+        let location = self.open.push_trailer(frame);
+        self.sync();
+        location
+    }
+
+    fn make_room_for(&mut self, frame: &[u8]) {
         assert!(frame.len() <= self.frame_bytes_max(), "a frame is longer than a segment");
         if !self.open.has_room(frame, self.segments.segment_bytes()) {
             self.close_segment();
         }
         self.backlog_bytes += self.open.header_bytes() as usize + frame.len();
-        self.open.push(frame)
     }
 
     fn close_segment(&mut self) {
@@ -412,7 +428,7 @@ impl SharedLog {
             return;
         }
         self.waits_since = self.waits_since.or(Some(now)).filter(|_| self.wanted > self.durable);
-        while self.force_at().is_some_and(|at| at <= now) {
+        while self.is_force_due(now) {
             self.start_force(now, out);
         }
         self.unsent_reads
@@ -420,8 +436,8 @@ impl SharedLog {
         for read in self.unsent_reads.drain(..) {
             out.push(Output::Disk(DiskRequest(read)));
         }
-        let marks =
-            || Marks { floor: self.reusable_below(), durable: self.durable, ..self.durable_marks };
+        let durable = self.relied_on;
+        let marks = || Marks { floor: self.reusable_below(), durable, ..self.durable_marks };
         if self.chore_at().is_some_and(|at| at <= now) {
             let marks = marks();
             let chore = self.segments.start_chore(marks, self.head(), self.is_cramped(0));

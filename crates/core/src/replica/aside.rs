@@ -15,9 +15,15 @@ use super::{Replicas, consensus::are_forked, group::Group, store::handover};
 use crate::{Outbox, Time};
 
 impl Group {
+    /// It has no entry, in its log or beyond a hole.
+    pub(super) fn is_blank(&self) -> bool {
+        self.last().index == 0 && self.store.last_loose().is_none()
+    }
+
     /// Why its log may hold a commit that the roster's lacks. None if it is sure not to.
     pub(super) fn excess_over(&self, roster: &Roster) -> Option<&'static str> {
         let (own, last, applied) = (self.roster(), self.last(), self.store.applied);
+        let last = last.max(self.store.last_loose().unwrap_or(last));
         if own.founded == roster.founded || last.index == 0 {
             return self
                 .has_overrun(roster)

@@ -120,9 +120,7 @@ impl Cleaner {
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
         self.set_reserve(groups, turn);
         // Nobody sends records to an apprentice unasked, or ever to a copy that is set aside.
-        let is_whole = |group: &Group| {
-            group.is_apprentice() || !group.store.has_holes() && !group.is_salvaged()
-        };
+        let is_whole = |group: &Group| group.is_apprentice() || !group.needs_holes();
         turn.disk.first_hole.take_if(|_| groups.iter().all(is_whole));
         let has_written = self.plan_save(groups, turn);
         if self
@@ -206,7 +204,6 @@ impl Cleaner {
         let save = turn.disk.log.begin_save();
         groups.iter_mut().for_each(|group| group.store.save_beyond(u64::MAX, turn.disk));
         finish_saving(u64::MAX, groups, turn);
-        turn.disk.ends.write(&mut turn.disk.log);
         turn.disk.log.end_save(save);
         turn.disk.take_news();
         (self.next_save, self.rests_with) = (None, is_clean.then(|| live_bytes(groups, turn)));

@@ -123,8 +123,13 @@ impl Disk {
         let location = self.log.append(&frame.encode_to_vec());
         self.log.sync();
         self.has_news = true;
-        self.ends.note_written(location);
+        self.ends.note_written(frame.group);
         location
+    }
+
+    /// Whether a frame has been written since [`Self::take_news`].
+    pub fn has_news(&self) -> bool {
+        self.has_news
     }
 
     /// Whether a frame has been written since the last call.
@@ -172,6 +177,9 @@ impl Disk {
 
     /// Called at the end of every turn.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if self.log.is_force_due(now) {
+            self.ends.write(&mut self.log);
+        }
         self.log.flush(now, out);
         if !self.log.is_cramped(self.wanted_bytes) {
             self.wanted_bytes = 0;

@@ -299,6 +299,7 @@ impl Replicas {
         let turn = &mut self.shared.turn(now, out);
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
+        self.groups.iter_mut().for_each(|group| group.store.repeat_promises(turn.disk));
     }
 
     /// Takes the oldest event.
@@ -330,7 +331,7 @@ impl Replicas {
     pub fn come_to_rest(&mut self, now: Time, out: &mut Outbox) -> bool {
         self.cleaner.save_now(&mut self.groups, &mut self.shared.turn(now, out));
         let is_at_rest = self.shared.disk.log.hurry_to_rest();
-        self.shared.disk.log.flush(now, out);
+        self.shared.disk.flush(now, out);
         is_at_rest
     }
 

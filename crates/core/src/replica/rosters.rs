@@ -237,7 +237,7 @@ impl Replicas {
         };
         // A handover waits until a majority has every record, and a reopening until all survivors have.
         let is_held_elsewhere = excess.is_none() && (!is_left_out || !roster.survivors.is_empty())
-            || replica.last().index == 0;
+            || replica.is_blank();
         if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member && is_held_elsewhere {
@@ -269,7 +269,7 @@ impl Replicas {
         // The others may still know the void replica's incarnation, and would take it for a rival's.
         let namesake = if self.groups[at].is_apprentice() { OWN } else { at };
         let incarnation = self.groups[namesake].established_incarnation();
-        if self.groups[at].last().index == 0 {
+        if self.groups[at].is_blank() {
             self.drop_replica(at);
         } else {
             self.set_aside(now, at, excess, out);

@@ -192,6 +192,31 @@ fn an_empty_answer_about_one_gap_is_no_reason_to_fill_another_from_spares() {
     assert!(!world.process(1).replicas.state(0).unwrap().lacks_records);
 }
 
+/// Only a fork gives two records one name, so the story puts the other's checksum into the answers.
+#[test]
+fn nor_is_the_answer_of_a_holder_that_has_another_record_of_that_name() {
+    for (unproven, takes_spares) in [(None, true), (Some(7), false)] {
+        let mut world = open(0, 4);
+        world.cut_off(3);
+        world.outrun_laggards();
+        world.force(10);
+        world.weather.cuts.clear();
+        world.kill(world.runs[1]);
+        world.outrun_laggards();
+        world.weather.withholds = Some(|_, to, body| to == 1 && matches!(body, Body::Fetched(_)));
+        world.start(1);
+        for _ in 0..500 {
+            world.pass(ms(10));
+            for mut answer in std::mem::take(&mut world.withheld) {
+                let Some(Body::Fetched(fetched)) = &mut answer.body else { unreachable!() };
+                (fetched.records, fetched.unproven) = (Vec::new(), unproven);
+                world.inject(2, 1, answer);
+            }
+        }
+        assert_eq!(world.count("spares_taken") > 0, takes_spares);
+    }
+}
+
 #[test]
 fn a_holder_that_is_still_reading_its_log_is_no_reason_to_fill_a_gap_from_spares() {
     let mut world = open(0, 4);

@@ -1,11 +1,11 @@
 //! Damage on every disk of a group at once.
 
 use amalgam_core::{
-    log::{MemoryStorage, SharedLog, Start, Storage},
+    log::{Location, MemoryStorage, SharedLog, Start, Storage},
     replica::Replicas,
 };
 use amalgam_wire::{
-    Lsn,
+    HostId, Lsn,
     record::{Data, Tail},
     replica::{Body, Content, Frame},
 };
@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{
     stories::open,
-    world::{NO_DISK_WAS_RESTORED, SEGMENT_BYTES, World, ms},
+    world::{NO_DISK_WAS_RESTORED, Process, SEGMENT_BYTES, World, ms},
 };
 
 fn value(lsn: Lsn) -> Vec<u8> {
@@ -38,8 +38,7 @@ fn idle(world: &mut World, millis: u64) {
 fn after_power_loss(records: Lsn, idle_ms: u64) -> World {
     let mut world = open(0, 4);
     for lsn in 0..records {
-        let data = value(lsn).into();
-        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+        force_value(&mut world, lsn);
     }
     idle(&mut world, idle_ms);
     (0..4).for_each(|host| world.kill(world.runs[host]));
@@ -267,9 +266,7 @@ fn records_that_the_last_resort_gave_up_do_not_pass_for_those_that_take_their_na
     }
 }
 
-// Known issue: journal/bug-rot-in-fresh-promises.md
 #[test]
-#[should_panic(expected = "has not recovered")]
 fn rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody() {
     let mut world = after_power_loss(8, 0);
     for host in 0..3 {
@@ -285,6 +282,184 @@ fn rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody() {
         disk.flip_bit(latest.unwrap().segment, u64::from(latest.unwrap().offset) + 30, 0);
     }
     assert_recovers(&mut world, 8);
+}
+
+/// The frames of a host that is down.
+fn frames(world: &World, host: HostId) -> Vec<(Location, Frame)> {
+    let (mut disk, mut frames) = (world.shelf[&host].clone(), Vec::new());
+    let visit = |at, frame| frames.push((at, Frame::decode(frame).unwrap()));
+    SharedLog::recover(&world.config(host), &mut disk, Start::Floor, visit).unwrap();
+    frames
+}
+
+/// Host 0 has forced a few short records while host 3 was down, and the power fails before the next save.
+fn with_commits_on_three_disks(records: Lsn) -> World {
+    let mut world = after_power_loss(4, 3000);
+    assert_recovers(&mut world, 4);
+    world.kill(world.runs[3]);
+    for lsn in 0..records {
+        let data = vec![7].into();
+        world.force_record(Data { server: "notes".into(), lsn, txn: None, data, void: false });
+    }
+    idle(&mut world, 500);
+    (0..3).for_each(|host| world.kill(world.runs[host]));
+    world
+}
+
+#[test]
+fn a_rotten_bit_in_any_of_the_last_frames_of_three_logs_loses_nothing() {
+    for (records, back, in_header) in (3..6).flat_map(|records| {
+        (0..6).flat_map(move |back| [(records, back, false), (records, back, true)])
+    }) {
+        let mut world = with_commits_on_three_disks(records);
+        let mut harmed = Vec::new();
+        for host in 0..3 {
+            // Each entry stays intact somewhere.
+            let is_spared = |it: &Frame| match &it.content {
+                Some(Content::Entry(_)) => harmed.contains(&it.content),
+                _ => false,
+            };
+            let last = frames(&world, host).into_iter().rev().skip(back);
+            let (at, frame) = { last }.find(|(_, frame)| !is_spared(frame)).unwrap();
+            let offset = u64::from(at.offset) + if in_header { 5 } else { 22 };
+            world.shelf.get_mut(&host).unwrap().flip_bit(at.segment, offset, 0);
+            harmed.push(frame.content);
+        }
+        assert_recovers(&mut world, 4);
+        let ledger = world.process(0).replicas.ledger(0).unwrap();
+        assert_eq!(ledger.stream("notes").unwrap().next, records);
+    }
+}
+
+#[test]
+fn a_lost_sector_with_the_latest_promises_of_three_hosts_stalls_nobody() {
+    let mut world = after_power_loss(20, 0);
+    for host in 0..3 {
+        let frames = frames(&world, host).into_iter();
+        let promises = Vec::from_iter(frames.filter_map(|(at, frame)| match frame.content {
+            Some(Content::Promises(promises)) if frame.group == 0 => Some((at, promises)),
+            _ => None,
+        }));
+        let (at, _) = promises.iter().find(|it| it.1 == promises.last().unwrap().1).unwrap();
+        world.shelf.get_mut(&host).unwrap().lose_sector(at.segment, at.offset.into());
+    }
+    assert_recovers(&mut world, 20);
+}
+
+fn force_value(world: &mut World, lsn: Lsn) {
+    let data = value(lsn).into();
+    world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+}
+
+#[test]
+fn logs_that_have_been_salvaged_before_are_pieced_together_again() {
+    for idle_ms in [0, 300, 700] {
+        let mut world = after_power_loss(4, 0);
+        assert_recovers(&mut world, 4);
+        for first in (4..40).step_by(4) {
+            world.kill(world.runs[3]);
+            (first..first + 4).for_each(|lsn| force_value(&mut world, lsn));
+            idle(&mut world, idle_ms);
+            (0..3).for_each(|host| world.kill(world.runs[host]));
+            harm_each_disk(&mut world, [first, first + 1, first + 2, first + 3], FLIP);
+            assert_recovers(&mut world, first + 4);
+        }
+    }
+}
+
+#[test]
+fn damage_just_before_a_change_of_members_loses_nothing() {
+    let mut world = World::new(0, 5, 4);
+    idle(&mut world, 3000);
+    (0..8).for_each(|lsn| force_value(&mut world, lsn));
+    let now = world.now;
+    world.turn(world.runs[0], |it, _| {
+        it.replicas.move_guardian(now, 0, 3, Some(4), &mut it.out).unwrap()
+    });
+    world.pass(ms(400));
+    assert_eq!(world.process(1).replicas.epoch(0), 1);
+    (0..5).for_each(|host| world.kill(world.runs[host]));
+    harm_each_disk(&mut world, [4, 5, 6, 7], FLIP);
+    (0..5).for_each(|host| world.start(host));
+    idle(&mut world, 5000);
+    assert!((0..5).all(|host| world.process(host).ward.is_open), "a host has not recovered");
+}
+
+#[test]
+fn commits_beyond_a_hole_are_kept_aside_when_the_last_resort_gives_them_up() {
+    // With the first entry gone, nothing at all is left of the log itself.
+    for lsn in [0, 4] {
+        let mut world = after_power_loss(12, 500);
+        harm_each_disk(&mut world, [lsn; 4], FLIP);
+        (0..4).for_each(|host| world.start(host));
+        idle(&mut world, 3000);
+        let now = world.now;
+        world.turn(world.runs[3], |it, _| {
+            it.replicas.refound(now, 0, vec![0, 1, 2, 3], &mut it.out).unwrap()
+        });
+        idle(&mut world, 3000);
+        churn(&mut world, 40);
+        for host in 0..3 {
+            world.kill(world.runs[host as usize]);
+            world.start(host);
+            idle(&mut world, 1000);
+            let Process { replicas, storage, .. } = world.process(host);
+            assert!(replicas.copies_aside().iter().any(|it| it.excess.is_some()), "no alert");
+            assert!(!places(&mut storage.clone(), 11).is_empty());
+        }
+    }
+}
+
+#[test]
+fn the_last_resort_keeps_the_records_that_only_a_tail_beyond_its_hole_had_dropped() {
+    let mut world = after_power_loss(4, 3000);
+    assert_recovers(&mut world, 4);
+    (4..8).for_each(|lsn| force_value(&mut world, lsn));
+    world.force_record(Tail { server: "archive".into(), lsn: 5, kept_bytes: 0 });
+    (8..12).for_each(|lsn| force_value(&mut world, lsn));
+    idle(&mut world, 300);
+    (0..4).for_each(|host| world.kill(world.runs[host]));
+    harm_each_disk(&mut world, [4; 4], FLIP);
+    (0..4).for_each(|host| world.start(host));
+    idle(&mut world, 3000);
+    let now = world.now;
+    let loss = world.turn(world.runs[0], |it, _| {
+        it.replicas.refound(now, 0, vec![0, 1, 2, 3], &mut it.out).unwrap()
+    });
+    assert!(!loss.contains("archive"), "{loss}");
+    assert_recovers(&mut world, 4);
+}
+
+#[test]
+fn a_salvaged_replica_is_mended_although_its_hole_has_let_the_disk_fill_up() {
+    let mut world = after_power_loss(12, 500);
+    let disk = world.shelf.get_mut(&3).unwrap();
+    places(disk, 4).into_iter().for_each(|(file, offset)| FLIP(disk, file, offset));
+    disk.set_capacity(Some(disk.used_bytes() + 6 * u64::from(SEGMENT_BYTES)));
+    world.weather.withholds = Some(|_, to, _| to == 3);
+    (0..4).for_each(|host| world.start(host));
+    world.assure(0..3, NO_DISK_WAS_RESTORED);
+    idle(&mut world, 3000);
+    churn(&mut world, 40);
+    (12..40).for_each(|lsn| force_value(&mut world, lsn));
+    assert!(world.process(3).replicas.is_short_of_space());
+
+    world.weather.withholds = None;
+    idle(&mut world, 5000);
+    let replicas = &world.process(3).replicas;
+    assert!(replicas.is_caught_up() && !replicas.is_short_of_space(), "its disk stays full");
+}
+
+// Known issue: journal/bug-last-page-of-three-logs.md
+#[test]
+#[should_panic(expected = "has not recovered")]
+fn the_loss_of_the_last_page_of_three_logs_stalls_nobody() {
+    let mut world = after_power_loss(20, 900);
+    for host in 0..3 {
+        let (last, _) = frames(&world, host).pop().unwrap();
+        world.shelf.get_mut(&host).unwrap().lose_sector(last.segment, last.offset.into());
+    }
+    assert_recovers(&mut world, 20);
 }
 
 #[test]
@@ -423,8 +598,7 @@ fn assert_catches_up_on_a_small_disk(rotten: Option<Lsn>, restarts: bool) {
     idle(&mut world, 3000);
     world.kill(world.runs[3]);
     for lsn in 200..400 {
-        let data = value(lsn).into();
-        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+        force_value(&mut world, lsn);
     }
     world.force_record(Tail { server: "archive".into(), lsn: 200, kept_bytes: 0 });
     let disk = world.shelf.get_mut(&3).unwrap();

@@ -99,14 +99,16 @@ fn a_force_costs_one_message_each_way_for_each_guardian_and_then_all_is_quiet() 
 #[test]
 fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
     for (host, are_steady) in (0..4).flat_map(|host| [(host, false), (host, true)]) {
-        let mut world = open(0, 4);
+        // The end of a segment takes two forces in turn, which a ward rightly finds slow.
+        let mut world = World::with_segments(0, Placement::ring(4, 4), false, 256 << 10);
+        world.pass(ms(500));
         if are_steady {
             world.weather.slow_disks.extend((0..4).map(|host| (host, ms(1))));
         }
         let usual = (0..50).map(|_| world.force(1)).max().unwrap();
         let before = world.messages_sent;
         (0..100).for_each(|_| _ = world.force(1));
-        assert!(world.messages_sent - before < 100 * 9 / 2, "{}", world.messages_sent - before);
+        assert!(world.messages_sent - before < 100 * 4 + 16, "{}", world.messages_sent - before);
 
         world.weather.slow_disks.insert(host, ms(500));
         assert!(world.force(1) < usual * 3, "host {host}");
@@ -148,6 +150,8 @@ fn a_spell_of_slow_disks_does_not_teach_a_ward_to_wait_for_a_lost_guardian() {
         (0..100).for_each(|_| _ = world.force(1));
         world.pass(ms(3000));
         world.weather.slow_disks.clear();
+        // The spell is over only when the last slow force is.
+        world.pass(slow[3]);
         world.cut_off(lost);
         assert!(world.force(1) < ms(30), "host {lost}");
     }

@@ -70,6 +70,7 @@ pub struct World {
     pub now: Time,
     pub rng: SmallRng,
     pub placement: Placement,
+    segment_bytes: u32,
     /// For the runs that start from now on, instead of the default.
     pub restart_segments: Option<u64>,
     pub disks_are_never_restored: bool,
@@ -114,11 +115,21 @@ impl World {
     }
 
     pub fn with_setting(seed: u64, placement: Placement, disks_are_never_restored: bool) -> Self {
+        Self::with_segments(seed, placement, disks_are_never_restored, SEGMENT_BYTES)
+    }
+
+    pub fn with_segments(
+        seed: u64,
+        placement: Placement,
+        disks_are_never_restored: bool,
+        segment_bytes: u32,
+    ) -> Self {
         let hosts = placement.hosts();
         let mut world = Self {
             now: Time(1_800_000_000_000_000),
             rng: SmallRng::seed_from_u64(seed),
             placement,
+            segment_bytes,
             restart_segments: None,
             disks_are_never_restored,
             weather: Weather::default(),
@@ -152,7 +163,7 @@ impl World {
     pub fn config(&self, host: HostId) -> Config {
         let default = Config::new(host, self.placement.clone());
         Config {
-            segment_bytes: SEGMENT_BYTES,
+            segment_bytes: self.segment_bytes,
             restart_segments: self.restart_segments.unwrap_or(default.restart_segments),
             force_pace: Duration::ZERO,
             disks_are_never_restored: self.disks_are_never_restored,

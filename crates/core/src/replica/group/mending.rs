@@ -7,7 +7,7 @@
 //! has lost no promise. It is then what it would be had it started without damage and
 //! [pulled](super::pull), and the gate takes it for that. If an entry is on no disk, none gets that far.
 
-use amalgam_wire::replica::{Append, Rebuilding, Salvage};
+use amalgam_wire::replica::{Append, Fetch, Rebuilding, Salvage};
 
 use super::{Group, gate::Answer};
 use crate::replica::{Seat, Turn};
@@ -15,6 +15,26 @@ use crate::replica::{Seat, Turn};
 impl Group {
     pub fn is_salvaged(&self) -> bool {
         self.store.promises.salvage.is_some()
+    }
+
+    /// Whether the cleaner must stop short of a hole for its sake.
+    pub fn needs_holes(&self) -> bool {
+        self.store.has_holes() || self.is_salvaged() && !self.is_whole_elsewhere
+    }
+
+    /// A pull waits for room, and the cleaner for the pull. The answer to any fetch says if a replica has every record.
+    pub(super) fn ask_if_hole_can_go(&mut self, holder: Seat, turn: &mut Turn) {
+        if self.is_salvaged() && turn.disk.needs_room() && turn.disk.is_held_by_hole() {
+            self.send(holder, Fetch::default(), turn);
+        }
+    }
+
+    /// Another replica has every record of the entries up to this index.
+    pub(super) fn note_has_all_at(&mut self, index: Option<u64>, turn: &Turn) {
+        let Some(Salvage { end }) = self.store.promises.salvage else { return };
+        let known = [end, self.store.last_loose(), Some(self.node.last())].into_iter().flatten();
+        self.is_whole_elsewhere |=
+            turn.disk.needs_room() && index >= known.map(|it| it.index).max();
     }
 
     pub(super) fn tell_rebuilding(&mut self, to: Seat, turn: &mut Turn) {

@@ -116,6 +116,8 @@ pub struct Group {
     backfill: Option<Backfill>,
     /// The last frame that it had written when it last came to lack no record.
     filled_with: Option<Location>,
+    /// It was salvaged, its disk needs room, and another replica has all that its holes took.
+    is_whole_elsewhere: bool,
     /// For each seat that is pulling from here.
     kept_copies: Vec<Option<KeptCopy>>,
     mover: Mover,
@@ -163,6 +165,7 @@ impl Group {
             pull: None,
             next_pull_at: Time::default(),
             backfill: None,
+            is_whole_elsewhere: false,
             filled_with: store.written,
             kept_copies: (0..=members.len()).map(|_| None).collect(),
             mover: Mover::default(),

@@ -72,11 +72,11 @@ impl Group {
         let Some(pull) = self.pull.as_mut().filter(|it| it.awaited_until <= turn.now) else {
             return;
         };
+        let (holder, id) = (pull.holder, pull.id);
         if turn.disk.log.is_cramped(0) {
             pull.awaited_until = turn.now + PART_PATIENCE;
-            return;
+            return self.ask_if_hole_can_go(holder, turn);
         }
-        let (holder, id) = (pull.holder, pull.id);
         if pull.requests == REQUESTS_MAX {
             self.pull = None;
             if let Some(gate) = &mut self.gate {
@@ -109,6 +109,7 @@ impl Group {
         let beyond_reserve = self.room_for(&copy).saturating_sub(turn.disk.limits.frame_bytes / 2);
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()))
             && turn.disk.ask_for_room(beyond_reserve);
+        self.ask_if_hole_can_go(holder, turn);
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
             return self.note_overruled(turn);
         }

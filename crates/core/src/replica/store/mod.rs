@@ -28,7 +28,7 @@ use amalgam_wire::{
 use prost::Message;
 
 pub use self::recovery::{Indexer, init, is_overgrown, join, recover, replay};
-use self::{gaps::Gaps, index::Index};
+use self::{gaps::Gaps, index::Index, salvage::Fresh};
 use super::{
     disk::{Disk, data_in},
     parts::Whole,
@@ -73,6 +73,7 @@ pub struct Store {
     promises_bytes: usize,
     /// That of the promises as they were last written.
     promises_checksum: u32,
+    fresh_promises: Option<Fresh>,
     /// The segment that holds those, and how far their frame says that the entries are applied.
     promised_in: (u64, u64),
 }
@@ -114,9 +115,10 @@ impl Store {
     /// Leaves its group with all that it holds, in one frame.
     pub fn set_aside(&mut self, aside: Aside, disk: &mut Disk) {
         self.promises.aside = Some(aside.clone());
-        let frame = self.write(SetAside { promises: self.promises.clone() }, disk);
+        let frame =
+            self.write_with_promises(SetAside { promises: self.promises.clone() }.into(), disk);
         disk.ends.forget(self.group);
-        (self.group, self.promises_checksum) = (aside.name, checksum_of(&self.promises));
+        self.group = aside.name;
         self.promises.aside = Some(Aside { at: Some(place_of(frame)), ..aside });
         self.note_end(disk);
     }
@@ -127,9 +129,14 @@ impl Store {
         let Promises { made_at, gave_up_at, .. } = self.promises;
         let promises = Promises { made_at, gave_up_at, ..promises };
         self.leave_epoch_for(&promises.roster);
-        (self.promises, self.promises_checksum) = (promises.clone(), checksum_of(&promises));
-        self.write(Entered { promises }, disk);
+        self.promises = promises.clone();
+        self.write_with_promises(Entered { promises }.into(), disk);
         self.note_end(disk);
+        if !disk.log.is_cramped(self.saved_bytes() as usize) {
+            // Damage before this would leave a start unsure of which epoch its last snapshot is.
+            self.write_promises(disk);
+            self.save_beyond(u64::MAX, disk);
+        }
     }
 
     /// Whether its log holds the end of this epoch, committed or not. Only empty entries follow that.
@@ -293,8 +300,8 @@ impl Store {
 
     pub fn write_promises(&mut self, disk: &mut Disk) {
         self.promises_bytes = self.promises.encoded_len();
-        self.promises_checksum = checksum_of(&self.promises);
-        self.promised_in = (self.write(self.promises.clone(), disk).segment, self.applied.index);
+        let frame = self.write_with_promises(self.promises.clone().into(), disk);
+        self.promised_in = (frame.segment, self.applied.index);
         self.note_end(disk);
     }
 
@@ -335,7 +342,6 @@ impl Store {
             (rest, last_frame) = (later, Some(location));
             total_bytes += location.len as usize;
         }
-        self.note_end(disk);
         last_frame.inspect(|&last_frame| disk.note_bulk(now, total_bytes, last_frame))
     }
 

@@ -4,7 +4,7 @@
 //! *loose* until the one before them is in the log, which their running checksums show. So each replica
 //! is left with its latest snapshot, the entries that follow from it, and loose ones beyond a hole.
 //!
-//! Every few hundred bytes the log has the [`Ends`]: where every replica's log ends, and a checksum of its promises.
+//! Each force ends in the [`Ends`]: where every replica's log ends, and a checksum of its promises.
 //! If those come after the last hole, a start knows what each replica has lost:
 //!
 //! | its promises | its log | the replica |
@@ -15,7 +15,7 @@
 //!
 //! Either way its log and its records stay, since other disks may have holes in other places.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
     HostId,
@@ -26,7 +26,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{
-    Disk, Index, OVERHEAD_BYTES, Store, handover, place_of,
+    Disk, Index, OVERHEAD_BYTES, Store, checksum_of, handover, place_of,
     recovery::{Replay, decode, dispatch},
 };
 use crate::{
@@ -36,13 +36,23 @@ use crate::{
     replica::{consensus::entry_after, directory::Directory},
 };
 
+/// Promises that the loss of one page could take.
+#[derive(Clone, Copy)]
+pub struct Fresh {
+    /// Where they were first written.
+    frame: Location,
+    is_repeated: bool,
+}
+
 /// Follows the frames of a damaged log.
 #[derive(Default)]
 pub struct Salvager {
     last_hole: Option<Location>,
-    /// The replicas that the last [`Ends`] have named.
-    named: Vec<HostId>,
-    /// Where the logs end of those whose promises are all there, as far as is known since the last hole.
+    /// The first since the last [`Ends`].
+    untold_hole: Option<Location>,
+    /// The replicas that the [`Ends`] have named, and that are still there.
+    named: BTreeSet<HostId>,
+    /// Where the logs end of those whose promises are all there, unless that hole has taken more.
     ends: BTreeMap<HostId, Position>,
     /// The replicas that have changed their epoch, or were made anew, since their last snapshots.
     changed: Vec<HostId>,
@@ -58,22 +68,15 @@ impl Salvager {
     ) -> Result<(), Fatal> {
         if frame.is_empty() {
             self.last_hole = Some(location);
-            self.ends.clear();
+            self.untold_hole.get_or_insert(location);
             replays.values_mut().for_each(|replay| replay.store.loosen());
             return Ok(());
         }
         let mut frame = decode(frame)?;
         let group = frame.group;
         match frame.content.take() {
-            Some(Content::Ends(Ends { replicas })) => {
-                let has_promises = |end: &&End| {
-                    replays
-                        .get(&end.group)
-                        .is_some_and(|it| it.store.promises_checksum == end.promises)
-                };
-                self.ends =
-                    replicas.iter().filter(has_promises).map(|it| (it.group, it.last)).collect();
-                self.named = replicas.iter().map(|end| end.group).collect();
+            Some(Content::Ends(ends)) => {
+                self.visit_ends(ends, replays);
                 return Ok(());
             }
             Some(Content::Entry(entry)) if self.last_hole.is_some() => {
@@ -90,7 +93,7 @@ impl Salvager {
         dispatch(replays, directory, location, frame)?;
         if !replays.contains_key(&group) {
             // It was dropped or set aside.
-            self.named.retain(|&it| it != group);
+            self.named.remove(&group);
             self.ends.remove(&group);
         }
         if let Some(replay) = replays.get_mut(&group)
@@ -104,6 +107,21 @@ impl Salvager {
             self.changed.retain(|&it| it != group);
         }
         Ok(())
+    }
+
+    fn visit_ends(&mut self, Ends { replicas, since }: Ends, replays: &BTreeMap<HostId, Replay>) {
+        let hole = self.untold_hole.take().map(place_of);
+        if since.is_none_or(|since| hole.is_some_and(|hole| hole < since)) {
+            self.ends.clear();
+        }
+        self.named.retain(|_| since.is_some());
+        for End { group, last, promises } in replicas {
+            self.named.insert(group);
+            match replays.get(&group).is_some_and(|it| it.store.promises_checksum == promises) {
+                true => self.ends.insert(group, last),
+                false => self.ends.remove(&group),
+            };
+        }
     }
 
     /// Saves what is left of each replica, and says whether it had to. It refuses if that would let go of one, since the files of
@@ -127,7 +145,8 @@ impl Salvager {
             if !std::mem::replace(&mut replay.has_ledger, true) {
                 replay.store.restore(&Snapshot::default(), Ledger::default());
             }
-            replay.store.salvage(hole, self.ends.get(group).copied(), disk);
+            let end = self.ends.get(group).filter(|_| self.untold_hole.is_none());
+            replay.store.salvage(hole, end.copied(), disk);
         }
         Ok(true)
     }
@@ -137,7 +156,29 @@ impl Store {
     /// To be called whenever its log has grown or its promises were written.
     pub fn note_end(&self, disk: &mut Disk) {
         let (last, promises) = (self.end().position, self.promises_checksum);
-        disk.ends.note(End { group: self.group, last, promises }, &mut disk.log);
+        disk.ends.note(End { group: self.group, last, promises });
+    }
+
+    /// No other replica could give its promises back. So new ones are written twice in their turn, and
+    /// once more when the log has come to another page. That takes no force of its own.
+    pub fn repeat_promises(&mut self, disk: &mut Disk) {
+        let is_due = |it: Fresh| !it.is_repeated || disk.log.has_left_page_of(it.frame);
+        let may_write = disk.has_news() && disk.ends.is_wanted && !disk.log.is_cramped(0);
+        if may_write && self.fresh_promises.is_some_and(is_due) {
+            self.write_promises(disk);
+        }
+    }
+
+    /// Writes a frame that holds its promises.
+    pub(super) fn write_with_promises(&mut self, content: Content, disk: &mut Disk) -> Location {
+        let is_near = |it: &Fresh| !disk.log.has_left_page_of(it.frame);
+        let repeated =
+            self.fresh_promises.filter(is_near).map(|it| Fresh { is_repeated: true, ..it });
+        let (frame, checksum) = (self.write(content, disk), checksum_of(&self.promises));
+        let is_news = std::mem::replace(&mut self.promises_checksum, checksum) != checksum;
+        self.fresh_promises =
+            if is_news { Some(Fresh { frame, is_repeated: false }) } else { repeated };
+        frame
     }
 
     /// Takes the loose entries that continue a log which ends here.
@@ -156,6 +197,11 @@ impl Store {
             checksum = entries.last().and_then(|entry| entry.checksum);
         }
         entries
+    }
+
+    /// The last of the entries that it has beyond a hole.
+    pub fn last_loose(&self) -> Option<Position> {
+        self.loose.iter().map(|(&index, entry)| Position { term: entry.term, index }).max()
     }
 
     /// Its log is as good as any, or of no more use. The caller writes the promises.
