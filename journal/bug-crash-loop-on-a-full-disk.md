@@ -18,3 +18,6 @@ Such a start votes only after it has read its log. It could take no entries befo
 
 ## Tests
 `any_number_of_restarts_on_a_full_disk_leave_the_cleaner_its_reserve` and `a_crash_loop_of_its_guardians_leaves_a_full_disk_its_reserve`.
+
+## An independent check
+By reading only. An operator's check of the host still writes one frame while its start is put off.

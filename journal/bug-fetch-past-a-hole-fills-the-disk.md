@@ -16,3 +16,6 @@ On such a disk a damaged record may for a while be on one other disk only, befor
 
 ## Tests
 `nor_does_such_a_hole_if_the_guardian_restarts_on_the_way`.
+
+## An independent check
+The rule did not cover [a salvaged replica](bug-salvaged-replica-kept-its-disk-full.md), which is fixed. Reading found no other flaw.

@@ -13,3 +13,6 @@ A salvaged replica that founds its group anew forgets the records beyond its led
 
 ## Tests
 `records_that_the_last_resort_gave_up_do_not_pass_for_those_that_take_their_names`.
+
+## An independent check
+By reading: it holds for a replica that is still marked as salvaged. One that was damaged while it was being rebuilt is not so marked, and that was not tried.

@@ -17,3 +17,6 @@ Such a server can write nothing more until its disk is made larger, or enough is
 
 ## Tests
 `a_server_that_is_too_large_for_a_checkpoint_does_not_fill_the_disks`.
+
+## An independent check
+The fuzzer of disks showed that the sums overflowed for a ledger that names an absurd size. They now saturate.

@@ -16,3 +16,6 @@ That answer is gone. The cleaner stops at a hole until the replica lacks nothing
 
 ## Tests
 `word_that_one_damaged_record_is_needless_does_not_give_up_the_others`.
+
+## An independent check
+By reading only: the answer counts only from a replica of the same epoch that has caught up and read its log back.

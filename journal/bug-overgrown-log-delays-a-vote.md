@@ -17,3 +17,6 @@ A live record whose later copy the readback has not reached is copied once more.
 
 ## Tests
 `what_a_guardian_reads_before_it_votes_does_not_grow_with_its_garbage` and `cleaning_during_a_readback_loses_no_record`.
+
+## An independent check
+By reading only: a pass stops short of every entry whose fate the readback does not know, and none begins after a hole.

@@ -25,3 +25,8 @@ A start that salvages reads all of its log before it listens.
 `rotten_bits_in_the_last_records_before_a_power_loss_lose_nothing`, `the_loss_of_another_file_on_each_host_loses_nothing`, `damaged_logs_are_pieced_together_through_any_number_of_crashes`,
 `a_commit_that_is_rotten_on_every_disk_is_not_passed_over` and `logs_whose_ends_are_lost_wait_for_the_last_resort_which_keeps_all_before`.
 The replicas' fuzzer has `nothing_forced_is_lost_in_silence_when_every_disk_is_damaged`. The first reproducer passes in all three forms, and also if it deletes the four files. `an_unknown_format_is_refused` now tries format 7.
+
+## An independent check
+Salvage holds when it is repeated nine times on the same disks (`logs_that_have_been_salvaged_before_are_pieced_together_again`), and by reading no replica votes with less than it had promised.
+The check found that the last resort [dropped salvaged commits in silence](bug-salvaged-commits-dropped-in-silence.md) and [gave up intact records](bug-tail-beyond-a-hole-took-the-records.md),
+and that [a disk could stay full](bug-salvaged-replica-kept-its-disk-full.md). Those are fixed, as is [rot in the last frames](bug-rot-in-the-last-frames.md).

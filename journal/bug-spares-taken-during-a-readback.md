@@ -15,4 +15,7 @@ The answer now says if the holder is still reading, and gives the checksum of an
 `Fetched` has two more fields.
 
 ## Tests
-`a_holder_that_is_still_reading_its_log_is_no_reason_to_fill_a_gap_from_spares`. It stages no fork, so no test reaches two checksums that differ.
+`a_holder_that_is_still_reading_its_log_is_no_reason_to_fill_a_gap_from_spares`.
+
+## An independent check
+A story now puts another checksum into the answers, and no spare is taken: `nor_is_the_answer_of_a_holder_that_has_another_record_of_that_name`.

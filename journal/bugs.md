@@ -10,7 +10,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](bug-foreign-changes.md) | fixed |
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
+| L5 | [The loss of the last page of three logs stalls their groups](bug-last-page-of-three-logs.md) | **open** |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
+| L5 | [One rotten bit near the end of each of three logs put their data out of reach](bug-rot-in-the-last-frames.md) | fixed |
 | L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |
 | L6 | [A lost last page took many commits with it in silence, even after a clean stop](bug-lost-last-page.md) | fixed |
 | L6 | [A replica that was left out, or overruled, destroyed its copy without a word](bug-void-replicas-were-destroyed.md) | fixed |
@@ -231,7 +233,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A restart keeps the followers from completing a handover whose leader was lost](bug-restart-in-an-unannounced-handover.md) | **open** |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
 |  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
-|  | [Damage to the promises that three disks have just made stalls their group](bug-rot-in-fresh-promises.md) | **open** |
+|  | [Damage to the promises that three disks had just made stalled their group](bug-rot-in-fresh-promises.md) | fixed |
+|  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
+|  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
 |  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
@@ -253,6 +257,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A request that is streamed while its sender makes other calls can show a handler a mix](bug-streamed-request-shows-a-mix.md) | **open** |
 |  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
 |  | [A disk that was far behind starved its cleaner, and rival copies could put it ever further behind](bug-swamped-disk-starved-its-cleaner.md) | fixed |
+|  | [The last resort gave up all of a server's records, although they were intact](bug-tail-beyond-a-hole-took-the-records.md) | fixed |
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |

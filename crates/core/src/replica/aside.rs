@@ -51,6 +51,7 @@ impl Group {
                 || handover::decode(&entry).is_some_and(|it| it.founding == Some(founding))
         };
         self.has_reached(founding.after)
+            && self.store.last_loose().is_none()
             && self.store.unapplied().skip(known as usize).all(is_harmless)
     }
 

@@ -24,7 +24,8 @@ impl Quota {
     pub fn has_room_for_redo(self, bytes: u64, used: u64, chunks: u64, reserve: u64) -> bool {
         let share = self.0 / 16 * if bytes <= SMALL_BYTES { 15 } else { 14 };
         let records = used.saturating_sub(chunks);
-        records + records.min(reserve) + 2 * bytes <= share && used + bytes <= self.0
+        records.saturating_add(records.min(reserve)).saturating_add(2 * bytes) <= share
+            && used.saturating_add(bytes) <= self.0
     }
 
     /// Whether to checkpoint before the records have doubled, so that redo fits until that is done.

@@ -61,6 +61,8 @@ pub struct Store {
     awaits_index: bool,
     /// The readback has met damage, which may be what its gaps come from.
     has_holes: bool,
+    /// It is a readback's, and has passed a hole. The replica's own ledger may have stopped there.
+    ignores_tails: bool,
     /// The newest frame that a promise may rest on.
     pub written: Option<Location>,
     unapplied: VecDeque<(Entry, Location)>,
@@ -436,7 +438,7 @@ impl Store {
             for record in records {
                 match record {
                     Record::Data(data) => self.index.insert(data, location),
-                    Record::Tail(tail) => {
+                    Record::Tail(tail) if !self.ignores_tails => {
                         self.index.drop_below(&tail.server, tail.lsn);
                         self.gaps.drop_below(&tail.server, tail.lsn);
                         self.spares

@@ -401,7 +401,7 @@ impl Replay {
             self.unsettled.push((Entry { batch, ..*entry }, *location));
         }
         self.store.drop_unapplied(0);
-        self.assembly = Assembly::default();
+        (self.assembly, self.store.ignores_tails) = (Assembly::default(), true);
         if is_plain {
             self.plain_hole = Some(hole);
         }
