@@ -14,3 +14,6 @@ It asks whether it has ended.
 
 ## Tests
 The story `no_last_call_is_made_for_a_transaction_that_another_has_aborted`. The simulator showed it when its servers were made to ask for last calls.
+
+## An independent check
+By reading only: a root that has ended makes no further last call, and the story asserts that neither server hears anything and that nothing is left.

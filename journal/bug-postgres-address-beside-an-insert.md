@@ -16,3 +16,6 @@ In a database with such a function or policy, every insert that is not plain loc
 
 ## Tests
 `so_is_one_that_is_read_beside_an_insert_into_its_table`.
+
+## An independent check
+[A name with escapes, and a query run by text search](bug-postgres-address-by-another-spelling.md) still read a row without a lock. That is fixed.

@@ -18,3 +18,7 @@ A retired name needs `Database::taken_over_from` once.
 ## Tests
 `nor_does_one_that_was_followed_under_an_earlier_version` and `nor_through_a_service_whose_name_was_retired`; `one_that_took_over_under_an_earlier_version_needs_no_word` guards the upgrade.
 `a_retired_name_can_be_used_again` now gives that word. `the_commits_of_the_first_version_are_finished_and_not_missed` first deletes the row of the service that set it up, which no database of that version has. Their judges are as they were.
+
+## An independent check
+The order by age [failed once one transaction had written all rows](bug-postgres-dump-hides-the-last-service.md), which is fixed. By reading, a service that has a vote prepared rightly skips the check, since no other can have started
+meanwhile, and the two changed tests differ only in their setup.

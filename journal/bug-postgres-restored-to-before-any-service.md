@@ -21,3 +21,6 @@ Every new service needs that word at its first start, so a program that is deplo
 ## Tests
 `nor_if_the_disk_is_from_before_any_service` was the expected failure, and passes unchanged. `a_database_without_a_name_takes_only_the_service_that_the_operator_names` is new.
 The tests' first services, the example's and the audit's now give the word.
+
+## An independent check
+Its tests and `amalgam orders` passed again, and the guide shows that example's code. The steps for Debian use no PostgreSQL. By reading, a name such as `order_db` must be given as `order-db`, as the refusal spells it.

@@ -17,3 +17,6 @@ To release a savepoint that was never made is no longer an error.
 
 ## Tests
 `so_is_one_whose_statement_failed_after_a_savepoint_of_its_own`.
+
+## An independent check
+Its test passed again. By reading, no comment hides the word, and a handler has no other way to a savepoint that outlasts its statement.

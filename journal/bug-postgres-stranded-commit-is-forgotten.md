@@ -22,5 +22,5 @@ The decree gains an optional field. A log with no other replica still ends with 
 `a_removed_hosts_commit_is_remembered_while_it_is_prepared`, `so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_settled`, and the story `nothing_is_forgotten_while_a_removed_host_is_unsettled`.
 
 ## An independent check
-Its tests passed again, and reading the decrees, the canvass and the removal found no way to forget an outcome after the mark. By reading, `fleet show` names an unsettled host in its table, but still says that all is well,
-and no alert fires. What grows meanwhile is a bit for each transaction, and the removed hosts' logs stay. A log with one replica was not tried.
+Its tests passed again, and reading the decrees, the canvass and the removal found no way to forget an outcome after the mark. `fleet show` [said that all was well](bug-all-is-well-beside-an-unsettled-host.md) beside an unsettled host, which is fixed,
+but no alert fires. What grows meanwhile is a bit for each transaction, and the removed hosts' logs stay. A log with one replica was not tried.

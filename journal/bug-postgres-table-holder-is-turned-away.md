@@ -16,3 +16,6 @@ One look at `pg_locks` for each refusal.
 
 ## Tests
 `nor_is_one_that_has_locked_its_table`.
+
+## An independent check
+Its test passed again. By reading, the modes that it asks for are exactly those that keep a writer out.

@@ -16,3 +16,6 @@ One more round of five short statements in such a last call, if the first wrote 
 
 ## Tests
 `nor_is_a_trigger_that_a_deferred_trigger_defers`.
+
+## An independent check
+Its test passed again. By reading, a trigger leaves more to check only by writing, which the round's savepoint shows even from a block within it, and one that never stops is ended by the time for the votes.

@@ -140,6 +140,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](bug-slow-roots-answered-in-vain.md) | fixed |
 | H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](bug-unannounced-handover.md) | fixed |
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
+|  | [`fleet show` said that all was well while outcomes piled up](bug-all-is-well-beside-an-unsettled-host.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](bug-any-fault-excused-any-failure.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
 |  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
@@ -188,15 +189,19 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
+|  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
 |  | [A commit that was finished at a former primary was missed at its successor](bug-postgres-commit-finished-at-a-former-primary.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
 |  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
+|  | [After a dump was loaded, the first service of a database passed for its last](bug-postgres-dump-hides-the-last-service.md) | fixed |
 |  | [An owner whose session PostgreSQL had ended was shown a mix](bug-postgres-ended-session-shows-a-mix.md) | fixed |
 |  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
 |  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
 |  | [A service that was retired, or followed under an earlier version, took its database back unasked](bug-postgres-former-service-needs-no-word.md) | fixed |
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
+|  | [An insert that might do nothing lost its place in the queue for its table](bug-postgres-insert-queues-twice.md) | fixed |
+|  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](bug-postgres-old-value-behind-a-scan.md) | fixed |
 |  | [A service that was said to have stopped for good takes its database back if that is restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | **open** |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
@@ -214,6 +219,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |
+|  | [A writer that turns out to need its whole table queues for it twice](bug-postgres-writer-queues-twice.md) | **open** |
 |  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
 |  | [An owner or a handler that was set back with its machine could be shown a mix](bug-processes-that-are-set-back.md) | fixed |
 |  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |

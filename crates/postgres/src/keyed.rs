@@ -138,16 +138,39 @@ impl Shape {
             let locks = !matches!(shape.verb, Verb::Insert | Verb::Select { is_exclusive: None });
             return locks.then_some(shape);
         }
-        let (source, _) = cut(cut(tokens.strip_prefix(&[word("update")])?, "from")?.1, "where")?;
-        let ([Sign('('), select @ .., Sign(')'), _] | [Sign('('), select @ .., Sign(')'), _, _]) =
-            source
+        let (target, rest) = cut(tokens.strip_prefix(&[word("update")])?, "from")?;
+        let (source, condition) = cut(rest, "where")?;
+        let ([Sign('('), select @ .., Sign(')'), old]
+        | [Sign('('), select @ .., Sign(')'), _, old]) = source
         else {
             return None;
         };
         let shape =
-            Self::of(select).filter(|it| it.verb == Verb::Select { is_exclusive: Some(true) });
-        // The outer statement may find that it need not run this one.
-        shape.map(|shape| Self { is_bare: false, ..shape })
+            Self::of(select).filter(|it| it.verb == Verb::Select { is_exclusive: Some(true) })?;
+        // Any other outer statement may find that it need not run this one.
+        let is_needed = table(target).is_some_and(|(name, _)| name == shape.table)
+            && shape.is_join_on_key(condition, old);
+        Some(Self { is_bare: shape.is_bare && is_needed, ..shape })
+    }
+
+    /// An `INSERT` that would be plain but for `ON CONFLICT DO NOTHING`.
+    pub fn of_timid_insert(tokens: &[Token]) -> Option<Self> {
+        let (before, after) = cut(tokens, "nothing")?;
+        let rest = [before.strip_suffix(&[word("do")])?, after].concat();
+        Self::of(&rest).filter(|it| it.verb == Verb::Insert)
+    }
+
+    /// Whether a condition only matches columns that this statement fixes with those of `old`.
+    fn is_join_on_key(&self, condition: &[Token], old: &Token) -> bool {
+        let condition = cut(condition, "returning").map_or(condition, |(condition, _)| condition);
+        condition.split(|it| it.is("and")).all(|term| match term {
+            [left, Sign('.'), column, Sign('='), right, Sign('.'), same] => {
+                (left.name() == old.name()) != (right.name() == old.name())
+                    && column == same
+                    && self.values.iter().any(|(name, _)| column.name() == Some(name))
+            }
+            _ => false,
+        })
     }
 
     /// Whether others may lock its row too.

@@ -27,7 +27,7 @@ use crate::{
     reasons::reason,
     scans::{self, Scans},
     sql::first_word,
-    tokens,
+    tokens::{self, Token},
 };
 
 /// These read no table, and some would not work in a savepoint.
@@ -36,12 +36,16 @@ const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
 /// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
 const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
 
+/// These may read a row by its address: its name, a name with escapes, and functions that run a query.
+const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
+
 const CHECK_DEFERRED: Query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
 /// Nothing if no table that it has written can defer a check. True if that may be a trigger of the user's.
 const DEFERRED: &str = "
     SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable AND 0 <
         pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
+const UNIQUE_KEYS: &str = "SELECT FROM pg_index WHERE indrelid = to_regclass($1) AND indisunique";
 
 #[derive(Clone, Copy)]
 pub struct Query<'a> {
@@ -153,6 +157,7 @@ impl Locking<'_> {
             return Ok(Done { may_have_written: false, may_hide_code: false, ..done });
         }
         let Some(shape) = Shape::of(&tokens) else {
+            self.lock_ahead(&tokens).await?;
             return self.persist(query, Way::Scanning).await;
         };
         let key = shape.find_key(self.connection).await?;
@@ -204,6 +209,18 @@ impl Locking<'_> {
         }
         // A trigger can defer the constraints again, and then what it writes leaves more to check.
         while self.persist(CHECK_DEFERRED, Way::Scanning).await?.may_have_written {}
+        Ok(())
+    }
+
+    /// An insert that may do nothing is sure to read its table. If that showed only in a trial, it would
+    /// queue for the table twice, and the second time behind all who had come since.
+    async fn lock_ahead(&self, tokens: &[Token]) -> Result<(), Trouble> {
+        if let Some(shape) = Shape::of_timid_insert(tokens)
+            && let Some(Key { table, .. }) = shape.find_key(self.connection).await?
+            && !self.connection.query(UNIQUE_KEYS, &[&table]).await?.is_empty()
+        {
+            self.command(&format!("LOCK {table} IN SHARE ROW EXCLUSIVE MODE")).await?;
+        }
         Ok(())
     }
 
@@ -308,8 +325,8 @@ impl Locking<'_> {
         let done =
             done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
         let verb = first_word(query.text);
-        let may_hide_read = verb.eq_ignore_ascii_case("do")
-            || ["ctid", "query_to_xml"].iter().any(|it| query.mentions(it));
+        let may_hide_read =
+            verb.eq_ignore_ascii_case("do") || HIDERS.iter().any(|it| query.mentions(it));
         let outside = &self.adapter.control;
         let unlocked =
             after.unlocked_since(&before, may_hide_read, self.connection, outside).await?;

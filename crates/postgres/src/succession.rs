@@ -24,9 +24,11 @@ use crate::{
 pub const HEIR: &str = "heir:";
 
 /// Another service's row as the heir, or else the latest row. Earlier versions took over and left no heir.
+/// All rows are of one age once a dump has been loaded. Then the heir counts, or else any other service.
 const LAST: &str = "
     SELECT gid FROM public.amalgam_commits
-    ORDER BY gid LIKE 'heir:%' AND split_part(gid, ':', 3) <> $1 DESC, age(xmin)::bigint & 4294967295
+    ORDER BY gid LIKE 'heir:%' AND split_part(gid, ':', 3) <> $1 DESC, age(xmin)::bigint & 4294967295,
+             gid LIKE 'heir:%' DESC, split_part(gid, ':', 2) = $1
     LIMIT 1";
 
 /// The operator's words.

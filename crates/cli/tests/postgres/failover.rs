@@ -412,6 +412,38 @@ async fn nor_does_one_that_was_followed_under_an_earlier_version() {
     assert!(why.contains("served by db@3"), "{why}");
 }
 
+/// As after a dump has been loaded, one transaction has written all rows, the first service's first.
+const RELOAD: &str = "WITH dump AS (DELETE FROM amalgam_commits RETURNING *)
+    INSERT INTO amalgam_commits SELECT * FROM dump ORDER BY gid LIKE '%@3:%'";
+
+#[tokio::test]
+async fn nor_after_the_database_was_loaded_from_a_dump() {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    fleet.bypass(1).await.batch_execute(&format!("{STRANGER}; {RELOAD}")).await.unwrap();
+    tokio::select! {
+        why = fleet.refusal(1, fleet.database(1)) => assert!(why.contains("served by db@3"), "{why}"),
+        _ = fleet.read(1, 0) => panic!("it was let in"),
+    }
+}
+
+#[tokio::test]
+async fn an_heir_needs_no_second_word_for_a_database_that_was_loaded_from_a_dump() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    let heir = fleet.serve_at(3, fleet.take_over(3).await);
+    fleet.wait_for_servers(3, 2).await;
+    heir.abort();
+    fleet.wait_for_servers(3, 1).await;
+    fleet.bypass(1).await.batch_execute(RELOAD).await.unwrap();
+    tokio::select! {
+        why = fleet.refusal(3, fleet.database(1)) => panic!("{why}"),
+        () = fleet.wait_for_servers(3, 2) => {}
+    }
+}
+
 #[tokio::test]
 async fn one_that_took_over_under_an_earlier_version_needs_no_word() {
     let mut fleet = Fleet::start(2).await;

@@ -206,9 +206,17 @@ async fn so_is_one_that_is_read_beside_an_insert_into_its_table() {
     let fleet = Fleet::start(2).await;
     let copy = |source| format!("INSERT INTO cells SELECT 10, n FROM {source}");
     let (row, mut missed) = ("cells WHERE ctid = '(0,1)'", Vec::new());
+    let escaped = r#"cells WHERE U&"ct\0069d" = '(0,1)'"#;
+    let counted = "(SELECT word::bigint AS n FROM \
+        ts_stat('SELECT n::text::tsvector FROM cells WHERE ct' || $$id = '(0,1)'$$)) AS words";
     let function = |body| format!("FUNCTION first() RETURNS TABLE (n bigint) LANGUAGE sql {body}");
     for (object, source) in [
         ("SEQUENCE first".into(), row),
+        ("TABLE first ()".into(), escaped),
+        ("TYPE first AS ()".into(), counted),
+        (format!("VIEW first AS SELECT n FROM {counted}"), "first"),
+        (function(format!("AS $f$SELECT n FROM {escaped}$f$")), "first()"),
+        (function(format!("AS $f$SELECT n FROM {counted}$f$")), "first()"),
         (format!("VIEW first AS SELECT n FROM {row}"), "first"),
         (function(format!("AS $$SELECT n FROM {row}$$")), "first()"),
         (function(format!("BEGIN ATOMIC SELECT n FROM {row}; END")), "first()"),

@@ -118,6 +118,8 @@ async fn so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_
     let dump = amalgam(&fleet, &format!("log dump --host 2 --group 1 --txn {id}"));
     assert!(dump.contains(r#"fate="committed""#), "{dump}");
     assert!(has_its_log());
+    let shown = amalgam(&fleet, "fleet show --wait");
+    assert!(shown.contains("`amalgam fleet settle 1`") && !shown.contains("is well"), "{shown}");
     amalgam(&fleet, "fleet settle 1");
     eventually(async || !has_its_log()).await;
 }

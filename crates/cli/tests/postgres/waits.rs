@@ -396,9 +396,7 @@ async fn break_cycle_through_second_sharer(share: &str, write: &str) {
 
 #[tokio::test]
 async fn so_is_one_among_unlocked_statements_that_lock_a_row_by_its_key() {
-    let with_old_value = "unlocked UPDATE cells SET n = old.n + 1 \
-        FROM (SELECT * FROM cells WHERE id = 0 FOR UPDATE) AS old WHERE cells.id = old.id";
-    for write in [&format!("unlocked {}", bump(0)), with_old_value] {
+    for write in [&format!("unlocked {}", bump(0)), WITH_OLD_VALUE] {
         break_cycle_through_second_sharer(&format!("unlocked {} FOR SHARE", get(0)), write).await;
     }
 }
@@ -448,9 +446,69 @@ async fn a_cycle_through_a_rows_sharer_is_broken_while_its_writer_waits_for_the_
     assert_broken("behind a scan", first_abort(tea(&sharer), row).await);
 }
 
+const WITH_OLD_VALUE: &str = "unlocked UPDATE cells SET n = old.n + 1 \
+    FROM (SELECT * FROM cells WHERE id = 0 FOR UPDATE) AS old WHERE cells.id = old.id";
+
+#[tokio::test]
+async fn so_it_is_if_the_writer_joins_the_row_to_its_old_value() {
+    let fleet = Fleet::start(4).await;
+    let (bystander, sharer) = (fleet.begin().await, fleet.begin().await);
+    sql(&bystander, 1, "SELECT sum(n) FROM cells").await.unwrap();
+    let writer = fleet.begin_briefly().await;
+    tea(&writer).await.unwrap();
+    let row = async { sql(&writer, 1, WITH_OLD_VALUE).await.map(drop) };
+    let share = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sql(&sharer, 1, &get(0)).await.unwrap();
+        tea(&sharer).await
+    };
+    assert_broken("with its old value", first_abort(share, row).await);
+}
+
+/// A scan is under way, a writer queues for its table, and a second scan queues behind that writer.
+async fn write_between_two_scans(write: &str) {
+    let (fleet, scan) = (Fleet::start(4).await, "SELECT sum(n) FROM cells");
+    let (first, writer, second) = (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+    sql(&first, 1, scan).await.unwrap();
+    let queue = async {
+        fleet.wait_until_blocked(1, 1).await;
+        let leave = async {
+            fleet.wait_until_blocked(1, 2).await;
+            first.commit().await
+        };
+        tokio::try_join!(sql(&second, 1, scan), leave).unwrap();
+    };
+    tokio::select! {
+        written = sql(&writer, 1, write) => drop(written.unwrap()),
+        () = queue => panic!("a later scan passed it"),
+    }
+}
+
+#[tokio::test]
+async fn an_insert_that_may_do_nothing_keeps_its_place_in_the_queue_for_its_table() {
+    write_between_two_scans("INSERT INTO cells VALUES (10, 0) ON CONFLICT DO NOTHING").await;
+}
+
+// Known issue: journal/bug-postgres-writer-queues-twice.md
+#[tokio::test]
+#[should_panic(expected = "a later scan passed it")]
+async fn so_does_an_update_that_finds_no_row() {
+    write_between_two_scans(&bump(10)).await;
+}
+
 /// The row does not meet the rest of its condition, so it will never wait for the sharer.
 #[tokio::test]
 async fn a_writer_that_may_not_want_the_row_makes_no_victim_there() {
+    write_past_a_sharer(&format!("{} AND n > 5", bump(0))).await;
+}
+
+/// PostgreSQL sees that no row can match, and does not run the subquery.
+#[tokio::test]
+async fn nor_does_one_that_may_not_want_its_old_value() {
+    write_past_a_sharer(&format!("{WITH_OLD_VALUE} AND 1 = 2")).await;
+}
+
+async fn write_past_a_sharer(write: &str) {
     let fleet = Fleet::start(4).await;
     let (bystander, sharer, writer) =
         (fleet.begin().await, fleet.begin().await, fleet.begin().await);
@@ -458,7 +516,7 @@ async fn a_writer_that_may_not_want_the_row_makes_no_victim_there() {
     sql(&sharer, 1, &get(0)).await.unwrap();
     tea(&writer).await.unwrap();
     let write = async {
-        sql(&writer, 1, &format!("{} AND n > 5", bump(0))).await?;
+        sql(&writer, 1, write).await?;
         writer.commit().await
     };
     let leave = async {

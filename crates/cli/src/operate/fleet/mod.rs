@@ -71,8 +71,17 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             } else if let Err(error) = fleet.wait_until_sound() {
                 eprintln!("{error:#}");
             }
-            match fleet.survey() {
-                Survey { problems, .. } if !problems.is_empty() => not_done(problems.join("\n")),
+            let survey = fleet.survey();
+            let unsettled = survey.hosts.iter().filter(|it| it.unsettled);
+            let unsettled = String::from_iter(unsettled.map(|it| settling_advice(it.host)));
+            match survey {
+                Survey { problems, .. } if !problems.is_empty() => {
+                    not_done(problems.join("\n") + &unsettled)
+                }
+                // This is no reason to hold up a rolling restart.
+                _ if !unsettled.is_empty() => {
+                    done(format!("Any one host may be stopped, but outcomes pile up.{unsettled}"))
+                }
                 Survey { misplaced: 0, .. } => done("All is well.".into()),
                 Survey { misplaced, .. } => done(format!(
                     "All is well. `amalgam fleet regroup` would move {}, so that fewer \
@@ -159,6 +168,14 @@ fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Effect {
     done(message)
 }
 
+fn settling_advice(host: HostId) -> String {
+    format!(
+        "\nA service of host {host} may have left transactions prepared in a database. Finish any such as \
+         `amalgam outcome` says, and then run `amalgam fleet settle {host}`. Until then no \
+         outcome is forgotten."
+    )
+}
+
 fn done(message: String) -> Effect {
     Effect { done: true, message, host: None }
 }
@@ -208,11 +225,7 @@ fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> 
         false => "The transactions that it began are forgotten.",
     };
     let unsettled = match fleet.survey().hosts[host as usize].unsettled {
-        true => format!(
-            "\nA service of its may have left transactions prepared in a database. Finish any such as \
-             `amalgam outcome` says, and then run `amalgam fleet settle {host}`. Until then no \
-             outcome is forgotten."
-        ),
+        true => settling_advice(host),
         false => String::new(),
     };
     let message = format!(

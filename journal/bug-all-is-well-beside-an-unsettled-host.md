@@ -1,0 +1,15 @@
+# `fleet show` said that all was well while outcomes piled up
+
+New. Fixed.
+
+## How it showed
+A host was removed as [unsettled](bug-postgres-stranded-commit-is-forgotten.md), and nobody settled it. No outcome was forgotten from then on, and `fleet show` ended with "All is well."
+
+## The cause
+Its last line spoke only of what keeps a host from being stopped.
+
+## The fix
+It names each unsettled host, and what to do. It still exits with 0, since a rolling restart waits on that, and may go ahead. No alert fires for it.
+
+## Tests
+`so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_settled` has one more assertion, which failed before.
