@@ -25,6 +25,8 @@ const STOP_ROUND_TRIPS: u32 = 6;
 /// The pause before a search is repeated, which doubles each time.
 const FIRST_PAUSE_MIN: Duration = Duration::from_millis(4);
 const REPEATS_MAX: u32 = 5;
+/// A later search would be too late for the promise, and the sweeps will have come by then.
+const PAUSE_MAX: Duration = Duration::from_secs(3);
 
 /// A server can report faster than its claims are looked at. Those beyond this many are left to the sweeps.
 const PLANNED_MAX: usize = 1 << 17;
@@ -58,8 +60,8 @@ impl Suspects {
 
     /// Has it searched again a little later, if it still stands then.
     pub fn repeat(&mut self, now: Time, suspect: Suspect, round_trip: RoundTrip) {
-        if suspect.searches < REPEATS_MAX {
-            let pause = FIRST_PAUSE_MIN.max(round_trip.usual() * 2) * (1 << suspect.searches);
+        let pause = FIRST_PAUSE_MIN.max(round_trip.usual() * 2) * (1 << suspect.searches);
+        if suspect.searches < REPEATS_MAX && pause <= PAUSE_MAX {
             self.planned
                 .insert((now + pause, Suspect { searches: suspect.searches + 1, ..suspect }));
         }
