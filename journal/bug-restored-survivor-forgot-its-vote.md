@@ -27,3 +27,7 @@ A survivor that is set back with its memory to before the reopening passes no ga
 `a_survivor_that_loses_its_disk_after_any_step_helps_commit_nothing_that_is_then_overwritten` loses a forced record without the fix, and
 `a_survivor_that_loses_its_disk_takes_the_handover_back_although_others_vouch_for_it` fails too. `a_reopening_that_was_given_up_holds_nobody_at_the_gate_once_a_later_term_has_an_entry` bounds the cost.
 The operators of the stories and of the simulator now make the decree, as the real one does. Three in ten revivals cut off only the other survivor.
+
+## An independent check
+By reading only: each way through the gate, the overlap of a census with the decree, and orders that are still on their way. None was found by which a survivor that lost its disk helps commit without the other.
+The command asks whether a survivor may be old only as it begins, so one that reboots on a restored disk between two of its looks would be taken without the operator's word. That was not tried.

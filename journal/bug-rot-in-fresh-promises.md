@@ -18,3 +18,7 @@ Two more frames of about 130 bytes for each new promise, and a snapshot for each
 
 ## Tests
 `rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody`, `a_lost_sector_with_the_latest_promises_of_three_hosts_stalls_nobody` and `damage_just_before_a_change_of_members_loses_nothing`.
+
+## An independent check
+By reading only: the repeats cover one bad frame or page. They repeat the promises, but not what the frame that enters an epoch does to the index. If just that frame rots after a last resort,
+a readback would keep [records that were given up](bug-given-up-records-came-back.md). That was not tried.

@@ -20,3 +20,7 @@ About 50 bytes for each force, or 100 if four replicas write. `Ends` has one mor
 
 Two stories held only for one layout of the logs. `a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow` needed the tiny segments of all hosts to end at the same entry, since each end makes the ward hedge.
 It now has segments that it does not fill, and allows 415 messages in place of 449. `a_spell_of_slow_disks_does_not_teach_a_ward_to_wait_for_a_lost_guardian` measured while a force of 400 ms might still be under way, and now lets that end.
+
+## An independent check
+By reading only: holes before, in and after the frame that names all replicas, replicas that are dropped or made in a hole, and labels beside a last frame of ends. No way was found to make a start trust a log that is too short.
+[The two changed stories](changed-tests.md) have their verdicts: the first no longer bounds the hedges at the end of a segment.

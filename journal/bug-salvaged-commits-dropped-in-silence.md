@@ -13,3 +13,6 @@ They count now. Such a replica is set aside with an alert, and stays until an op
 
 ## Tests
 `commits_beyond_a_hole_are_kept_aside_when_the_last_resort_gives_them_up`.
+
+## An independent check
+By reading only: loose entries count both where a void replica is judged and where a blank one is dropped, and a copy that is set aside keeps them through a further salvage. A replica that is damaged while it is being rebuilt keeps none.

@@ -13,3 +13,6 @@ After a hole the readback follows only the tails in snapshots. The replica's own
 
 ## Tests
 `the_last_resort_keeps_the_records_that_only_a_tail_beyond_its_hole_had_dropped`.
+
+## An independent check
+By reading only: just the readback ignores tails, and what it finds is cut to the replica's own ledger afterwards. Nothing was found.

@@ -1,0 +1,34 @@
+# Changed tests
+
+A fault test that fails is no reason to change its limits, timing, workload or seed. One that is wrong must be replaced by one as strict, and somebody else must check that.
+These are the verdicts of an independent check on the last such changes. It read their diffs and ran nothing, so the figures and the causes of failures are their authors'.
+Verdicts on other changes are in [the bugs' files](bugs.md).
+
+## Stories and the simulator
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `a_busy_ward_asks_only_a_majority…` | Segments of 256 kB in place of 8 kB, and at most 415 messages in place of 449 | **Yes: workload and limit.** It had sent 455 | **In part.** It is tighter within a segment, but meets the end of none. So it no longer bounds the hedges there, which is what had grown |
+| `a_spell_of_slow_disks…` | It waits 400 ms more before the cut | **Yes: timing** | Yes. The limit is the same, and no ward could meet it while a guardian that it needs is in a force of 400 ms |
+| The operators of the reopening stories and of the simulator | They make the decree first, as the real one does. The hasty one looks four times, not three | With [a fix](bug-restored-survivor-forgot-its-vote.md) that needs the decree | Yes. No judge changed, and the first look now goes to the decree |
+| The simulator's revivals and harassments | Three revivals in ten cut off only the other survivor. The release of locks is judged after a harassment too | No | Stricter. But a seed with a revival takes another course now |
+| `nobody_is_shown_a_mix_by_two_calls_at_once` | With a token, the bearer must be stopped before the writer commits | With the fix for [streamed requests](bug-streamed-request-shows-a-mix.md) | Yes, with the same last assertion. It no longer catches `token-skips-validation`, at which `nor_if_the_writer_has_called_by_a_token` is aimed |
+| `a_confirmation_finds_an_old_copy…` | It also runs without pledges | No | Stricter |
+
+The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
+
+## The audit
+Where the history does not say that a run had failed, the table says "it seems".
+
+| rule or scenario | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `no_ring_ends_by_yielding` | It excuses a ring of which a member committed before the last request. On a slow network, a refusal may take as long as a call that met nobody, up to 100 ms more than the quickest | **It seems: a limit** | The first excuse is sound, since that ring never closed. **The second is looser** than the former 100 ms, which a call over such a network could not meet. It has a test of its own |
+| `deadlines_are_kept` | For Python owners that are rejected, an early timeout is measured from the call, or from the end of the try before | **It seems: a limit** | **A little looser.** The wait to begin rightly counts, but so now does the pause between tries. Late timeouts are judged as before |
+| `two_restored_beside_a_silent_third` | The same faults. It now demands the wait, and gives the operator's word | **Yes** | For data, yes. **It no longer demands that the group recover by itself**, which it does not |
+| `learners_outlive_replicas`, `birth_host_and_participant_lost`, and both forms of `blackout_leaves_one_down` | With the defaults, one commit or waiter must be hit by the fault, in place of 50 or 100, and 1,000 must commit | **It seems: limits** | With the coordinator log, for which they were written, yes. **With the defaults they show much less** |
+| The two scenarios `…with_little_calm` | They bring back earlier, shorter forms. Their floor of 500 commits then became 200, and 85% of what is due in calm | **It seems: a limit** | **Not in the count**, but they add a share. The longer forms keep the floor of 500 |
+| `newest_frames_rot_on_three_disks`, which is new | Its three values are in three transactions, not one | **Yes: workload** | Yes. The first form could rot one record on all three disks, which nothing could mend |
+| `postgres_defers_a_constraint`, which is new | Plain updates in place of inserts and locking reads | Not recorded | It is another workload, and the first is no longer run here |
+| The look at a doubt, in `operators_look_on` | With the defaults, a server holds back its vote while the guardians stop | It seems, since no doubt arose | Yes. The expectations are the same |
+| A run that gives up | It is no longer also blamed for too few commits | It seems | Yes. It still fails |
+| Known issues | Two of the three must now fail in given words. `last_pages_are_lost_with_no_operator` and `forces_are_counted` are new ones | The new ones, yes | Stricter. The new ones are expected failures, with their demands unchanged |
+| Twins | Nearly every scenario runs with and without the coordinator log. There are three new rules | No | Stricter, but `upgrade_in_a_crash` now runs only without it |
