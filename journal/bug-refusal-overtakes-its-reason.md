@@ -19,3 +19,6 @@ After a response is lost while its handler still runs, the abort comes one round
 
 ## Tests
 `a_request_that_is_turned_away_after_a_quit_is_no_failure` and `a_request_whose_response_is_lost_aborts_whatever_its_bearer_does`. Seed 2282 passes.
+
+## An independent check
+By reading only. If the objection to the bearer's host is lost, the bearer's reply or the watch on its call still ends the transaction, and no hang was found.

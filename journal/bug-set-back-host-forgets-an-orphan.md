@@ -13,3 +13,7 @@ A root calls an abort final once it knows of [no orphans](bug-handler-sees-a-mix
 
 ## Tests
 `a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix`. It now lets 100 ms pass before the writer begins, whose first reply rightly waits for that era. With that step it still fails without the fix.
+
+## An independent check
+A second history that commits frees no lock either, as `a_birth_host_that_is_set_back_frees_no_lock_of_an_orphan_by_a_commit` shows. The added 100 ms leave the story's assertion as strict, by reading. But
+[a call without vouchers can still be forgotten](bug-set-back-host-forgets-a-first-call.md).

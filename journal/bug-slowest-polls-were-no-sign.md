@@ -13,3 +13,6 @@ The second slow poll in a row counts for every round that it took. One alone may
 
 ## Tests
 `so_are_polls_that_take_many_rounds_each_but_not_one_alone`, and `so_do_smaller_fleets_and_those_with_leases_or_without_guardians`, which failed when a change moved its seed. Of eight seeds of the command above, seven are back at their load by the 30th second, and one takes about 40 s.
+
+## An independent check
+The slow start does begin, whereas 094eee6 stayed down on all eight seeds. But once another change had moved them, four of the eight took 40 s or more, since [the rate grew back between the polls](bug-slow-start-grew-between-slow-polls.md).

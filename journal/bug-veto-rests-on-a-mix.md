@@ -13,3 +13,6 @@ Only replies to the owner were validated, and an abort was passed on as it came.
 
 ## Tests
 `a_veto_that_may_rest_on_a_mix_is_not_passed_on`. It used to insist that the doomed call reach its server, which is itself the mix. Now the server vetoes if it is called, and the assertion is the same.
+
+## An independent check
+This story and `a_handler_is_shown_no_mix_by_its_own_calls` were run, as they are now, on the sources of 094eee6. Both fail there, with `vetoed` and with the reply that is the mix, so they are as strict as before.

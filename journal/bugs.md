@@ -183,11 +183,13 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
+|  | [One handler that cannot be validated keeps everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | **open** |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
 |  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
+|  | [A jam that lasts for 15 s teaches the slow start that polls of seconds are usual](bug-polls-of-seconds-became-usual.md) | **open** |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
@@ -243,6 +245,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
+|  | [A machine that is set back can forget a call that rested on no lock, and a handler is then shown a mix](bug-set-back-host-forgets-a-first-call.md) | **open** |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
 |  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
@@ -261,7 +264,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
-|  | [A request that is streamed while its sender makes other calls can show a handler a mix](bug-streamed-request-shows-a-mix.md) | **open** |
+|  | [A request that was streamed while its sender made other calls could show a handler a mix](bug-streamed-request-shows-a-mix.md) | fixed |
 |  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
 |  | [A disk that was far behind starved its cleaner, and rival copies could put it ever further behind](bug-swamped-disk-starved-its-cleaner.md) | fixed |
 |  | [The last resort gave up all of a server's records, although they were intact](bug-tail-beyond-a-hole-took-the-records.md) | fixed |

@@ -80,7 +80,7 @@ The first 46 still fit the code there, but were not planted again.
 | A host lets go of locks that it has vouched for, and stays in its era | Views, seed 4 |
 | A host stays in its era although a server has said that its locks may be gone | `nor_after_its_server_quit` |
 | A host starts in the first era, whatever its last run vouched for | Views, seed 146 |
-| A host vouches for an era that is not in its ledger | `an_old_copy_cannot_vouch_for_what_its_successor_let_happen` |
+| A host vouches for an era that is not in its ledger | `views::nor_if_machines_are_never_set_back` |
 | An heir forgets what its inherited locks were vouched for | Views, seed 6 |
 | The response to a token is handed over whatever it shows | Views, seed 977 |
 | An old copy answers an owner's confirmation | Views, seed 1256 |

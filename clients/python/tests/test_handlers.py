@@ -1,6 +1,8 @@
 """What is left of a handler or a voter that has returned, rejected or been stopped."""
 
 import asyncio
+import os
+import signal
 import threading
 import time
 
@@ -199,3 +201,51 @@ async def test_a_large_transaction_is_in_the_log_before_it_votes(cluster: Cluste
     ):
         await tx.call(1, "big", "")
         assert cluster.status(1).counters["log_bytes"] > 9_000_000
+
+
+@pytest.mark.anyio
+@pytest.mark.settings(patience_ms=10_000)
+async def test_a_slow_handler_is_not_shown_what_was_written_after_a_lock_was_lost(
+    cluster: Cluster,
+) -> None:
+    """The reader's birth host stands still, so nobody tells the handler that a lock has gone."""
+    is_called, may_go, is_over = asyncio.Event(), asyncio.Event(), asyncio.Event()
+    shown = []
+
+    async def compare(access: store.Access, request: bytes) -> str:
+        if request == b"put":
+            await access.put("y", "new")
+            return ""
+        try:
+            is_called.set()
+            await may_go.wait()
+            shown.append(await access.get("y"))
+            return ""
+        finally:
+            is_over.set()
+
+    async def write(tx: amalgam.AsyncTransaction) -> None:
+        await tx.call(1, "bank", "add x 1")
+        await tx.call(2, "y", "put")
+
+    async def read() -> None:
+        with pytest.raises(amalgam.Transient):
+            async with AsyncHost(cluster.socket(0)).transaction() as tx:
+                assert await tx.call(1, "bank", "count x") == b"0"
+                await tx.call(2, "y", "compare")
+
+    cluster.serve(1, "bank")
+    async with storing(cluster, 2, "y", compare):
+        reader = asyncio.create_task(read())
+        await is_called.wait()
+        pid = cluster.signal_daemon(0, signal.SIGSTOP)
+        try:
+            await asyncio.to_thread(cluster.kill_service, 1, "bank")
+            await asyncio.to_thread(cluster.serve, 1, "bank")
+            await AsyncHost(cluster.socket(1)).transact(write)
+            may_go.set()
+            await is_over.wait()
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        assert shown == [], "it was shown the new y beside the old x"
+        await reader

@@ -223,3 +223,51 @@ async fn a_handler_that_panics_vetoes_and_costs_a_volatile_store_nothing() {
         assert_eq!(fleet.call(1, "cache", "get a").await, "1");
     }
 }
+
+/// The reader's birth host stands still, so nobody tells the handler that the lock on `x` has gone.
+#[tokio::test]
+async fn a_slow_handler_is_not_shown_what_was_written_after_a_lock_was_lost() {
+    let fleet = Fleet::start_with(4, &[], |spec| spec.settings.patience_ms = Some(10_000)).await;
+    let (seen, mut shown) = mpsc::unbounded_channel();
+    let (go, may_go) = tokio::sync::watch::channel(false);
+    let compare = move |txn: Access, request: Bytes| {
+        let (seen, mut may_go) = (seen.clone(), may_go.clone());
+        async move {
+            if request != "compare" {
+                return obey(txn, request).await;
+            }
+            let (result, outcome) = tokio::sync::oneshot::channel();
+            seen.send(outcome).unwrap();
+            may_go.wait_for(|go| *go).await.unwrap();
+            result.send(txn.get("y").await?).unwrap();
+            Ok(Bytes::new())
+        }
+    };
+    let serve_x =
+        || tokio::spawn(store::serve(fleet.cluster.socket(1), "x", Durability::Recoverable, obey));
+    let x = serve_x();
+    tokio::spawn(store::serve(fleet.cluster.socket(2), "y", Durability::Recoverable, compare));
+    fleet.wait_for_server(1, "x").await;
+    fleet.wait_for_server(2, "y").await;
+
+    let reader = fleet.hosts[0].begin().await.unwrap();
+    assert_eq!(reader.call(1, "x", "get x").await.unwrap(), "");
+    let meanwhile = async {
+        let outcome = shown.recv().await.unwrap();
+        let paused = fleet.cluster.apply(Fault::Pause, &[0]).unwrap();
+        x.abort();
+        fleet.wait_for(1, |status| status.servers.is_empty()).await;
+        serve_x();
+        fleet.wait_for_server(1, "x").await;
+        let write = |txn: Caller| async move {
+            txn.call(1, "x", "put x new").await?;
+            txn.call(2, "y", "put y new").await
+        };
+        fleet.hosts[1].transact(write).await.unwrap();
+        go.send(true).unwrap();
+        assert_eq!(outcome.await.ok(), None, "it was shown the new y beside the old x");
+        fleet.cluster.heal(paused).unwrap();
+    };
+    let (compared, ()) = tokio::join!(reader.call(2, "y", "compare"), meanwhile);
+    assert!(compared.is_err());
+}

@@ -317,6 +317,22 @@ mod tests {
         }
     }
 
+    // Known issue: journal/bug-polls-of-seconds-became-usual.md
+    #[test]
+    #[should_panic(expected = "it has grown back")]
+    fn polls_that_take_seconds_never_become_usual() {
+        let mut slow_start = SlowStart::default();
+        slow_start.note_poll(Duration::from_millis(1));
+        begun(&mut slow_start, 40, CALM);
+        let between_polls = [(); 12].map(|()| {
+            slow_start.note_poll(Duration::from_secs(2));
+            begun(&mut slow_start, 8, CALM)
+        });
+        assert!(between_polls[11] < 10, "it has grown back: {between_polls:?}");
+        begun(&mut slow_start, 60, CALM);
+        assert!(!slow_start.is_on());
+    }
+
     #[test]
     fn it_ends_also_if_there_was_no_demand_before_and_polls_stay_slow() {
         let mut slow_start = SlowStart::default();

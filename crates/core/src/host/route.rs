@@ -208,6 +208,8 @@ impl Host {
             | Message::Dishonoured(_)
             | Message::Vouch(_)
             | Message::Vouched(_)
+            | Message::Brief(_)
+            | Message::Briefed(_)
             | Message::Prepare(_)
             | Message::Commit(_)
             | Message::Dismiss(_)

@@ -238,7 +238,11 @@ impl Calls {
     }
 
     pub fn has_any_by(&self, caller: Caller) -> bool {
-        self.with(Key::by(caller)).any(|call| call.caller == caller)
+        self.first_by(caller).is_some()
+    }
+
+    pub fn first_by(&self, caller: Caller) -> Option<&Call> {
+        self.with(Key::by(caller)).find(|call| call.caller == caller)
     }
 
     /// Whether the server that handles this call has made one for it, which is still outstanding.

@@ -13,12 +13,13 @@
 //! - **What an owner or a handler sees** is one state, by [`validation`] against [`era`]s. A call is
 //!   [`held`] until the host knows that it has not been replaced, and a reply until an abort has left no [`orphans`].
 //! - **A machine that is set back** must not break its word, so promises are first forced as [`pledges`].
-//! - **Other transports** carry calls as [`tokens`].
+//! - **Other transports** carry calls as [`tokens`], whose bearers get [`briefs`].
 //!
 //! What makes an implicit vote safe is in [`crate::fencing`]. Nothing here knows of load or contention.
 
 mod ballots;
 mod branch;
+mod briefs;
 mod call;
 mod era;
 mod forget;

@@ -18,14 +18,17 @@
 //! Two hosts of a transaction may have no link, so a repeated request also goes back the way that the
 //! voucher came.
 
-use std::{collections::VecDeque, time::Duration};
-
-use amalgam_wire::{
-    Abort, CallResult, HostId, TxnId,
-    peer::{Vouch, Voucher},
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
 };
 
-use super::{call::Caller, held::Invocation};
+use amalgam_wire::{
+    Abort, CallResult, HostId, Stamp, TxnId,
+    peer::{Briefed, Extent, Vouch, Voucher},
+};
+
+use super::{briefs::Briefs, call::Caller, held::Invocation};
 use crate::{Time, context::Context};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +42,7 @@ const DOUBLINGS_MAX: u32 = 4;
 pub(super) struct View {
     /// In order of hosts, this one included.
     sources: Vec<Source>,
+    pub briefs: Briefs,
     validation: Option<Box<Validation>>,
 }
 
@@ -65,6 +69,10 @@ struct Validation {
     for_handlers: VecDeque<(u64, Held)>,
     /// The same, but the hosts must have cleared it too.
     for_owner: VecDeque<(u64, Held)>,
+    /// Answers to briefs, by the sequence numbers that their bearers' calls have here.
+    answers: BTreeMap<u64, (HostId, Briefed)>,
+    /// The era that the vouchers must reach for those.
+    briefed: u64,
     /// The era that this host cannot clear until the vouchers reach it.
     clearing: Option<u64>,
     /// Names the owner's latest request to confirm.
@@ -78,7 +86,8 @@ impl Validation {
     /// The latest era that anything waits for.
     fn era(&self) -> Option<u64> {
         let last = |queue: &VecDeque<(u64, Held)>| queue.back().map(|&(era, _)| era);
-        last(&self.for_handlers).max(last(&self.for_owner)).max(self.clearing)
+        let briefed = (!self.answers.is_empty()).then_some(self.briefed);
+        last(&self.for_handlers).max(last(&self.for_owner)).max(self.clearing).max(briefed)
     }
 
     fn waits_for(&self, Source { voucher, is_unproved, .. }: &Source) -> bool {
@@ -105,11 +114,13 @@ impl View {
     /// Whether a handler may be shown what was made in this era.
     pub fn reaches(&self, era: u64) -> bool {
         self.sources.iter().all(|source| source.voucher.era >= era)
+            && self.briefs.cover(self.extent(era))
     }
 
     /// The same for the owner, who might go on to commit.
     pub fn has_cleared(&self, era: u64) -> bool {
         self.sources.iter().all(|source| source.voucher.cleared >= era)
+            && self.briefs.cover(self.extent(era))
     }
 
     pub fn is_validating(&self) -> bool {
@@ -169,7 +180,7 @@ impl View {
             }
             source
         };
-        Self { sources: self.sources.iter().map(inherit).collect(), validation: None }
+        Self { sources: self.sources.iter().map(inherit).collect(), ..Self::default() }
     }
 
     pub fn hold_for_handler(&mut self, cx: &mut Context, era: u64, held: Held) {
@@ -178,6 +189,25 @@ impl View {
 
     pub fn hold_for_owner(&mut self, cx: &mut Context, era: u64, held: Held) {
         self.validation(cx).for_owner.push_back((era, held));
+    }
+
+    /// A call to a bearer leaves in this era, with the vouchers so far.
+    pub fn add_bearer(&mut self, host: HostId, call: Stamp, era: u64) {
+        self.briefs.add(host, call, self.extent(era));
+    }
+
+    /// A mere repeat raises no era, or a flood of those could put the answer off for ever.
+    pub fn hold_answer(
+        &mut self,
+        cx: &mut Context,
+        era: u64,
+        call: u64,
+        answer: (HostId, Briefed),
+    ) {
+        let validation = self.validation(cx);
+        if validation.answers.insert(call, answer) != Some(answer) {
+            validation.briefed = era;
+        }
     }
 
     pub fn start_clearing(&mut self, cx: &mut Context, era: u64) {
@@ -216,12 +246,21 @@ impl View {
     /// Asks for the vouchers that are missing, and gives up what no longer waits for any.
     pub fn validate(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Held> {
         let mut released = Vec::new();
+        if let Some(era) = self.validation.as_ref().and_then(|validation| validation.era()) {
+            self.briefs.extend_to(self.extent(era));
+        }
         let Some(validation) = &mut self.validation else { return released };
         let least = |of: fn(&Source) -> Option<u64>| self.sources.iter().map(of).min();
         let reached = least(|it| Some(it.voucher.era));
         let cleared = least(|it| (!it.is_unproved).then_some(it.voucher.cleared));
         let is_within =
             |era: u64, bound: Option<Option<u64>>| bound.is_none_or(|it| Some(era) <= it);
+        let unbriefed = self.briefs.last_awaited();
+        if is_within(validation.briefed, reached) {
+            let answers = validation.answers.split_off(&unbriefed.unwrap_or(0));
+            answers.into_values().for_each(|(host, briefed)| cx.send(host, briefed));
+        }
+        let is_within = |era, bound| unbriefed.is_none() && is_within(era, bound);
         validation.clearing.take_if(|&mut era| is_within(era, reached));
         let Validation { for_handlers, for_owner, .. } = &mut **validation;
         for (queue, bound) in [(for_handlers, reached), (for_owner, cleared)] {
@@ -243,6 +282,7 @@ impl View {
         if let Some(validation) = self.validation.as_mut().filter(|it| it.repeat_at <= cx.now) {
             validation.repeats += 1;
             validation.repeat_at = next_repeat(cx, validation.repeats);
+            self.briefs.repeat();
             self.ask(cx, txn, true);
         }
     }
@@ -289,6 +329,10 @@ impl View {
 
     fn held_for_handlers(&self) -> impl Iterator<Item = &Held> {
         self.validation.iter().flat_map(|it| &it.for_handlers).map(|(_, held)| held)
+    }
+
+    fn extent(&self, era: u64) -> Extent {
+        Extent { era, vouchers: self.sources.len() as u32 }
     }
 
     fn find(&self, host: HostId) -> Result<usize, usize> {

@@ -147,7 +147,11 @@ fn nobody_is_shown_a_mix_by_two_calls_at_once() {
         }
         let call = hears!(scene.stage, scene.y, Invoke).call;
         scene.stage.call_within(scene.txn, within, &[caller, scene.x]);
-        scene.lose_x_to_the_writer();
+        scene.lose_x();
+        scene.write();
+        // A bearer's host has been briefed, so it can tell too.
+        assert!(!by_token || !scene.stage.ended(scene.y));
+        scene.commit();
         scene.stage.reply(scene.y, call);
         scene.stage.ask(caller, Recall { txn: scene.txn, secret: SECRET, has_receipt: true });
         assert_eq!(scene.stage.returned(caller), Err(Reason::Failure));
@@ -180,6 +184,25 @@ fn a_handler_that_is_at_work_is_stopped_before_a_writer_can_commit_beside_it() {
     assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit");
     scene.stage.pass_ms(250);
     assert!(!scene.stage.ended(scene.y));
+    scene.commit();
+}
+
+#[test]
+fn nor_if_the_writer_has_called_by_a_token() {
+    let mut scene = Scene::having_read_x();
+    scene.leave_call_in_hand(scene.y);
+    let Scene { owner, writer, y, .. } = scene;
+    scene.stage.call(writer, &[owner, y]);
+    scene.lose_x();
+    scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+    scene.txn = writer;
+    let token = scene.issue(owner, None);
+    scene.stage.ask(scene.x, Redeem { tag: 72, token });
+    scene.stage.reply_if_called(scene.x);
+    scene.stage.ask(owner, Recall { txn: writer, secret: SECRET, has_receipt: true });
+    assert_eq!(scene.stage.next(owner), None, "the writer could commit");
+    scene.stage.pass_ms(250);
+    assert!(!scene.stage.ended(y));
     scene.commit();
 }
 
@@ -299,9 +322,7 @@ fn an_abort_that_reaches_its_orphans_starts_no_era() {
 }
 
 /// The request may still be on its way when the token is redeemed, and go on to tell of `x`.
-// Known issue: journal/bug-streamed-request-shows-a-mix.md
 #[test]
-#[should_panic(expected = "the writer could commit beside the bearer")]
 fn a_bearer_relies_on_all_that_its_issuer_is_shown_while_the_request_lasts() {
     let mut scene = Scene::new();
     let token = scene.issue(scene.reader, None);
@@ -376,6 +397,174 @@ fn a_host_that_is_set_back_and_refuses_a_call_that_it_took_leaves_no_orphan_to_b
     scene.stage.host(13).set_intake(amalgam_core::Intake::Nothing);
     scene.stage.lost = unread;
     scene.stage.deliver_lost();
+    assert!(!scene.stage.ended(scene.x));
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8 | 13));
+    scene.stage.pass_ms(100);
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
+}
+
+/// That host has lost a guardian too. So it answers pings, but can pledge no voucher. The writer has nothing to do with it.
+// Known issue: journal/bug-one-handler-holds-up-its-host.md
+#[test]
+#[should_panic(expected = "expected End, got None")]
+fn a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_disk() {
+    let mut scene = Scene::new();
+    let earlier = scene.stage.server(2, "earlier");
+    scene.stage.call(scene.txn, &[scene.reader, earlier]);
+    scene.leave_call_in_hand(scene.y);
+    scene.start_era();
+    scene.stage.crash(5);
+    let Scene { mut stage, owner, writer, x, y, .. } = scene;
+    stage.hang_disk(2, |stage| {
+        stage.call(writer, &[owner, x]);
+        stage.send_call(owner, None, writer, y);
+        stage.reply_if_called(y);
+        stage.pass_ms(2500);
+        assert!(!stage.ended(y));
+        assert_eq!(stage.returned(owner), Ok(()));
+    });
+}
+
+/// A branch that keeps moving must repeat its requests all the same.
+// Known issue: journal/bug-one-handler-holds-up-its-host.md
+#[test]
+#[should_panic(expected = "expected Returned, got None")]
+fn nor_on_one_whose_transaction_keeps_making_other_calls() {
+    let mut scene = Scene::having_read_x();
+    let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);
+    let polled = scene.stage.styled_server(8, "polled", Style::Stateless);
+    let within = Some(scene.leave_call_in_hand(gateway));
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.lose(|from, to, _| matches!((from, to), (4, 8) | (8, 4)));
+    scene.start_era();
+    scene.write();
+    for _ in 0..20 {
+        scene.stage.send_call(gateway, within, scene.txn, polled);
+        let _ = hears!(scene.stage, polled, Invoke);
+        scene.stage.pass_ms(30);
+    }
+    scene.commit();
+}
+
+#[test]
+fn an_orphan_is_stopped_also_if_the_lock_was_lost_on_the_birth_host() {
+    let mut scene = Scene::new();
+    let x = scene.stage.server(0, "x");
+    scene.stage.call(scene.txn, &[scene.reader, x]);
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Abort(_)));
+    scene.stage.kill(x);
+    let Scene { mut stage, owner, writer, y, .. } = scene;
+    let x = stage.server(0, "x");
+    stage.call(writer, &[owner, y]);
+    stage.send_call(owner, None, writer, x);
+    stage.reply_if_called(x);
+    assert_eq!(stage.next(owner), None, "the writer could commit");
+    stage.pass_ms(320);
+    assert!(!stage.ended(y));
+    assert_eq!(stage.returned(owner), Ok(()));
+}
+
+/// The bearer has read `x` itself, and the request might go on to tell it of `y`.
+#[test]
+fn an_issuer_is_shown_nothing_that_would_be_a_mix_to_its_bearer() {
+    let mut scene = Scene::new();
+    let bearer = scene.stage.styled_server(2, "bearer", Style::Stateless);
+    let token = scene.issue(scene.reader, None);
+    scene.stage.ask(bearer, Redeem { tag: 72, token });
+    let within = Some(hears!(scene.stage, bearer, Invoke).call);
+    scene.stage.call_within(scene.txn, within, &[bearer, scene.x]);
+    scene.lose_x_to_the_writer();
+    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+    scene.stage.reply_if_called(scene.y);
+    assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Failure));
+}
+
+/// Here the issuer is a handler, which could read the new `y` at any time.
+#[test]
+fn nor_can_a_writer_commit_beside_such_an_issuer() {
+    let mut scene = Scene::new();
+    let bearer = scene.stage.styled_server(2, "bearer", Style::Stateless);
+    let outer = Some(scene.leave_call_in_hand(scene.y));
+    let token = scene.issue(scene.y, outer);
+    scene.stage.ask(bearer, Redeem { tag: 72, token });
+    let within = Some(hears!(scene.stage, bearer, Invoke).call);
+    scene.stage.call_within(scene.txn, within, &[bearer, scene.x]);
+    scene.lose_x();
+    scene.write();
+    assert!(!scene.stage.ended(scene.y), "the issuer is still at work");
+    assert_eq!(scene.stage.returned(scene.owner), Ok(()));
+}
+
+/// The request goes from host 0 by hosts 2, 0 and 2 again to `y`, and each may pass on what it is sent.
+#[test]
+fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
+    let mut scene = Scene::new();
+    let proxies = [(2, "first"), (0, "second"), (2, "third")]
+        .map(|(host, name)| scene.stage.styled_server(host, name, Style::Stateless));
+    let (txn, mut issuer, mut within) = (scene.txn, scene.reader, None);
+    for (byte, bearer) in (0..).zip(proxies.into_iter().chain([scene.y])) {
+        let secret = vec![byte; 16].into();
+        scene.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret, within });
+        let Issued { token, .. } = hears!(scene.stage, issuer, Issued);
+        scene.stage.ask(bearer, Redeem { tag: 72, token });
+        (issuer, within) = (bearer, Some(hears!(scene.stage, bearer, Invoke).call));
+    }
+    scene.stage.call(txn, &[scene.reader, scene.x]);
+    scene.lose_x();
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 2 | 8));
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the bearer");
+}
+
+#[test]
+fn an_issuer_waits_for_its_bearers_host_only_until_that_hears_it_or_the_bearer_replies() {
+    for does_reply in [false, true] {
+        let mut scene = Scene::new();
+        let token = scene.issue(scene.reader, None);
+        scene.stage.ask(scene.y, Redeem { tag: 72, token });
+        let call = hears!(scene.stage, scene.y, Invoke).call;
+        scene.stage.lose(|from, to, _| (from, to) == (0, 8));
+        scene.stage.send_call(scene.reader, None, scene.txn, scene.x);
+        scene.stage.reply_if_called(scene.x);
+        assert_eq!(scene.stage.next(scene.reader), None);
+        if does_reply {
+            scene.stage.reply(scene.y, call);
+        } else {
+            scene.stage.heal();
+            scene.stage.pass_ms(120);
+        }
+        assert_eq!(scene.stage.returned(scene.reader), Ok(()));
+    }
+}
+
+#[test]
+fn a_birth_host_that_is_set_back_frees_no_lock_of_an_orphan_by_a_commit() {
+    let (snapshot, mut scene) = (Scene::having_read_x(), Scene::having_read_x());
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.stage.commit(scene.reader, scene.txn);
+    assert!(!matches!(scene.stage.next(scene.x), Some(Notice::Prepare(_))));
+}
+
+/// The root knows host 4 only by a server without locks, so its call to the relay carries no voucher.
+// Known issue: journal/bug-set-back-host-forgets-a-first-call.md
+#[test]
+#[should_panic(expected = "the writer could commit beside the orphan")]
+fn a_birth_host_that_forgets_a_call_without_vouchers_leaves_no_orphan_to_be_shown_a_mix() {
+    let [(mut scene, relay), (snapshot, _)] = [(); 2].map(|()| {
+        let mut scene = Scene::new();
+        let [clock, relay] = [4, 13].map(|at| scene.stage.styled_server(at, "s", Style::Stateless));
+        scene.stage.call(scene.txn, &[scene.reader, clock]);
+        (scene, relay)
+    });
+    let within = Some(scene.leave_call_in_hand(relay));
+    scene.stage.call_within(scene.txn, within, &[relay, scene.x]);
+    scene.stage.send_call(relay, within, scene.txn, scene.y);
+    hears!(scene.stage, scene.y, Invoke);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
     assert!(!scene.stage.ended(scene.x));
     scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8 | 13));
     scene.stage.pass_ms(100);

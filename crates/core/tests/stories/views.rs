@@ -24,7 +24,10 @@ struct Scene {
 
 impl Scene {
     fn having_read_x() -> Self {
-        let mut stage = Stage::new(HOSTS);
+        Self::having_read_x_on(Stage::new(HOSTS))
+    }
+
+    fn having_read_x_on(mut stage: Stage) -> Self {
         let (reader, x, y) = (stage.owner(0), stage.server(4, "x"), stage.server(8, "y"));
         let txn = stage.begin(reader);
         stage.call(txn, &[reader, x]);
@@ -144,6 +147,18 @@ fn a_host_does_not_vouch_for_an_era_that_its_successor_would_not_know() {
     assert_eq!(scene.returned(), Ok(()));
 }
 
+/// Without pledges, nothing but the ceiling holds that voucher back.
+#[test]
+fn nor_if_machines_are_never_set_back() {
+    let mut scene = Scene::having_read_x_on(Stage::implicit(HOSTS));
+    scene.restart_y();
+    scene.stage.lose(|from, _, message| from == 4 && matches!(message, Message::Replica(_)));
+    scene.read_y();
+    assert_eq!(scene.stage.next(scene.reader), None);
+    scene.stage.deliver_lost();
+    assert_eq!(scene.returned(), Ok(()));
+}
+
 #[test]
 fn an_old_copy_cannot_vouch_for_what_its_successor_let_happen() {
     let mut scene = Scene::having_read_x();
@@ -197,15 +212,18 @@ fn a_refusal_makes_no_era_unless_the_root_is_silent() {
 
 #[test]
 fn a_confirmation_finds_an_old_copy_although_nothing_else_was_read() {
-    let mut scene = Scene::having_read_x();
-    let confirm = Confirm { tag: 1, txn: scene.txn };
-    scene.stage.ask(scene.reader, confirm);
-    assert_eq!(scene.returned(), Ok(()));
-    scene.stage.supplant(4, |_| {});
-    scene.stage.ask(scene.reader, confirm);
-    scene.stage.pass_ms(1000);
-    scene.stage.pass_further_patience();
-    assert_eq!(scene.returned(), Err(Reason::Failure));
+    // The first finds it by a pledge, and the second by a poll.
+    for stage in [Stage::new(HOSTS), Stage::implicit(HOSTS)] {
+        let mut scene = Scene::having_read_x_on(stage);
+        let confirm = Confirm { tag: 1, txn: scene.txn };
+        scene.stage.ask(scene.reader, confirm);
+        assert_eq!(scene.returned(), Ok(()));
+        scene.stage.supplant(4, |_| {});
+        scene.stage.ask(scene.reader, confirm);
+        scene.stage.pass_ms(1000);
+        scene.stage.pass_further_patience();
+        assert_eq!(scene.returned(), Err(Reason::Failure));
+    }
 }
 
 /// Seed 7342707: the call had gone on to a host that was added a moment before.

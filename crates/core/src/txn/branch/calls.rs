@@ -116,6 +116,9 @@ impl Branch {
         let (timeout_ms, era, marks) =
             (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
         let vouchers = self.vouchers(cx, shared);
+        if redeems.is_some() && !late {
+            self.view.add_bearer(host, call, era);
+        }
         let is_chained = self.chain.is_chained.then_some(true);
         let call = peer::Call {
             call,
@@ -417,6 +420,7 @@ impl Branch {
     ) -> Option<Caller> {
         let call = self.calls.take(sequence, is_it)?;
         shared.calls.remove(&sequence);
+        self.view.briefs.remove(sequence);
         self.moved_at = cx.now;
         Some(call.caller)
     }

@@ -6,7 +6,7 @@
 
 use amalgam_wire::{
     Answer, CallResult, HostId, Style,
-    peer::{Objection, Vouch, Vouched, Voucher},
+    peer::{Brief, Briefed, Objection, Vouch, Vouched, Voucher},
 };
 use bytes::Bytes;
 
@@ -175,6 +175,34 @@ impl Branch {
         }
     }
 
+    /// The request of a bearer on this host may go on to tell it more.
+    pub fn handle_brief(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        from: HostId,
+        Brief { txn, call, extent, vouchers }: Brief,
+    ) {
+        let Some(&own) = self.calls.first_by(Caller::Peer { host: from, call }) else { return };
+        if let Err(host) = self.rest_on(cx, from, &vouchers) {
+            return self.fail(cx, shared, lost_its_part(host));
+        }
+        let answer = (from, Briefed { txn, call, extent });
+        self.view.hold_answer(cx, shared.eras.present(), own.stamp.sequence, answer);
+    }
+
+    pub fn handle_briefed(&mut self, from: HostId, briefed: Briefed) {
+        self.view.briefs.note_answer(from, briefed.call, briefed.extent);
+    }
+
+    /// They rest on locks as a call may, and must not overtake one that waits for its pledge.
+    fn send_briefs(&mut self, cx: &mut Context, shared: &mut Shared) {
+        for (host, call, extent) in self.view.briefs.take_due() {
+            let brief = Brief { txn: self.txn, call, extent, vouchers: self.view.vouchers() };
+            self.pledge = shared.pledges.send(cx, self.txn, host, brief);
+        }
+    }
+
     /// Whether a server with locks is handling a call, or will be as soon as it is validated.
     fn has_call_in_hand(&self) -> bool {
         self.participants.is_any_two_phase_called(&self.calls) || self.view.holds_call()
@@ -182,7 +210,9 @@ impl Branch {
 
     /// Asks for the vouchers that are missing, and shows what no longer waits for any.
     pub fn validate(&mut self, cx: &mut Context, shared: &mut Shared) {
-        for held in self.view.validate(cx, self.txn) {
+        let released = self.view.validate(cx, self.txn);
+        self.send_briefs(cx, shared);
+        for held in released {
             self.moved_at = cx.now;
             match (held, self.failure().or(self.end().flatten())) {
                 (Held::Reply(caller, _), Some(abort)) => caller.abort(cx, abort.clone()),
