@@ -350,7 +350,8 @@ fn a_crash_straight_after_cleaning_finds_the_tail_that_allowed_it() {
     }
 }
 
-/// Seed 6140237. With many groups, what one pass writes is garbage enough to call for the next.
+/// Seed 6140237. With many groups, a pass that wrote all their promises again would leave garbage enough to call
+/// for the next. Either of two rules prevents that: it writes only those that it must, and it waits for the last.
 #[test]
 fn the_cleaner_does_not_keep_a_disk_full_that_has_room_again() {
     let mut world = open(0, 16);
@@ -411,6 +412,49 @@ fn a_flood_of_incarnations_leaves_a_slow_disk_only_seconds_behind() {
 fn the_cleaner_keeps_up_on_a_disk_that_is_always_far_behind() {
     let most = swamp_a_disk(&mut open(0, 4));
     assert!(most < 100, "its log has grown to {most} segments");
+}
+
+/// A pass takes room before it frees any, and the reserve has room for one.
+#[test]
+fn on_a_full_disk_each_pass_of_the_cleaner_waits_until_the_last_has_made_room() {
+    let is_short = |world: &World| world.process(0).replicas.is_short_of_space();
+    let passes = |world: &World| {
+        let mut counters = world.process(0).out.counters();
+        counters.find(|&(name, _)| name == "cleanings").map_or(0, |(_, count)| count)
+    };
+    let (slow, mut pairs) = (ms(50), 0);
+    for milestones in (1000..=8000).step_by(1000) {
+        let mut world = open(0, 4);
+        let run = world.runs[0];
+        world.turn(run, |process, _| {
+            for sequence in 0..milestones {
+                let below = Stamp { term: 1, sequence };
+                process.replicas.write(Milestone { below, at_us: 0, running_us: None }.into());
+            }
+        });
+        world.force(0);
+        world.pass(ms(200));
+        world.weather.slow_disks.insert(0, slow);
+        world.turn(run, |it, _| it.storage.set_capacity(Some(it.storage.used_bytes())));
+        let mut last_pass = None;
+        for _ in 0..5000 {
+            let before = passes(&world);
+            if is_short(&world) {
+                world.turn(run, |_, _| {});
+            } else {
+                last_pass = None;
+                world.start_force(0);
+            }
+            world.pass(ms(1));
+            for _ in before..passes(&world) {
+                if let Some(last) = last_pass.replace(world.now) {
+                    assert!(world.now.since(last) >= slow, "with {milestones} milestones");
+                    pairs += 1;
+                }
+            }
+        }
+    }
+    assert!(pairs > 0, "no shortage has lasted for two passes");
 }
 
 #[test]
