@@ -8,16 +8,31 @@
 use amalgam_wire::{
     HostId,
     inspect::CopyAside,
-    replica::{Aside, Entry, Founding, Point, Roster},
+    replica::{Aside, Entry, Founding, Point, Position, Roster},
 };
 
 use super::{Replicas, consensus::are_forked, group::Group, store::handover};
 use crate::{Outbox, Time};
 
+/// A founding lists so many. A copy that ends beyond them cannot be compared, and is kept.
+const CHECKSUMS_MAX: usize = 64;
+
 impl Group {
     /// It has no entry, in its log or beyond a hole.
     pub(super) fn is_blank(&self) -> bool {
         self.last().index == 0 && self.store.last_loose().is_none()
+    }
+
+    /// What those who are left out must know if this log is founded anew as it stands.
+    pub(super) fn founding(&self, is_proven: Option<bool>) -> Founding {
+        let (after, previous) = (self.last(), self.roster().founded);
+        let mut founding = Founding { after, previous, is_proven, ..Founding::default() };
+        if !founding.is_proven() {
+            let unsure = self.store.unapplied().take(CHECKSUMS_MAX);
+            founding.checksums = unsure.map(|entry| entry.checksum()).collect();
+            founding.committed = Some(self.store.applied.index);
+        }
+        founding
     }
 
     /// Why its log may hold a commit that the roster's lacks. None if it is sure not to.
@@ -29,11 +44,15 @@ impl Group {
                 .has_overrun(roster)
                 .then_some("it has committed in an epoch that had ended");
         }
-        match roster.founding.filter(|it| it.previous == own.founded) {
+        match roster.founding.as_ref().filter(|it| it.previous == own.founded) {
             None => Some("the log was founded anew, from replicas that may have lacked some of it"),
             Some(founding) if applied.index > founding.after.index || self.has_overrun(roster) => {
                 Some("it has commits that were missing when the log was reopened or founded anew")
             }
+            Some(founding) if self.may_have_forked_from(founding) => Some(
+                "its last entries, which may have been committed, may not be those with which the \
+                 log was reopened or founded anew",
+            ),
             Some(founding) if self.adds_nothing_to(founding) => None,
             Some(founding) if last > founding.after && !founding.is_proven() => Some(
                 "its last entries, which may have been committed, were missing when the log was \
@@ -43,12 +62,24 @@ impl Group {
         }
     }
 
+    /// A ward that was set back writes other entries in the same term, so that positions alone show nothing.
+    fn may_have_forked_from(&self, founding: &Founding) -> bool {
+        let index = self.last().index.min(founding.after.index);
+        let listed = founding.committed.and_then(|it| index.checked_sub(it)?.checked_sub(1));
+        let position = Position { index, ..founding.after };
+        listed.is_some_and(|at| match founding.checksums.get(at as usize) {
+            // Entries of the first version have no checksum.
+            Some(&it) => self.forks_from(Point { position, checksum: (it != 0).then_some(it) }),
+            None => self.has_reached(position),
+        })
+    }
+
     /// A member that returns during a reopening may store its handover, or the empty entry of a new term.
-    fn adds_nothing_to(&self, founding: Founding) -> bool {
+    fn adds_nothing_to(&self, founding: &Founding) -> bool {
         let known = founding.after.index.saturating_sub(self.store.applied.index);
         let is_harmless = |entry: Entry| {
             entry.batch.is_empty()
-                || handover::decode(&entry).is_some_and(|it| it.founding == Some(founding))
+                || handover::decode(&entry).is_some_and(|it| it.founding.as_ref() == Some(founding))
         };
         self.has_reached(founding.after)
             && self.store.last_loose().is_none()

@@ -500,6 +500,74 @@ fn what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return()
     }
 }
 
+/// Hosts 2 and 3 have a commit, and go down. The ward then writes so many entries that only host 1 gets.
+/// Returns whether each of the two keeps its copy when it returns, after a reopening on the operator's word.
+fn keep_their_copies(is_set_back: bool, idle_ms: u64, entries: u64) -> [bool; 2] {
+    let (mut stage, mut snapshot) = (Stage::new(8), Stage::new(8));
+    let [server, _] = [&mut stage, &mut snapshot].map(|it| it.server(0, "s"));
+    stage.lose(|from, to, _| (from, to) == (0, 1));
+    commit(&mut stage);
+    stage.pass_ms(idle_ms);
+    [2, 3].into_iter().for_each(|host| stage.crash(host));
+    if is_set_back {
+        stage.set_back(0, snapshot);
+    }
+    stage.heal();
+    for lsn in 0..entries {
+        stage.ask(server, Write { lsn, txn: None, data: vec![1; 100].into() });
+        stage.ask(server, Force { tag: lsn });
+        stage.pass_ms(1);
+    }
+    let roster = agree(&mut stage, &[0, 1], 10).unwrap();
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(1000);
+    [2, 3].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(3000);
+    [2, 3]
+        .map(|host| stage.host(host).replicas().copies_aside().iter().any(|it| it.excess.is_some()))
+}
+
+#[test]
+fn a_commit_that_a_ward_has_written_over_after_it_was_set_back_is_kept_by_those_who_return() {
+    for (idle_ms, entries) in
+        [0, 3000].into_iter().flat_map(|it| [0, 1, 2, 3, 100].map(|n| (it, n)))
+    {
+        assert_eq!(keep_their_copies(true, idle_ms, entries), [true; 2], "{idle_ms} ms, {entries}");
+        assert_eq!(
+            keep_their_copies(false, idle_ms, entries),
+            [false; 2],
+            "{idle_ms} ms, {entries}"
+        );
+    }
+}
+
+#[test]
+fn a_copy_that_ends_among_the_survivors_uncommitted_entries_raises_no_alert() {
+    let mut stage = Stage::new(8);
+    let server = stage.server(0, "s");
+    stage.crash(3);
+    // Host 2 gets the first three, and the ward never hears of that.
+    stage.lose(|from, _, _| from == 2);
+    for lsn in 0..6 {
+        stage.ask(server, Write { lsn, txn: None, data: vec![1; 100].into() });
+        stage.ask(server, Force { tag: lsn });
+        stage.pass_ms(20);
+        if lsn == 2 {
+            stage.lose(|from, to, _| from == 2 || to == 2);
+        }
+    }
+    let last = states(&mut stage, &[2])[&2].last;
+    stage.crash(2);
+    stage.heal();
+    let roster = agree(&mut stage, &[0, 1], 10).unwrap();
+    let founding = roster.founding.clone().unwrap();
+    assert!(founding.committed() < last.index && last < founding.after);
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.restart(2);
+    stage.pass_ms(3000);
+    assert!(stage.host(2).replicas().copies_aside().iter().all(|copy| copy.excess.is_none()));
+}
+
 /// A group whose ward is down logs nothing after its reopening, so backups of that time are all alike.
 #[test]
 fn former_members_that_are_restored_to_just_after_a_reopening_revive_nothing() {

@@ -201,6 +201,10 @@ impl Group {
         self.node.last()
     }
 
+    pub fn forks_from(&self, point: Point) -> bool {
+        self.node.forks_from(point)
+    }
+
     pub fn has_reached(&self, position: Position) -> bool {
         self.node.has(position)
     }

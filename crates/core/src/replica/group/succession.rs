@@ -63,7 +63,7 @@ impl Group {
 
     /// The last resort: this log is declared to be the group's, all of it, with these members.
     pub fn refound(&mut self, members: Vec<HostId>, turn: &mut Turn) -> Roster {
-        let last = self.node.last();
+        let (last, founding) = (self.node.last(), self.founding(None));
         if let Err(fatal) = self.store.apply(last.index) {
             turn.out.push(Output::Stop(fatal));
         }
@@ -72,8 +72,7 @@ impl Group {
             while self.store.fill_from_spares(turn.now, turn.disk) {}
         }
         let (old, epoch) = (&self.store.promises, self.roster().epoch + LEAP);
-        let founding =
-            Founding { after: self.store.applied, previous: old.roster.founded, is_proven: None };
+        let founding = Founding { after: self.store.applied, ..founding };
         let roster = Roster {
             epoch,
             founded: epoch,

@@ -3,7 +3,7 @@
 
 use amalgam_wire::{
     HostId,
-    replica::{Append, Founding, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
+    replica::{Append, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
 };
 use bytes::Bytes;
 
@@ -77,7 +77,7 @@ impl Group {
                 *incarnation = 0;
             }
         }
-        let founding = Some(Founding { after, previous: next.founded, is_proven });
+        let founding = Some(self.founding(is_proven));
         let next = Roster { founded: next.epoch, founding, members, survivors, ..next };
         let is_elected = self.node.has_voted_for(self.seat) && after.term < term;
         let has_earlier_epochs = after.index >= self.roster().after.index;
