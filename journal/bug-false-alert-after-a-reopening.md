@@ -13,3 +13,6 @@ A copy that has the survivors' log, and after that only this handover and empty 
 
 ## Tests
 `a_member_that_returns_in_time_to_copy_the_handover_raises_no_alert`, and the audit's `a_host_returns_while_its_log_is_reopened`.
+
+## An independent check
+Its story fails without the rule. The rule took a copy for the survivors' log by its position alone, as the earlier one did, and a story then had [a commit dropped in silence](bug-commit-written-over-before-a-reopening.md). That is fixed.

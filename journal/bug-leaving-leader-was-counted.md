@@ -16,3 +16,6 @@ An optional field in rosters.
 
 ## Tests
 `followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its_disk`. The model `completion` finds the same counter-example without its rule `SameLeader`.
+
+## An independent check
+Its story fails once the followers ignore the leaver's incarnation. Beyond that it was checked only by reading, which found nothing.

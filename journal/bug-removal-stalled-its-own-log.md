@@ -16,3 +16,6 @@ The operator must first bring the guardian back, or `move` its seat. A guardian 
 
 ## Tests
 `a_host_is_not_removed_while_its_own_log_needs_it_for_a_majority`.
+
+## An independent check
+On real processes, a host that kept committing was removed while one of its guardians was paused. With two or three replicas the command refused, and went through once the guardian ran again; with five it went through at once. Every confirmed deposit was there.

@@ -20,3 +20,7 @@ With the defaults every reopening takes the word, also the one that finishes an 
 `a_reopening_that_asks_for_no_word_loses_no_commit` passes unchanged, and `what_a_survivor_that_was_set_back_had_forgotten_is_kept_by_those_who_return` now gives a false word, also just after the commit.
 On real processes, `survivors_that_may_have_been_set_back_need_the_word`.
 The tests that demanded a reopening without a word or without an alert run under the setting, and others give the word.
+
+## An independent check
+After a false word about a ward that had been set back and had written again, [those who returned dropped the commit in silence](bug-commit-written-over-before-a-reopening.md), which is fixed. On real processes with two replicas, a host that kept committing was removed without a word or a loss.
+By reading, the changed tests are as strict, and between the shut-out and the successor's copy such a log rests on its one guardian alone.

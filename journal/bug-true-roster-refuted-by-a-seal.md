@@ -16,3 +16,6 @@ An optional field. A move that meets a shut-out waits until that has reached its
 
 ## Tests
 `a_move_that_races_with_a_seal_is_not_taken_for_a_forgery`, with the leader among those that were reached and not. The simulator still makes no seals.
+
+## An independent check
+Its story fails once the rule is taken out. Beyond that it was checked only by reading, which found nothing.

@@ -150,6 +150,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](bug-clone-with-the-same-machine-id.md) | fixed |
 |  | [A whole machine that is cloned or set back can lose a commit beside another bad disk](bug-cloned-machine-beside-a-bad-disk.md) | **open** |
 |  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
+|  | [The last copies of a commit were dropped in silence after a reopening from a ward that had been set back](bug-commit-written-over-before-a-reopening.md) | fixed |
 |  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
