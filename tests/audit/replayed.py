@@ -63,6 +63,8 @@ def play(binary, scenario, seed, directory):
         return replay(binary, Trace("groups", hosts, 0).lines(), directory)[0]["replica_groups"]
 
     trace = SCENARIOS[twins.base(scenario)](f"{twins.base(scenario)} {seed}", groups)
+    if floor := twins.FLOORS_ONLY_WITH_THE_LOG.get(scenario):
+        trace.header["needs"] = {floor: 1, "commits": 1000}
     options = ["--machines-are-never-set-back"] if twins.settings(scenario) else []
     if "round_trip_ms" in trace.header:
         options += ["--round-trip-ms", trace.header["round_trip_ms"]]

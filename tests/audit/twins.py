@@ -13,6 +13,13 @@ ONLY_WITH_THE_DEFAULTS = {
     "simulations_are_replayed",
 }
 
+# Their slow disks are meant to leave commits in the coordinator log alone. With the defaults they hold those commits up instead.
+FLOORS_ONLY_WITH_THE_LOG = {
+    "learners_outlive_replicas": "waiters left in doubt",
+    "blackout_leaves_one_down": "commits just before a crash",
+    "blackout_leaves_one_down_by_default": "commits just before a crash",
+}
+
 
 def base(name):
     return name.removesuffix(SUFFIX)
