@@ -17,6 +17,7 @@ ONLY_WITH_THE_DEFAULTS = {
 FLOORS_ONLY_WITH_THE_LOG = {
     "learners_outlive_replicas": "waiters left in doubt",
     "blackout_leaves_one_down": "commits just before a crash",
+    "birth_host_and_participant_lost": "commits just before a crash",
     "blackout_leaves_one_down_by_default": "commits just before a crash",
 }
 
