@@ -8,6 +8,8 @@ and are turned away for overload.
 
 In the simulator, `sim-load --hosts 16 --rate 2400 --tail-ms 8` commits all of its load with the setting, and about half without. Six of the tests in `sim/tests/load.rs` fail with the defaults on the same machines.
 
+On real processes the audit's `healthy_contention`, in which no key is wanted over 30 times a second, turned thousands of owners away in two runs of three with the defaults, and in none with the setting or at 094eee6.
+
 ## The cause
 [Pledges](bug-set-back-forgets-what-was-not-logged.md) put a force into each call, and two more into each commit, all while the locks are held.
 

@@ -274,6 +274,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
 |  | [Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload](bug-tiny-knots-turned-a-ring-away.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
+|  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |

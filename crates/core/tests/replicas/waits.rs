@@ -189,6 +189,20 @@ fn two_old_disks_beside_a_laggard_without_proof_wait_for_a_word_about_it() {
     }
 }
 
+// Known issue: journal/bug-two-bad-disks-beside-a-laggard.md
+#[test]
+#[should_panic(expected = "all four are back, and the group stays closed")]
+fn an_old_and_an_empty_disk_beside_a_laggard_that_has_rebooted_need_no_operator() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    world.kill(world.runs[3]);
+    (2..4).for_each(|host| world.start(host));
+    world.start_from(0, backups[0].clone());
+    world.start_from(1, MemoryStorage::new());
+    let took = world.pass_until(ms(5000), |it| it.process(0).replicas.standing() == Standing::Open);
+    assert!(took.is_some(), "all four are back, and the group stays closed");
+}
+
 /// Neither their pulls hide that, nor reboots, in whatever order they come.
 #[test]
 fn a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of() {

@@ -1,0 +1,17 @@
+# Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back
+
+New. Open.
+
+## How it showed
+If two disks of a group are restored or lost, and a third replica has rebooted and lacks the last commits, the group decides nothing until `amalgam fleet vouch --no-disk-was-restored --on` names that host. A guardian that rests is such a laggard, so a power loss is enough.
+
+An independent check met it with one restored and one empty disk. That group had come back by itself at 094eee6.
+
+## The cause
+It is the price of [not opening on three old disks](bug-three-old-disks-in-silence.md). The laggard's disk may be the third, and a later commit may have been on just those three. To lose that in silence was the worse bug, so the fix stays.
+
+## The fix
+None has been tried. The replicas see the same if the laggard was restored, so no rule at the gate can tell. Guardians that never rest would make it rarer, for a fourth fsync in each force.
+
+## Tests
+`an_old_and_an_empty_disk_beside_a_laggard_that_has_rebooted_need_no_operator` is expected to fail. The audit's `former_members_start_empty` is unchanged, and fails whenever its moves put both bad disks into one group.
