@@ -13,6 +13,7 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 | The simulator's revivals and harassments | Three revivals in ten cut off only the other survivor. The release of locks is judged after a harassment too | No | Stricter. But a seed with a revival takes another course now |
 | `nobody_is_shown_a_mix_by_two_calls_at_once` | With a token, the bearer must be stopped before the writer commits | With the fix for [streamed requests](bug-streamed-request-shows-a-mix.md) | Yes, with the same last assertion. It no longer catches `token-skips-validation`, at which `nor_if_the_writer_has_called_by_a_token` is aimed |
 | `a_confirmation_finds_an_old_copy…` | It also runs without pledges | No | Stricter |
+| `the_cluster_reaches_the_rarer_paths` | It reads the counters after each tick, not only at the end | **Yes**, but seeds, ticks and paths are the same | Yes, for what it claims. The run is the very same. It is easier to pass only in that a path counts although its host crashed later |
 
 The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
 
@@ -25,10 +26,10 @@ Where the history does not say that a run had failed, the table says "it seems".
 | `deadlines_are_kept` | For Python owners that are rejected, an early timeout is measured from the call, or from the end of the try before | **It seems: a limit** | **A little looser.** The wait to begin rightly counts, but so now does the pause between tries. Late timeouts are judged as before |
 | `two_restored_beside_a_silent_third` | The same faults. It now demands the wait, and gives the operator's word | **Yes** | For data, yes. **It no longer demands that the group recover by itself**, which it does not |
 | `learners_outlive_replicas`, `birth_host_and_participant_lost`, and both forms of `blackout_leaves_one_down` | With the defaults, one commit or waiter must be hit by the fault, in place of 50 or 100, and 1,000 must commit | **It seems: limits** | With the coordinator log, for which they were written, yes. **With the defaults they show much less** |
-| The two scenarios `…with_little_calm` | They bring back earlier, shorter forms. Their floor of 500 commits then became 200, and 85% of what is due in calm | **It seems: a limit** | **Not in the count**, but they add a share. The longer forms keep the floor of 500 |
+| The two scenarios `…with_little_calm` | They bring back earlier, shorter forms. Their floor of 500 commits then became 200, and 85% of what is due in calm | **Yes: a limit.** They had 413 to 455 | **Not in the count**, but they add a share. The longer forms keep the floor of 500 |
 | `newest_frames_rot_on_three_disks`, which is new | Its three values are in three transactions, not one | **Yes: workload** | Yes. The first form could rot one record on all three disks, which nothing could mend |
 | `postgres_defers_a_constraint`, which is new | Plain updates in place of inserts and locking reads | Not recorded | It is another workload, and the first is no longer run here |
 | The look at a doubt, in `operators_look_on` | With the defaults, a server holds back its vote while the guardians stop | It seems, since no doubt arose | Yes. The expectations are the same |
 | A run that gives up | It is no longer also blamed for too few commits | It seems | Yes. It still fails |
 | Known issues | Two of the three must now fail in given words. `last_pages_are_lost_with_no_operator` and `forces_are_counted` are new ones | The new ones, yes | Stricter. The new ones are expected failures, with their demands unchanged |
-| Twins | Nearly every scenario runs with and without the coordinator log. There are three new rules | No | Stricter, but `upgrade_in_a_crash` now runs only without it |
+| Twins | Nearly every scenario runs with and without the coordinator log. There are three new rules | No | Stricter, but `upgrade_in_a_crash` now runs only without it, and `a_restart_waits_and_says_why` only with it. `a_restart_waits_for_nobody` has the latter's place otherwise |
