@@ -168,6 +168,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
+|  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
 |  | [In a gridlock beside hosts that are 400 ms slower than the rest, a cycle can stand for 3 s](bug-gridlock-beside-slow-hosts.md) | **open** |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |

@@ -13,7 +13,6 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 | The simulator's revivals and harassments | Three revivals in ten cut off only the other survivor. The release of locks is judged after a harassment too | No | Stricter. But a seed with a revival takes another course now |
 | `nobody_is_shown_a_mix_by_two_calls_at_once` | With a token, the bearer must be stopped before the writer commits | With the fix for [streamed requests](bug-streamed-request-shows-a-mix.md) | Yes, with the same last assertion. It no longer catches `token-skips-validation`, at which `nor_if_the_writer_has_called_by_a_token` is aimed |
 | `a_confirmation_finds_an_old_copy…` | It also runs without pledges | No | Stricter |
-| `the_cluster_reaches_the_rarer_paths` | It reads the counters after each tick, not only at the end | **Yes**, but seeds, ticks and paths are the same | Yes, for what it claims. The run is the very same. It is easier to pass only in that a path counts although its host crashed later |
 
 The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
 

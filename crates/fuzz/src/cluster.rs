@@ -102,7 +102,7 @@ impl Cluster {
         }
     }
 
-    /// Works for a while. Host 0 now and then loses its disk, and any host its power.
+    /// Works for a while. Host 0 now and then loses its disk, any host its power, and a store its life.
     pub fn work(&mut self, ticks: u32, meddle: Meddler) {
         for _ in 0..ticks {
             if self.rng.random_ratio(1, 25) {
@@ -116,6 +116,13 @@ impl Cluster {
                 let [ward, from] = [(); 2].map(|()| self.rng.random_range(0..HOSTS));
                 if let Some(host) = &mut self.hosts[ward as usize] {
                     _ = host.move_guardian(self.now, ward, from, None);
+                }
+            }
+            // Without this, a host would hardly ever have to object to a vote that it has given.
+            if self.rng.random_ratio(1, 10) {
+                let host = self.rng.random_range(0..HOSTS);
+                if let Some((session, _)) = self.processes.remove(&(host, 0)) {
+                    self.inputs.push_back((host, Input::Disconnected(session)));
                 }
             }
             self.tick(true, meddle);

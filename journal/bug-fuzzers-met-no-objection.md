@@ -1,0 +1,15 @@
+# The fuzzers' cluster met an objection only by luck
+
+New. Fixed.
+
+## How it showed
+`the_cluster_reaches_the_rarer_paths` failed with "no objections" after changes that had nothing to do with them, and passed again after others.
+
+## The cause
+A host objects when it loses something after it has voted. In that cluster whole hosts crashed, but no store ever died alone, which is the usual cause.
+
+## The fix
+A store now dies at one tick in ten. Reading the counters after each tick was tried first; it found no objection either, and was dropped.
+
+## Tests
+`the_cluster_reaches_the_rarer_paths` is unchanged, and passes. The inputs in `what_took_millions_of_inputs_to_find_stays_fixed` that use this cluster now take another course, as they do after any change to the protocol.
