@@ -19,3 +19,7 @@ Left to try: no pledges on a fleet whose every hypervisor shows a generation. A 
 
 ## Tests
 `the_same_machines_carry_the_same_hot_keys` and `the_same_network_carries_the_same_load` are expected to fail. The rest of `load::with_the_defaults` passes.
+
+## An independent check
+By reading, the eight bodies are unchanged, and as strict as before under the setting. The six scaled twins are easier tests and replace nothing: they show recovery on better machines, with factors that were chosen to fit.
+Only two of the six have an unscaled twin that is expected to fail.

@@ -13,3 +13,6 @@ Every host keeps the two orders apart.
 
 ## Tests
 `a_call_that_overtakes_a_pledged_one_aborts_nothing_on_a_host_that_makes_no_pledges`.
+
+## An independent check
+The story fails with the fix switched off. By reading, both hosts tell the two orders apart by the call alone, so no setting can make them disagree.

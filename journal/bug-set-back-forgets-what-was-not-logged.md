@@ -45,3 +45,4 @@ Tests of implicit votes, fences and their costs run unchanged under the setting,
 ## An independent check
 It did not cover [a database on another machine](bug-set-back-host-undoes-an-outside-part.md), and [hosts with mixed settings aborted healthy calls](bug-mixed-settings-aborted-overtaken-calls.md); both are fixed. The tests of load had no twins, and six of them
 [fail with the defaults](bug-defaults-carry-less-load.md) for want of capacity. The three planted bugs, put in by hand, each failed a story. A repeated voucher now has a story that fails without its pledge, and in another, commits with implicit votes survive a crash after which the setting is off.
+The stories that moved under the setting are otherwise unchanged, and so as strict for it, but no longer cover the defaults. Two in `old_copies` are about more than implicit votes and had no twin; each now has one, which passes. The moved tests with real processes were only read.

@@ -21,3 +21,7 @@ Such a server keeps its locks for one more force after an abort, and for as long
 ## Tests
 `a_host_that_was_set_back_has_no_server_undo_its_part_of_a_commit` and `nor_does_it_commit_what_a_server_has_undone` revert a root and a superior. `what_a_service_does_not_know_is_undone_only_once_its_log_has_been_forced`
 runs PostgreSQL, but reverts nothing: it prepares under the service's name while the host has no majority.
+
+## An independent check
+Both stories fail without the pledge. In three new ones a voter still hears within 2 s with a hung disk, with a dead birth host and no majority of its own, and after a long cut has healed; a full disk and the janitor were not tried.
+Two ways round the fix were found: [a forgotten commit](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) and [an offer that is still on its way](bug-set-back-host-undoes-an-unread-offer.md). Both are open.

@@ -250,7 +250,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine that is set back can forget a call that rested on no lock, and a handler is then shown a mix](bug-set-back-host-forgets-a-first-call.md) | **open** |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
 |  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
+|  | [A machine that was set back can take a forgotten commit for an abort, and have a database undo its part](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) | **open** |
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
+|  | [A machine that is set back can have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | **open** |
 |  | [With an odd number of replicas, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |

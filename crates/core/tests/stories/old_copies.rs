@@ -151,3 +151,42 @@ fn an_old_copy_whose_clock_stood_still_serves_no_call() {
         assert_eq!(stage.next(server), None, "{name}, born on host {birth}");
     }
 }
+
+/// Votes are asked for and pledged, so the owner hears later than it does where they are implicit.
+#[test]
+fn with_the_defaults_the_vote_of_an_old_copy_is_refused_too() {
+    for (name, replicas) in SERVERS.into_iter().flat_map(|name| (2..=4).map(move |it| (name, it))) {
+        for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
+            let mut stage = Stage::with(8, |it| it.placement = Placement::ring(8, replicas));
+            let (owner, server) = (stage.owner(0), stage.server(4, name));
+            let txn = stage.work(owner, &[server], vote);
+            stage.supplant(4, |_| {});
+            stage.commit(owner, txn);
+            stage.pass_ms(3000);
+            let case = format!("{name} {vote:?} of {replicas}");
+            assert_eq!(stage.finished(owner), Err(Reason::Failure), "{case}");
+            assert!(!stage.is_up(4), "{case}");
+        }
+    }
+}
+
+#[test]
+fn and_nothing_stale_is_returned_even_if_the_clocks_of_both_hosts_stood_still() {
+    for name in SERVERS {
+        let mut stage = Stage::with(8, |config| config.machines_never_freeze = true);
+        let (owner, server) = (stage.owner(0), stage.server(4, name));
+        for _ in 0..2 {
+            stage.pass_ms(200);
+            stage.transact(owner, &[server]);
+        }
+        let frozen_at = stage.now;
+        stage.supplant(4, |stage| stage.pass_ms(1000));
+        stage.now = frozen_at;
+        let txn = stage.begin(owner);
+        stage.offer(server, txn, Vote::ReadOnly);
+        stage.send_call(owner, None, txn, server);
+        stage.reply_if_called(server);
+        stage.pass_ms(3100);
+        assert_eq!(stage.returned(owner), Err(Reason::Failure), "{name}");
+    }
+}

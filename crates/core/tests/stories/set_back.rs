@@ -1,5 +1,7 @@
 //! A machine is set back to a snapshot with its memory. Host 0 has hosts 1 to 3 as its guardians.
 
+use std::time::Duration;
+
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
     HostId, Outcome, Style, TxnId, Vote,
@@ -436,6 +438,97 @@ fn or_from_the_birth_group_if_its_own_host_has_no_majority() {
     stage.cast(slow, txn, Vote::Abort);
     stage.pass_ms(1000);
     assert!(!stage.ended(outside));
+}
+
+#[test]
+fn or_from_the_guardians_of_a_birth_host_that_has_died() {
+    let (mut stage, _, [_, outside, _], _) = after_one_vote(4);
+    cut_off(&mut stage, &[5, 6]);
+    stage.crash(0);
+    stage.input(4, Input::LinkLost(0));
+    stage.pass_ms(2000);
+    assert!(!stage.ended(outside));
+}
+
+#[test]
+fn a_hung_disk_keeps_an_abort_from_neither_voter_nor_owner() {
+    for host in [0, 4] {
+        let (mut stage, _, [owner, outside, slow], txn) = after_one_vote(host);
+        stage.hang_disk(host, |stage| {
+            stage.cast(slow, txn, Vote::Abort);
+            stage.pass_ms(2000);
+            assert!(!stage.ended(outside) && stage.finished(owner).is_err(), "on host {host}");
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_no_group_could_tell_of_an_abort_hears_when_the_cut_heals() {
+    for host in [0, 4] {
+        let (mut stage, _, [_, outside, _], _) = after_one_vote(host);
+        stage.lose(move |from, to, _| (from == host) != (to == host));
+        stage.input(host, Input::LinkLost(8));
+        stage.pass_ms(20_000);
+        stage.heal();
+        stage.pass_ms(2000);
+        assert!(!stage.ended(outside), "on host {host}");
+    }
+}
+
+// Known issue: journal/bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md
+#[test]
+#[should_panic(expected = "it is told to undo its part of a commit")]
+fn a_host_that_was_set_back_does_not_take_a_forgotten_commit_for_an_abort() {
+    let [(mut stage, [owner, outside, slow], txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+        let (owner, outside, slow) =
+            (stage.owner(0), stage.server(4, "database"), stage.server(8, "slow"));
+        let txn = stage.begin(owner);
+        [outside, slow].into_iter().for_each(|it| stage.call(txn, &[owner, it]));
+        stage.commit(owner, txn);
+        stage.vote(outside, Vote::Recoverable);
+        (stage, [owner, outside, slow], txn)
+    });
+    stage.cast(slow, txn, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    // The server cannot reach its database, and so has yet to commit there.
+    assert!(stage.ended(outside));
+    stage.pass_ms(10_000);
+    cut_off(&mut stage, &[5, 6, 7]);
+    stage.set_back(4, snapshot);
+    stage.pass_ms(5000);
+    assert_not_told_to_undo(&mut stage, outside);
+}
+
+// Known issue: journal/bug-set-back-host-undoes-an-unread-offer.md
+#[test]
+#[should_panic(expected = "it is told to undo its part of a commit")]
+fn a_host_that_was_set_back_has_no_server_undo_an_offer_that_was_on_its_way() {
+    let [(mut stage, owner, outside, txn, call), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(8);
+        let (owner, outside) = (stage.owner(0), stage.server(4, "database"));
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, outside);
+        let call = hears!(stage, outside, Invoke).call;
+        // The server has prepared, and its host has yet to read the reply that says so.
+        stage.offer(outside, txn, Vote::Recoverable);
+        (stage, owner, outside, txn, call)
+    });
+    stage.reply(outside, call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stage.next(outside), None);
+    stage.set_back(4, snapshot);
+    stage.input(4, Input::LinkLost(0));
+    assert_not_told_to_undo(&mut stage, outside);
+}
+
+fn assert_not_told_to_undo(stage: &mut Stage, server: Process) {
+    let mut notices = std::iter::from_fn(|| stage.next(server));
+    let is_told = notices.any(|it| matches!(it, Notice::End(end) if !end.committed));
+    assert!(!is_told, "it is told to undo its part of a commit");
 }
 
 // Known issue: journal/bug-set-back-with-an-odd-number-of-replicas.md
