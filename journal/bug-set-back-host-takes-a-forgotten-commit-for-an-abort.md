@@ -11,7 +11,8 @@ A prepared branch [needed no pledge](bug-set-back-host-undoes-an-outside-part.md
 
 ## The fix
 Tried: in `Branch::obey`, hand the outside voters of a prepared branch that hears "forgotten" to `Pledges::tell`. The host forced before it gave its word, so one that has forgotten the word should get nothing forced.
-The story below and all others then pass. But the simulator's seed 2199023257335 failed, with an abort for a full disk on a host that the judge did not count among the transaction's, and time ran out before it was known whether this change was the cause.
+The story below and all others then pass. It was taken out because a seed of the simulator failed. The trace points to the judge instead: a token went to two hosts, the one that redeemed it first refused for a full disk, and `judge_complaint` did not count it among the transaction's hosts.
+Left to do: mend that judge, put the change back, and sweep.
 
 ## Tests
 `a_host_that_was_set_back_does_not_take_a_forgotten_commit_for_an_abort` is expected to fail. It is a story in memory, with no database.
