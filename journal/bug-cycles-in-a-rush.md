@@ -5,6 +5,9 @@ H1. Open.
 ## How it showed
 When 240 hosts share two cores and are offered ten times what they can commit, a cycle may stand for up to 9 s. Decisions stay in time, and most late cycles close in the first seconds of the rush.
 
+An independent check also met it on a full network, with 48 real daemons limited to 10,000 packets a second. In two of the three first reproducers of a collapse a cycle stood for 3.1 to 3.8 s, or a lost owner's lock for over 5 s,
+with `machines_are_never_set_back` too. All three pass at 094eee6, so a later fix has caused this. Which one is not known, and no test here shows this part yet.
+
 ## The cause
 A cycle takes about ten round trips to find and confirm, and they then take hundreds of milliseconds each, or seconds. In the simulator, a host had let in 11 transactions before its limit or its slow start held one back,
 1.5 s into the rush. Those were several seconds of work.

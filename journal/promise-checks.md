@@ -6,78 +6,78 @@
 sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give a verdict for each number
 ```
 
-All runs had one machine of 32 cores whose load average was mostly 40 to 200, with 4 or 8 cores for the check, and two to four clusters at a time unless a row says otherwise.
-The audit wants 12 idle ones. The builds were of the profile `quick`, except that of 7223469. So findings about time are weak both ways.
+All runs had one busy machine of 32 cores, with builds of the profile `quick`. Findings about time are therefore weak both ways.
+A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before 094eee6 only the second way existed.
 
 ## Verdicts
-54 held, 21 are broken, and 13 were not checked. They rest on the long runs at 3401c10 and bde82d4, and the shorter ones up to 2c7f19c; later commits were not checked.
+63 held, 21 are broken, and 4 were not checked. They rest on one pass over all 229 scenarios, spread over 631d18e, 26030a2 and b8921c9, and on shorter ones up to 0b30915. Later commits were not checked.
 "Held" means only that nothing was seen. A promise with a known issue is broken, whether or not a run here met it; "seen" says that one did.
 
 | | verdict | evidence |
 | --- | --- | --- |
-| P1 | **broken** | No run lost or mixed a commit, and no owner saw a mix. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [handler sees a mix](bug-handler-sees-a-mix.md), [veto rests on a mix](bug-veto-rests-on-a-mix.md), [postgres deferred constraint sees a mix](bug-postgres-deferred-constraint-sees-a-mix.md) |
-| P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bug-power-loss-with-a-host-down.md). Also [whole group waits for the fleet](bug-whole-group-waits-for-the-fleet.md), [unannounced handover](bug-unannounced-handover.md), [overgrown log delays a vote](bug-overgrown-log-delays-a-vote.md). No other decision was late after the fixes |
-| P3 | **broken** | Seen: a cycle of over 3 s among 64,000 waits in `larger_gridlock`, [knots have no limit](bug-knots-have-no-limit.md). Also [cycles in a rush](bug-cycles-in-a-rush.md), [postgres sharer behind a scan](bug-postgres-sharer-behind-a-scan.md), [postgres sharer without a key](bug-postgres-sharer-without-a-key.md). At 2c7f19c one more cycle was late, and two in PostgreSQL ended as `conflict` |
-| P4 | held | none of 38,000 victims in the two long runs was false; `requests_outlive_their_calls` |
-| P5 | **broken** | None of 2.1 million answers in the two long runs was stale. Known issues: those of P7 |
+| P1 | **broken** | No run lost or mixed a commit, and neither an owner nor any of 140,000 doomed handlers saw a mix. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [set back host refuses a call that it took](bug-set-back-host-refuses-a-call-that-it-took.md) |
+| P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bug-power-loss-with-a-host-down.md); and the waits of P42 and P44. Also [restart in an unannounced handover](bug-restart-in-an-unannounced-handover.md), [outbid guardian waits for its own group](bug-outbid-guardian-waits-for-its-own-group.md) |
+| P3 | **broken** | Seen: `larger_gridlock` and the knot's reproducer, [knots on starved hosts](bug-knots-on-starved-hosts.md); a cycle of 3.7 s in `postgres_scans_and_absent_rows`, by reading [postgres sharer without a key](bug-postgres-sharer-without-a-key.md); cycles of 3.1 to 3.8 s in the reproducers of a collapse. Also [cycles in a rush](bug-cycles-in-a-rush.md), [slow hosts delay their cycles](bug-slow-hosts-delay-their-cycles.md), [gridlock beside slow hosts](bug-gridlock-beside-slow-hosts.md) |
+| P4 | held | none of 90,000 victims was false |
+| P5 | **broken** | None of 3.7 million answers was stale. Known issues: those of P7 |
 | P6 | held | no kill, pause, cut or restart cost an answer; `values_look_like_the_log` |
-| P7 | **broken** | Held for two bad disks of every kind, also after moves and a reopening. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [first disks revive an ended epoch](bug-first-disks-revive-an-ended-epoch.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md), [set back forgets what was not logged](bug-set-back-forgets-what-was-not-logged.md), [postgres successor on an old disk](bug-postgres-successor-on-an-old-disk.md) |
-| P8 | **broken** | No run lost a commit. Known issues: those of P7, and [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [postgres stranded commit is forgotten](bug-postgres-stranded-commit-is-forgotten.md) |
-| P9 | not checked | only stores and PostgreSQL took part; the other styles and the shape of the tree were not tried |
+| P7 | **broken** | Held for two bad disks of every kind, and for a successor on an old database. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md), [postgres predecessor on an old disk](bug-postgres-predecessor-on-an-old-disk.md) |
+| P8 | **broken** | No run lost a commit. Known issues: those of P7 |
+| P9 | held | `servers_of_every_style`, `own_servers_recover`. Neither the sharing of forces nor the shape of the tree was tried |
 | P10 | not checked | the largest cluster had 48 hosts. The documents say that the aim is missed |
 | P11 | held | in every scenario |
-| P12 | held | 3,600 attempts ran on after losing a lock, and none saw a mix |
-| P13 | held | 3,400 rejections |
-| P14 | held | 2,800 unknown outcomes, and every attempt of the audit's own driver was asked about again. The day was not waited for |
+| P12 | held | 6,000 attempts ran on after losing a lock, and none saw a mix |
+| P13 | held | 5,000 rejections |
+| P14 | held | 4,600 unknown outcomes, and every attempt of the audit's own driver was asked about again. The day was not waited for |
 | P15 | held | `transact_under_kills`, in Python only |
 | P16 | held | abandoned owners in the storms; `an_owner_forks_and_dies` |
-| P17 | held | `deadlines_are_kept`. A daemon that stands still was not timed |
+| P17 | held | `deadlines_are_kept`, but for `one_client_floods` while its driver was starved. A daemon that stands still was not timed |
 | P18 | held | every restart |
-| P19 | **broken** | Seen: in the wait of P2; and in `larger_gridlock` and the knot's reproducer, when the daemons are short of cores |
-| P20 | **broken** | Held with eight cores. With fewer, or a busy disk, `healthy_contention` turns owners away, as 7223469 did: [last tries turned away](bug-last-tries-turned-away.md) |
-| P21 | **broken** | `retries_at_a_busy_key` holds. Seen: owners that waited 5 s to begin while newer ones passed, [old waiters begin last](bug-old-waiters-begin-last.md) |
+| P19 | **broken** | Seen: in the wait of P2, and in `one_client_floods` on starved cores, as at 094eee6. `larger_gridlock` meets the limit on a connection's requests, also as before |
+| P20 | **broken** | Seen with the defaults: `healthy_contention`, and on starved cores `healthy` and the convoys; [defaults carry less load](bug-defaults-carry-less-load.md). It held with the setting |
+| P21 | held | `retries_at_a_busy_key`. Owners still wait long to begin on starved cores |
 | P22 | not checked | |
-| P23 | held | 640 heirs |
+| P23 | held | 950 heirs |
 | P24 | held | `python_under_kills` |
 | P25 | held | the storms, `oddities`, and the reproducer of a wide transaction |
 | P26 | held | `volatile_only`, `one_client_floods`. The report of a loss was not checked |
 | P27 | held | `handlers_reject_after_nested_writes`, in both SDKs |
-| P28 | held | `sizes_at_their_limits`: 150 MB in both stores, and a value on each side of the limit |
-| P29 | not checked | |
-| P30 | not checked | |
-| P31 | not checked | |
+| P28 | held | `sizes_at_their_limits`. On starved cores a store in Python once did not answer in time after a restart |
+| P29 | held | `servers_of_every_style`. That a delayed server hears last was not timed |
+| P30 | held | `own_servers_recover`, with and without offers and the coordinator log |
+| P31 | held | the same, with lost and old disks, and `retire`. Pinning the log and retiring beside a doubt were not tried |
 | P32 | held | `one_client_floods` |
 | P33 | held | Python owners and stores in most of the audit's own scenarios, with the exceptions of P1 to P5 |
 | P34 | held | `python_under_kills`, `tower_under_kills`, `responses_are_cached_or_cut` |
-| P35 | **broken** | Held through kills, roles and an old disk. Known issue: [postgres stranded commit is forgotten](bug-postgres-stranded-commit-is-forgotten.md) |
-| P36 | **broken** | No read was stale, with or without locks or a second host. Known issues: the two cycles through sharers of P3 |
-| P37 | held | 2,500 faults in the two long runs |
-| P38 | held | `harms_*`, `two_bad_disks`, `two_restored_beside_a_silent_third`, `old_copies_wake`. A machine that was set back with its memory passed its two reproducers, but see P7 |
+| P35 | held | kills, roles, an old disk and deferred constraints |
+| P36 | **broken** | No read was stale, and a stall at busy rows passes. The cycle of P3 was seen, and an insert that waited 10 s for its table: [postgres writer queues twice](bug-postgres-writer-queues-twice.md) |
+| P37 | held | 4,000 faults |
+| P38 | held | `harms_*`, `two_bad_disks`, `*_three_disks`, `old_copies_wake`, and the reproducers of a machine that is set back; but see P7 |
 | P39 | **broken** | as P2. `one_disk_hangs` holds |
 | P40 | held | `no_majority`, `a_power_loss_takes_two_disks`, once survivors no longer said that too few copies were left |
-| P41 | **broken** | The wait and its report hold. But a start now also waits as in P2 |
+| P41 | **broken** | The wait and its report hold with the setting, and the defaults do not have it. But a start also waits as in P2 |
 | P42 | **broken** | Seen: `stopped_hosts_wait_for_nobody`, [whole group waits for the fleet](bug-whole-group-waits-for-the-fleet.md) |
 | P43 | held | in effect; the round trip was not timed |
-| P44 | **broken** | Held after every scenario, but two lost disks beside a reboot now need an operator's word. Known issues: those of P47, and [rot after the last save](bug-rot-after-the-last-save.md) |
+| P44 | **broken** | Seen: `former_members_start_empty`, [two bad disks beside a laggard](bug-two-bad-disks-beside-a-laggard.md); and `last_pages_are_lost_with_no_operator`, as in P2. Also [last page of three logs](bug-last-page-of-three-logs.md), [newcomer without its copy](bug-newcomer-without-its-copy.md), [wiped survivor stalls its group](bug-wiped-survivor-stalls-its-group.md), and that of P47 |
 | P45 | held | `old_copies_wake`, `old_copy_beside_an_empty_disk`, and the reproducers |
 | P46 | held | `bits_rot_on_every_disk`, `another_clusters_files`, `last_pages_are_lost`. A failed fsync was not tried |
-| P47 | **broken** | `the_log_fills_its_disks` failed until f761726, and now holds. Known issues: [no room for a checkpoint](bug-no-room-for-a-checkpoint.md), [crash loop on a full disk](bug-crash-loop-on-a-full-disk.md) |
+| P47 | **broken** | `the_log_fills_its_disks` holds. Known issue: [no room for a checkpoint](bug-no-room-for-a-checkpoint.md) |
 | P48 | held | `harms_with_wrong_clocks`, and the reproducer of a frozen clock |
 | P49 | held | `storm_1` to `storm_3`, and harms with three and six replicas. With three, one lost disk beside one reboot now needs an operator's word |
 | P50 | held | `logs_and_memory_stop_growing`, for 50 s |
-| P51 | not checked | by design each call now also waits for a poll of the guardians |
+| P51 | **broken** | Seen: [readers force by default](bug-readers-force-by-default.md). With the setting `forces_are_counted` finds one force for a commit and none for a reader. Round trips were not counted |
 | P52 | held | `fleet_grows_and_shrinks`, `machines_are_replaced`, `guardians_move_in_a_storm`, with the exceptions of P1 to P5 |
 | P53 | held | `fleet_grows_and_shrinks` |
 | P54 | held | `machines_are_replaced` |
 | P55 | held | the same; `debian_package`, `one_disk_hangs` |
 | P56 | held | a rotation under load; a missing and a foreign certificate. An expired one was not tried |
 | P57 | held | restored directories and another cluster's decrees. Two operators at once were not tried |
-| P58 | held | `a_host_returns_while_its_log_is_reopened`, `restored_to_before_a_reopening` |
+| P58 | **broken** | Its scenarios and reproducers hold, though with the defaults it now takes the operator's word. Known issue: [wiped survivor stalls its group](bug-wiped-survivor-stalls-its-group.md) |
 | P59 | held | `last_resort`, `last_resort_beside_empty_replicas` |
 | P60 | held | `mistakes_are_refused`. Edge hosts were not tried |
 | P61 | held | the same. A member that poses as another was not tried |
 | P62 | held | `local_users_knock` |
-| P63 | **broken** | The reproducers of invented waits pass. Known issue: [a called server can shield a cycle](bug-a-called-server-can-shield-a-cycle.md) |
+| P63 | **broken** | The reproducers of invented waits pass. Known issue: [many liars can shield a cycle](bug-many-liars-can-shield-a-cycle.md) |
 | P64 | held | only by the reproducers of three limits, and of a store at `log_mib` |
 | P65 | held | `mistakes_are_refused`. The refusal was not tried |
 | P66 | held | `one_client_floods`, `strangers_pester_a_daemon`. Versions were not tried |
@@ -90,21 +90,74 @@ The audit wants 12 idle ones. The builds were of the profile `quick`, except tha
 | P73 | not checked | |
 | P74 | held | the last resort, rotten bits and wrong files destroyed nothing |
 | P75 | **broken** | `upgrade_in_a_crash` reads the logs of 7223469 with nothing lost. But that upgrade cannot go host by host, since the peers' protocol has changed |
-| P76 | **broken** | as P2. Otherwise locks were free in time, though probes on busy cores waited 5 s to begin, as in P21 |
+| P76 | **broken** | As in P2. On starved cores 16 probes of `birth_host_and_participant_lost` were late too, and in a reproducer of a collapse a lock stayed for 5.3 s |
 | P77 | held | `values_look_like_the_log`, `strangers_pester_a_daemon`, and the reproducers of strangers |
-| P78 | **broken** | The reproducers pass. Known issue: [several removed keys](bug-several-removed-keys.md) |
-| P79 | **broken** | `bits_rot_on_every_disk` holds. Known issue: [rot after the last save](bug-rot-after-the-last-save.md) |
+| P78 | **broken** | The reproducers pass, though that of a removed key speaks an old version and shows nothing. Known issue: [stale host believes removed keys](bug-stale-host-believes-removed-keys.md) |
+| P79 | **broken** | `bits_rot_on_every_disk` and `*_three_disks` hold. Known issue: [last page of three logs](bug-last-page-of-three-logs.md) |
 | P80 | held | an ignored `ROLLBACK`. A dropped statement was not tried |
-| P81 | held | an old disk, and a service that is no superuser. A standby was not tried |
+| P81 | held | an old disk, a second service and a successor, as no superuser. A standby was not tried |
 | P82 | held | `postgres_scans_and_absent_rows`, `postgres_plain_reads` |
-| P83 | not checked | |
-| P84 | not checked | |
-| P85 | not checked | |
+| P83 | held | `handlers_fail_or_dawdle`, in both stores, called and over HTTP |
+| P84 | held | `servers_of_every_style`, for five reasons |
+| P85 | held | a 500 and a request without a token, in both SDKs. A panic and gRPC were not tried |
 | P86 | not checked | |
 | P87 | held | `debian_package`, and the reproducer of a running host. Restarts by systemd were not tried |
-| P88 | not checked | |
+| P88 | held | three seeds gave the same traces twice. `scripts/test` was not run on two cores |
 
-## The new scenarios can fail
+## Since 094eee6
+The check had 16 cores. Until b8921c9 other work took much of them, at a load average of 100 to 200, and the driver was up to two minutes behind; "starved" means that.
+
+### The new scenarios on 094eee6
+| scenario | what it found there |
+| --- | --- |
+| `handlers_outlive_their_locks`, `python_hears_late` | 28 and 6 handlers saw a mix |
+| `postgres_defers_a_constraint` | pairs that both committed. In two earlier forms its own table locks got in the way |
+| `postgres_successor_on_an_old_database` | a stale read |
+| `postgres_stalls_at_busy_rows` | 5 of 231 committed in time |
+| `files_vanish_from_three_disks`, `newest_frames_rot_on_three_disks` | the group never came back. The second was then in a form that could rot one record on all three disks, and an earlier form had passed; its present form was not run there |
+| `a_restart_waits_for_nobody` | the restart waited |
+
+Those of `own_servers.py` were not run there.
+
+### Runs of the audit
+No run after 743e8fa had a lost, mixed or stale value, or a false victim. The four known issues of `verdicts.py` failed whenever they ran, and are left out below.
+
+| commit | seed | scenarios | what failed, and why |
+| --- | --- | --- | --- |
+| 97858c0 | 1 | 2 | `cycles_on_a_slow_network` both ways, under its former rule |
+| 743e8fa | 1 | 24, and 2 once mended | Handlers saw mixes, before that fix. **A new bug:** readers force. **The tests were wrong:** the early forms of the deferred constraint and of the newest frames, and the floors of both `*_with_little_calm` |
+| 631d18e | 11 | the 135 with the audit's own driver | **A new bug:** `former_members_start_empty`. A late cycle in `postgres_scans_and_absent_rows+log`. Starved: `one_client_floods` and the floors of `tower_under_kills`, both ways; the floor of `python_hears_late`; `sizes_at_their_limits+log`. **The tests were wrong:** `old_copies_wake` both ways, `operators_look_on`, `local_users_knock+log`, the newest frames, a floor in calm, and two paths too long for a socket |
+| 094eee6 | 11 | 4, as a control | `one_client_floods`, with 29 `failure`s but in a tenth of the time; the mixes. `former_members_start_empty` and `tower_under_kills` passed |
+| 26030a2 | 11 | 6 that had been mended, and 78 replayed ones | Starved, with the defaults: `overload`s in `cycles`, `cycles_that_could_yield` and both convoys, four slow refusals in `cycles_on_a_slow_network`, and late probes. The floors of `learners_outlive_replicas` both ways, and of the blackouts with the defaults |
+| b8921c9 | 11 | the 16 heaviest, and 9 that had failed while starved, one at a time | `larger_gridlock` both ways. With the defaults: `healthy` and `healthy_contention`, 4,603 and 3,646 `overload`s; a floor; and in `cycles_on_a_slow_network` one refusal after 404 ms, which is not explained. The other seven of the nine passed, which does not clear their first runs |
+| 094eee6 and b8921c9 in turn, twice | 11 | 2 | `larger_gridlock` had a late cycle in no run and in both, and it had one at 743e8fa both ways. `healthy_contention` failed in no run and in one; with the setting in none |
+| d28736f | 12 | 91 | `former_members_start_empty`. The floors of `news_is_held_up+log`, 67 lost locks of 100, and `learners_outlive_replicas+log`, 47 waiters of 100; neither is explained or changed. One path too long for a socket |
+| 0b30915 | 13 | 4 one at a time, then 26, at a load average of 14 to 26 | `larger_gridlock`, a late cycle. `cycles_on_a_slow_network`, five refusals after 405 ms. Those took either 243 or 405 ms, as did calls that met nobody, so they seem not to have waited; the rule's cap cannot tell, and was not raised |
+
+### Runs of the first reproducers
+All 73 ran at b8921c9 with the defaults, and 65 passed as they are.
+
+| case | what it gave |
+| --- | --- |
+| the knot of 64,000 waits | **It stands:** a cycle of 3.4 s. At 094eee6 the longest took 2.2 s |
+| two of the three collapses | **They stand, and that is new.** With the setting too, at d28736f and at 0b30915, one has a cycle of 3.8 and 3.1 s, and the other a lock that stays for 5.3 and 5.2 s. At 094eee6 all three passed, a minute before the last of those runs. The cause is not known; see [cycles in a rush](bug-cycles-in-a-rush.md) |
+| three that reopen a log | They are refused for want of the operator's word. With it they pass, and so do the others that reopen |
+| the hung disk | Its script breaks, as before |
+| the large outage | Its new cluster of 132 does not open with 12 hosts, at 094eee6 neither. Under `disks_are_never_restored` it passes at d28736f |
+
+### Changed tests
+Nobody else has checked these yet.
+- `no_ring_ends_by_yielding` keeps its 100 ms. On a slow network a refusal also passes if it was no slower than a call that met nobody, and within 100 ms of the quickest such call. A ring of which one member committed before the last request never closed.
+- The known issue of `stopped_hosts_wait_for_nobody` now matches one sentence, and `status` must name that wait.
+- The two scenarios that had got longer loads also run in their first forms, and those **still missed the floor** of 500 commits, with 413 to 455, in four runs of six. Only about 260 transactions fall due outside their faults. They now need 200, and 85% of those; the longer forms keep 500.
+  `last_pages_are_lost_with_no_operator` is the twin that gives no word, and is expected to fail.
+- With the defaults, `a_restart_waits_and_says_why` gives way to a scenario that demands no wait, `operators_look_on` holds a vote back to get its doubt, and four scenarios lack a floor that is about the coordinator log. With the setting all are as they were.
+- A rejecter's deadline counts from when it asked to begin.
+
+## Up to 094eee6
+These runs had 4 or 8 cores, and two to four clusters at a time unless a row says otherwise. They ended with 54 promises held, 21 broken and 13 not checked.
+
+### The new scenarios can fail
 They were run on 7223469 first.
 
 | scenario | what it found there |
@@ -124,7 +177,7 @@ They were run on 7223469 first.
 `debian_package`, `harms_at_random_4` and the other seven of `by_the_book.py` that were run there passed, so they have not been shown to fail for a bug of that commit. The other `harms_*`, `a_power_loss_*` and
 `upgrade_in_a_crash` were not run there. A scenario of wide transactions passed there too, and was dropped. Of nine older scenarios, one had one false alarm, which was the new rule's mistake about a host that was yet to be added.
 
-## Runs of the audit
+### Runs of the audit
 | commit | seed | scenarios | what failed, and why |
 | --- | --- | --- | --- |
 | 103503c | 1 | 20 | `one_client_floods`: 2 false `conflict`s, before yielding was removed. `postgres_hears_late`: **the rule was wrong** to blame a vetoed checkpoint |
@@ -158,7 +211,7 @@ They were run on 7223469 first.
 
 `long_logs_restart` fails here on every commit, 7223469 too: a host that has lost power needs more than the rule's 5 s to read 300 MB from the shared disk. The rule was not changed.
 
-## Runs of the first reproducers
+### Runs of the first reproducers
 | commit | cases | what did not pass |
 | --- | --- | --- |
 | 6099481 | 53 | Seven could not start, since the example had stopped answering `help`; since fixed. The old copy, before the gate's fix. The knot of 64,000 waits, 9.2 s. The last resort, which was rightly refused 0.1 s after the hosts had started |
@@ -170,7 +223,7 @@ They were run on 7223469 first.
 The hung disk's script breaks, since its transaction is now refused at its begin; `one_disk_hangs` takes its place. That of a removed key passes for nothing since the peers' protocol has changed, and a copy with the new number passed at 2c7f19c.
 The scripts' power losses keep a machine's memory, so they no longer show that a restored disk is safe after a reboot. The audit's scenarios lose it.
 
-## An independent check of changed tests
+### An independent check of changed tests
 These were judged by reading, by others than their authors. Nothing was run.
 
 **Not as strict as before:**
