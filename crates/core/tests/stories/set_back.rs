@@ -475,9 +475,7 @@ fn a_voter_that_no_group_could_tell_of_an_abort_hears_when_the_cut_heals() {
     }
 }
 
-// Known issue: journal/bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md
 #[test]
-#[should_panic(expected = "it is told to undo its part of a commit")]
 fn a_host_that_was_set_back_does_not_take_a_forgotten_commit_for_an_abort() {
     let [(mut stage, [owner, outside, slow], txn), (snapshot, ..)] = [(); 2].map(|()| {
         let mut stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));

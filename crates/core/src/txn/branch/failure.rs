@@ -337,7 +337,19 @@ impl Branch {
             _ => {
                 cx.out.count("aborted_on_asking");
                 let known = self.failure().filter(|_| cx.config.makes_pledges()).cloned();
-                self.abort(cx, shared, known.unwrap_or_else(already_ended), Word::None);
+                let abort = known.unwrap_or_else(already_ended);
+                // It may have committed, and this host have been set back since it agreed to the forgetting.
+                if outcome == Outcome::Forgotten && self.is_prepared() && cx.config.makes_pledges()
+                {
+                    let (txn, reason) = (self.txn, Some(abort.reason()));
+                    let ending = Ending { txn, outcome: Outcome::Aborted, reason, heir: None };
+                    shared.pledges.tell(
+                        cx,
+                        self.participants.take_outside_voters(&cx.servers),
+                        ending,
+                    );
+                }
+                self.abort(cx, shared, abort, Word::None);
             }
         }
     }
