@@ -21,7 +21,10 @@ impl Group {
     /// Notes where another replica's log ends. False if it has an entry which this run wrote and has forgotten.
     pub(super) fn note_end(&mut self, from: Seat, end: Point, turn: &mut Turn) -> bool {
         self.ends[from] = Some(end);
-        let is_unknown = end.position > self.node.last() || self.node.forks_from(end);
+        // A log that ends in an earlier term has not forgotten this one. A later leader has replaced it.
+        let last = self.node.last();
+        let is_ahead = end.position.term == last.term && end.position.index > last.index;
+        let is_unknown = is_ahead || self.node.forks_from(end);
         if self.wrote_in == Some(end.position.term) && is_unknown {
             self.note_set_back(turn);
         }
