@@ -4,6 +4,7 @@ H1. Open.
 
 ## How it showed
 When 240 hosts share two cores and are offered ten times what they can commit, a cycle may stand for up to 9 s. Decisions stay in time, and most late cycles close in the first seconds of the rush.
+On a full network, 48 hosts also had cycles of up to 3.8 s, and a lost owner's lock that stayed for over 5 s.
 
 An independent check also met it on a full network, with 48 real daemons limited to 10,000 packets a second. In two of the three first reproducers of a collapse a cycle stood for 3.1 to 3.8 s, or a lost owner's lock for over 5 s,
 with `machines_are_never_set_back` too. All three pass at 094eee6, so a later fix has caused this. Which one is not known, and no test here shows this part yet.

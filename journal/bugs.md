@@ -159,6 +159,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
+|  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
 |  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
@@ -250,7 +251,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine that is set back can forget a call that rested on no lock, and a handler is then shown a mix](bug-set-back-host-forgets-a-first-call.md) | **open** |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
 |  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
-|  | [A machine that was set back can take a forgotten commit for an abort, and have a database undo its part](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) | **open** |
+|  | [A machine that was set back could take a forgotten commit for an abort, and have a database undo its part](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) | fixed |
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
 |  | [A machine that is set back can have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | **open** |
 |  | [With an odd number of replicas, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
