@@ -14,3 +14,6 @@ Being ahead counts only while this log still ends in that term. A machine that i
 
 ## Tests
 That seed is in `the_seeds_that_once_failed_pass`, and fails without the fix. No story pins the race, so the seed may lose it when the protocol changes.
+
+## An independent check
+By reading, the only case that is no longer caught is a run that has been deposed, and writes no more in that term.

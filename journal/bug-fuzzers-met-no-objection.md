@@ -12,4 +12,7 @@ A host objects when it loses something after it has voted. In that cluster whole
 A store now dies at one tick in ten. Reading the counters after each tick was tried first; it found no objection either, and was dropped.
 
 ## Tests
-`the_cluster_reaches_the_rarer_paths` is unchanged, and passes. The inputs in `what_took_millions_of_inputs_to_find_stays_fixed` that use this cluster now take another course, as they do after any change to the protocol.
+`the_cluster_reaches_the_rarer_paths` is unchanged, and passes.
+
+## An independent check
+By reading, no check is weaker. But the cluster's workload and dice did change after that test had failed.

@@ -13,3 +13,6 @@ No repeat is planned more than 3 s ahead. It could not keep the promise, and a w
 
 ## Tests
 That seed is in `the_seeds_that_once_failed_pass`. It fails without the fix.
+
+## An independent check
+By reading, repeats are dropped only where round trips take over about 94 ms. A cycle that one of them might have met by luck is left to its own search, or to a sweep.
