@@ -24,6 +24,6 @@ mod world;
 
 pub use campaign::{Campaign, RARE_PATHS, SEEDS_FOR_RARE_PATHS};
 pub use cost::{Case, Cost, cost};
-pub use run::{PLEDGED, Report, TWIN, run};
+pub use run::{LAST_CALLS, PLEDGED, Report, TWIN, run};
 pub use truth::{Judge, Violation};
 pub use world::{Counters, Tracer};

@@ -77,6 +77,8 @@ pub struct Workload {
     pub tokens: Permille,
     /// Stages after which the owner checkpoints or hands over.
     pub interludes: Permille,
+    /// Servers ask for last calls, as those do that put off work until the commit.
+    pub has_last_calls: bool,
 }
 
 /// What goes wrong.
@@ -235,6 +237,7 @@ impl Workload {
             questions: dice.sometimes(1000),
             tokens: dice.sometimes(600),
             interludes: dice.sometimes(400),
+            has_last_calls: false,
         }
     }
 }

@@ -65,6 +65,9 @@ pub const TWIN: u64 = 1 << 40;
 /// draws the same, but leaves that off as the defaults do, and is more likely to have a machine set back.
 pub const PLEDGED: u64 = 1 << 41;
 
+/// With this bit a third of the servers' replies ask for a last call.
+pub const LAST_CALLS: u64 = 1 << 42;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -81,10 +84,11 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
     let draw = || {
-        let mut dice = Dice::new(seed & !(TWIN | PLEDGED));
+        let mut dice = Dice::new(seed & !(TWIN | PLEDGED | LAST_CALLS));
         let mut mix = Mix::draw(&mut dice, hosts);
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
         mix.config.machines_are_never_set_back = seed & PLEDGED == 0;
+        mix.workload.has_last_calls = seed & LAST_CALLS != 0;
         (mix, dice)
     };
     let (mix, dice) = draw();

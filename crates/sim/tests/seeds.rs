@@ -2,7 +2,9 @@
 
 use std::sync::mpsc;
 
-use amalgam_sim::{Campaign, Case, Cost, PLEDGED, SEEDS_FOR_RARE_PATHS, TWIN, cost, run};
+use amalgam_sim::{
+    Campaign, Case, Cost, LAST_CALLS, PLEDGED, SEEDS_FOR_RARE_PATHS, TWIN, cost, run,
+};
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
 /// a host also has a story among the tests of the core.
@@ -34,6 +36,15 @@ fn nor_do_their_twins() {
 #[test]
 fn nor_do_they_where_machines_may_be_set_back() {
     run_two_thousand_seeds(PLEDGED);
+}
+
+#[test]
+fn servers_that_ask_for_last_calls_break_no_promise() {
+    for first in [LAST_CALLS, LAST_CALLS | PLEDGED] {
+        let campaign = Campaign::run(first..first + 300, None, 4, |_, _| true);
+        assert_eq!(campaign.violations.first_key_value(), None);
+        assert!(campaign.reached["sim_last_calls"] > 250);
+    }
 }
 
 fn run_two_thousand_seeds(first: u64) {

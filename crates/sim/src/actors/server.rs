@@ -8,6 +8,7 @@ use amalgam_wire::{
     Abort, Answer, Reason, Style, TxnId, Vote,
     local::{Attach, Ballot, Bequeath, End, Invoke, Notice, Prepare, Ready, Request, Returned},
 };
+use bytes::Bytes;
 
 use super::{
     Actor, Context, Deed, Job, Post, Service,
@@ -69,6 +70,9 @@ impl Server {
     }
 
     fn invoke(&mut self, mut invoke: Invoke, cx: &mut Context) {
+        if invoke.is_last() {
+            return self.take_last_call(&invoke, cx);
+        }
         self.porter.admit(&mut invoke, cx);
         let Invoke { call, txn, payload, .. } = invoke;
         let (id, job) = cx.jobs.named_by(&payload);
@@ -80,6 +84,15 @@ impl Server {
         let hesitates = !hesitation.is_zero();
         self.tasks.insert(call, Task { txn, id, job, hesitates, hurdle: None, accesses });
         if hesitates { cx.after(hesitation, call) } else { self.access(call, cx) }
+    }
+
+    fn take_last_call(&mut self, &Invoke { call, txn, .. }: &Invoke, cx: &mut Context) {
+        cx.count("sim_last_calls");
+        if self.service.style() != Style::Stateless {
+            self.part(txn, cx.now);
+        }
+        let offer = self.offer(txn, cx);
+        cx.send(Offer::reply(call, Answer::Reply(Bytes::new()).into(), offer));
     }
 
     fn part(&mut self, txn: TxnId, since: Time) -> &mut Part {
@@ -169,7 +182,9 @@ impl Server {
             (None, _) => Answer::Reply(encode(&task.accesses)).into(),
         };
         let offer = self.offer(task.txn, cx);
-        cx.send(Offer::reply(call, result, offer));
+        let mut reply = Offer::reply(call, result, offer);
+        reply.wants_last_call = (cx.workload.has_last_calls && cx.dice.chance(333)).then_some(true);
+        cx.send(reply);
         self.porter.respond(call, encode(&task.accesses), cx);
     }
 
