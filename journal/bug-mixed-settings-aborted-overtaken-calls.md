@@ -9,10 +9,10 @@ While the setting was being changed one host at a time, healthy transactions abo
 A call that waits for its pledge can be overtaken by one that needs none. The callee allowed for that only if it made pledges itself.
 
 ## The fix
-Every host keeps the two orders apart.
+Every host kept the two orders apart. Now that [every call is pledged](bug-set-back-host-forgets-a-first-call.md), none overtakes another, and there is one order.
 
 ## Tests
-`a_call_that_overtakes_a_pledged_one_aborts_nothing_on_a_host_that_makes_no_pledges`.
+`calls_that_wait_for_their_pledges_abort_nothing_on_a_host_that_makes_none`.
 
 ## An independent check
 The story fails with the fix switched off. By reading, both hosts tell the two orders apart by the call alone, so no setting can make them disagree.

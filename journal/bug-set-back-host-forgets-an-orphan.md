@@ -16,5 +16,5 @@ A root calls an abort final once it knows of [no orphans](bug-handler-sees-a-mix
 
 ## An independent check
 A second history that commits frees no lock either, as `a_birth_host_that_is_set_back_frees_no_lock_of_an_orphan_by_a_commit` shows. The added 100 ms leave the story's assertion as strict, by reading. But
-[a call without vouchers can still be forgotten](bug-set-back-host-forgets-a-first-call.md).
+[a call without vouchers could still be forgotten](bug-set-back-host-forgets-a-first-call.md), which is fixed too.
 With the 100 ms and `could_forget_abort` switched off, the story fails. Its last assertion is the same, and the wait only lets the writer get as far as that, so it is as strict about the mix.

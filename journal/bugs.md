@@ -248,7 +248,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
-|  | [A machine that is set back can forget a call that rested on no lock, and a handler is then shown a mix](bug-set-back-host-forgets-a-first-call.md) | **open** |
+|  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](bug-set-back-host-drops-a-call-that-had-left.md) | fixed |
+|  | [A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix](bug-set-back-host-forgets-a-first-call.md) | fixed |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
 |  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
 |  | [A machine that was set back could take a forgotten commit for an abort, and have a database undo its part](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) | fixed |

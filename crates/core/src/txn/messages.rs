@@ -17,7 +17,6 @@ use super::{
     call::{Callee, Caller},
     era::send_back,
     lost_its_part,
-    pledges::Pledges,
 };
 use crate::{context::Context, peers::CROWD_INTERVAL};
 
@@ -114,8 +113,7 @@ impl Manager {
 
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
-        // The caller may make pledges although this host makes none.
-        let last = self.last_calls.entry((from, Pledges::covers(&call))).or_default();
+        let last = self.last_calls.entry(from).or_default();
         if call.call <= *last {
             cx.out.count("calls_out_of_order");
             return caller

@@ -88,9 +88,8 @@ pub(crate) struct Manager {
     intake: Intake,
     /// Transactions born here that have aborted, until their owners have heard why.
     aborted: FxHashMap<TxnId, (SessionId, Abort)>,
-    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat. Some calls
-    /// wait for their pledges, and so have an order of their own.
-    last_calls: FxHashMap<(HostId, bool), Stamp>,
+    /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
+    last_calls: FxHashMap<HostId, Stamp>,
     bearers: Bearers,
     forgetter: Forgetter,
     events: VecDeque<Event>,
@@ -141,7 +140,7 @@ impl Manager {
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         self.shared.eras.handle_forced(cx, done);
         self.forgetter.handle_forced(cx, done);
-        self.shared.pledges.handle_forced(cx, &self.table, &mut self.shared.orphans, done);
+        self.shared.pledges.handle_forced(cx, &self.table, &self.shared.orphans, done);
         self.shared.orphans.handle_forced(cx, done);
         self.shared.inquiries.handle_forced(cx, done);
         self.advance_branches(cx);

@@ -100,6 +100,14 @@ impl Orphans {
         }
     }
 
+    /// The abort that must follow a call which leaves only now, if this host waits to hear that it is over.
+    pub fn abort_behind(&self, to: HostId, call: Stamp) -> Option<peer::Abort> {
+        let txn = *self.calls.get(&call.sequence)?;
+        let remains = self.remains.get(&txn)?;
+        let is_pending = remains.below.contains(&to).then_some(true);
+        Some(peer::Abort { txn, abort: remains.abort.clone(), is_final: None, is_pending })
+    }
+
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         while let Some(txn) = self.pledging.pop_done(done) {
             self.advance(cx, txn);

@@ -9,16 +9,15 @@
 //!
 //! - **A vote** is pledged, so no host forgets one. There are no implicit votes.
 //! - **Prepare** is pledged, so branches prepare in only one history, and a commit of their id is their own.
-//! - **A late call** is pledged, since it alone may reopen a prepared branch.
-//! - **A voucher** is pledged, also in a call or a return, so no host forgets a lock that others rely on.
-//! - **A call that rests on any lock** is pledged, and so is the word that a call is over or an abort
+//! - **A voucher** is pledged, so no host forgets a lock that others rely on.
+//! - **Every call and return** is pledged, and so is the word that a call is over or an abort
 //!   [final](super::orphans). So no host forgets an orphan, or goes on with locks that others have freed on its word.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
 //!   branch takes no other word for it. And it is pledged before a local server that has voted hears of it, unless
 //!   that server keeps all in the log, and so is set back too.
 //!
-//! First calls and late returns are not pledged, so a branch may have met both histories. [`Traffic`] shows that
-//! before the root decides.
+//! A pledge covers a message, and not what led to it. So as a second guard, [`Traffic`] shows the root a tree that
+//! has met both histories.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -64,11 +63,6 @@ struct Untold {
 }
 
 impl Pledges {
-    /// Whether a call binds the host that makes it.
-    pub fn covers(call: &Call) -> bool {
-        call.late || !call.vouchers.is_empty()
-    }
-
     /// Sends a message that binds this host. Gives the force for which it waits, if any.
     pub fn send(
         &mut self,
@@ -129,16 +123,21 @@ impl Pledges {
         &mut self,
         cx: &mut Context,
         table: &Table,
-        orphans: &mut Orphans,
+        orphans: &Orphans,
         done: Ticket,
     ) {
         self.tell_if(cx, |it| it.force <= done);
         while let Some((txn, to, message)) = self.held.pop_done(done) {
             self.bytes -= message.encoded_len();
+            // The call may have left in another history, so only its callee can say that it is over.
+            if let Message::Call(call) = &message
+                && let Some(abort) = orphans.abort_behind(to, call.call)
+            {
+                cx.send(to, message);
+                cx.send(to, abort);
+                continue;
+            }
             if table.get(txn).is_none() && !matches!(message, Message::Return(_)) {
-                if let Message::Call(call) = message {
-                    orphans.handle_over(cx, to, call.call);
-                }
                 continue;
             }
             // The link may have filled up meanwhile.

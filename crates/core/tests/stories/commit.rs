@@ -37,11 +37,11 @@ fn each_vote_costs_only_what_it_must() {
 }
 
 #[test]
-fn and_where_machines_may_be_set_back_the_return_prepare_and_the_vote_each_take_a_force() {
+fn and_where_machines_may_be_set_back_the_call_the_return_prepare_and_the_vote_each_take_a_force() {
     let cost_of = |vote| forces_of(Stage::new(5), vote);
-    assert_eq!(cost_of(Vote::ReadOnly), [1, 2]);
-    assert_eq!(cost_of(Vote::Volatile), [2, 2]);
-    assert_eq!(cost_of(Vote::Recoverable), [2, 2]);
+    assert_eq!(cost_of(Vote::ReadOnly), [2, 2]);
+    assert_eq!(cost_of(Vote::Volatile), [3, 2]);
+    assert_eq!(cost_of(Vote::Recoverable), [3, 2]);
 }
 
 // Known issue: journal/bug-readers-force-by-default.md

@@ -549,9 +549,7 @@ fn a_birth_host_that_is_set_back_frees_no_lock_of_an_orphan_by_a_commit() {
 }
 
 /// The root knows host 4 only by a server without locks, so its call to the relay carries no voucher.
-// Known issue: journal/bug-set-back-host-forgets-a-first-call.md
 #[test]
-#[should_panic(expected = "the writer could commit beside the orphan")]
 fn a_birth_host_that_forgets_a_call_without_vouchers_leaves_no_orphan_to_be_shown_a_mix() {
     let [(mut scene, relay), (snapshot, _)] = [(); 2].map(|()| {
         let mut scene = Scene::new();
@@ -570,4 +568,43 @@ fn a_birth_host_that_forgets_a_call_without_vouchers_leaves_no_orphan_to_be_show
     scene.stage.pass_ms(100);
     scene.write();
     assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
+}
+
+/// In the snapshot the call waits for its pledge, which the guardians have stored.
+#[test]
+fn a_call_that_waits_for_its_pledge_is_not_taken_for_one_that_never_left() {
+    let [mut scene, snapshot] = [(); 2].map(|()| {
+        let mut scene = Scene::having_read_x();
+        scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+        scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+        scene
+    });
+    let unread = scene.stage.lost.clone();
+    scene.stage.deliver_lost();
+    hears!(scene.stage, scene.y, Invoke);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.stage.lose(|from, to, _| (from, to) == (0, 8));
+    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
+    assert!(!scene.stage.ended(scene.x));
+    scene.stage.lost = unread;
+    scene.stage.hop();
+    scene.stage.lose(|from, to, _| (from, to) == (0, 8) || from == 4 && matches!(to, 0 | 8));
+    scene.stage.pass_ms(100);
+    scene.write();
+    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
+}
+
+#[test]
+fn an_abort_that_overtakes_the_pledge_of_a_call_starts_no_era() {
+    let mut scene = Scene::having_read_x();
+    let eras = scene.eras();
+    scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
+    assert!(!scene.stage.ended(scene.x));
+    scene.stage.deliver_lost();
+    assert_eq!(scene.stage.next(scene.y), None);
+    scene.stage.call(scene.writer, &[scene.owner, scene.x]);
+    scene.stage.pass_ms(200);
+    assert_eq!((scene.eras(), scene.stage.status(8).transactions), (eras, 0));
 }

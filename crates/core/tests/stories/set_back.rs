@@ -271,11 +271,12 @@ fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one()
     cut_off(&mut stage, &[1, 2, 3]);
     stage.set_back(0, snapshot);
     let (owner, other) = (stage.owner(0), stage.server(5, "store"));
-    stage.work(owner, &[other], Vote::Recoverable);
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, other);
     stage.crash(0);
     stage.heal();
     stage.pass_ms(15_000);
-    assert!(!stage.ended(other), "its owner never asked to commit");
+    assert_eq!(stage.next(other), None, "a call has left under the id of a commit");
 }
 
 /// A transaction of host 0 that has written at a store on host 4, and a snapshot from just after `prologue`.
@@ -551,17 +552,17 @@ fn a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard() {
 
 /// So it is while the setting is being changed, one host at a time.
 #[test]
-fn a_call_that_overtakes_a_pledged_one_aborts_nothing_on_a_host_that_makes_no_pledges() {
+fn calls_that_wait_for_their_pledges_abort_nothing_on_a_host_that_makes_none() {
     let mut stage = Stage::with(8, |config| config.machines_are_never_set_back = config.host == 4);
     let (owner, local, far) = (stage.owner(0), stage.server(0, "s"), stage.server(4, "s"));
-    let (pledged, plain) = (stage.begin(owner), stage.begin(owner));
-    stage.call(pledged, &[owner, local]);
+    let (vouched, plain) = (stage.begin(owner), stage.begin(owner));
+    stage.call(vouched, &[owner, local]);
     stage.lose(|_, _, it| matches!(it, Message::Replica(_)));
-    [pledged, plain].into_iter().for_each(|txn| stage.send_call(owner, None, txn, far));
+    [vouched, plain].into_iter().for_each(|txn| stage.send_call(owner, None, txn, far));
     stage.deliver_lost();
     stage.pass_ms(100);
     assert_eq!(stage.next(owner), None);
-    assert_eq!([(); 2].map(|()| hears!(stage, far, Invoke).txn), [plain, pledged]);
+    assert_eq!([(); 2].map(|()| hears!(stage, far, Invoke).txn), [vouched, plain]);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::{
         held::Invocation,
         lost_its_part,
         owner::refuse,
-        pledges::{Pledges, Traffic},
+        pledges::Traffic,
         unreachable,
     },
 };
@@ -138,11 +138,7 @@ impl Branch {
         if cx.config.makes_pledges() {
             self.traffic.note_sent(Traffic::of_call(cx.config.host, &call));
         }
-        if Pledges::covers(&call) {
-            self.pledge = shared.pledges.send(cx, txn, host, call);
-        } else {
-            cx.send(host, call);
-        }
+        self.pledge = shared.pledges.send(cx, txn, host, call);
     }
 
     /// Calls a server of this host, once the host knows that it has not been replaced.
@@ -361,11 +357,7 @@ impl Branch {
                 let (era, marks) = (shared.eras.present(), cx.marks.of(self.txn));
                 let returned =
                     Return { call, result, ballots, era, vouchers, marks, may_run_on: None };
-                if !self.is_late {
-                    self.pledge = shared.pledges.send(cx, self.txn, host, returned);
-                } else {
-                    cx.send(host, returned);
-                }
+                self.pledge = shared.pledges.send(cx, self.txn, host, returned);
             }
             Caller::Session { .. } => self.show(cx, shared, caller, result),
             Caller::Root => match result.answer {
