@@ -158,10 +158,10 @@ impl Peers {
             *peer = Peer { answered_at: now, ..Peer::default() };
             self.suspects.remove(&host);
         } else {
-            // The last ping was lost with the link, so the next is due at once.
+            // The last ping was lost with the link, so the next is due at once, even in a lull.
             if mem::take(&mut peer.link_lost) {
                 peer.unanswered = peer.unanswered.next_multiple_of(BEATS_PER_PING);
-                peer.beat_at = now;
+                (peer.beat_at, peer.repeated_at) = (now, Time::default());
             }
             // Each beat counts in full as silence, so only a peer that is down anyway may get one early.
             if was_down {
@@ -343,5 +343,25 @@ mod tests {
         };
         let down_after = Duration::from_millis((0..2000).find(is_down_after).unwrap());
         assert!(down_after >= config.patience, "it was down after {down_after:?}");
+    }
+
+    #[test]
+    fn a_ping_that_was_lost_with_its_link_is_repeated_even_in_a_lull() {
+        let config = Config::new(0, Placement::ring(4, 4));
+        let (mut peers, mut out) = (Peers::new(&config), Outbox::default());
+        (peers.answer_time_min, peers.lull) = (BEAT_MAX, Duration::from_millis(500));
+        let at = |ms| Time(1 << 30) + Duration::from_millis(ms);
+        peers.watch(at(0), 1, at(0));
+        peers.flush(at(0), &mut out);
+        peers.link_lost(at(1), 1);
+        (1..300).for_each(|ms| peers.flush(at(ms), &mut out));
+        peers.heard(at(300), 1, &Message::Ping(Ping::default()));
+        for ms in 300..2000 {
+            peers.flush(at(ms), &mut out);
+            assert_ne!(peers.health(1), Health::Down, "it was down at {ms} ms, and never asked");
+            if peers.peers[1].repeated_at == at(ms) {
+                peers.heard(at(ms), 1, &Message::Pong(Default::default()));
+            }
+        }
     }
 }
