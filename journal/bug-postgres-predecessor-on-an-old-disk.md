@@ -1,23 +1,25 @@
-# A service that was said to have stopped for good takes its database back if that is restored to before its successor
+# A service that was said to have stopped for good took its database back if that was restored to before its successor
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-A PostgreSQL service moves to another host, and its name on the first is not retired. If the database is later restored to before the move, and the first service is started again after all, reads miss the successor's commits.
-The successor refuses such a database.
+A PostgreSQL service moved to another host, and its name on the first was not retired. The database was later restored to before the move, and the first service was started again after all. Reads missed the successor's commits.
 
 ## The cause
-The move changed the database and the successor's log, and nothing else. So the first service finds its log and its database exactly as if nobody had followed it, and no check of those two can tell.
+The move changed the database and the successor's log, and nothing else. So the first service found its log and its database exactly as if nobody had followed it.
 
 ## The fix
-A move has to change the first service's log. `amalgam retire` does that, and so does removing its host: [it is then a newcomer](bug-postgres-former-service-needs-no-word.md), and is refused. The refusal that asks for the operator's word now says so.
-Nothing enforces it.
+Before the successor signs the database, it has the former host force a mark into the first service's log (`core/servers/succession.rs`). A service that finds a mark does not start without a word for that very mark.
+A retired name and a removed host have no log to come back with, and need none. The mark is an empty and aborted record, which every server already passes over, so the log's format stays.
 
-It was tried whether a successor could, by calling the former name. It cannot: on a running cluster a retired name failed with the very error of one that was only stopped, and a removed host with that of one that was only down. A name that was
-still running had its handler called. Nor can the first service refuse every database that was started while it was away, since any reboot does that.
+To demand that the former name be retired would have needed no mark. But that deletes the only log that can check the database, and a name that is in use again looks like one that was never retired.
 
-Left to try, each with a new request between hosts: the successor asks whether that name still has a log, or has that host mark the log as followed. With either, no service could move while its host is merely down, and a predecessor in another cluster
-would still rest on the operator's word. Only the second would let the test pass as it is.
+A mark reaches only this cluster. A predecessor that is not found here takes a second word, that its name was retired where it ran. A move under an earlier version left no mark, and its former name must be retired as that version's refusal said.
+
+## What it costs
+A service cannot move while its former host is down and not removed, nor while the former name is held. A move takes two more forces there. The local protocol has a new request, `Follow`, and the peers' has `Mark` and `Marked`.
+A database from another cluster may name a host and a service that this one has too. If that service is stopped just then, it is marked in the other's place, and needs a word once.
 
 ## Tests
-`a_service_that_was_followed_does_not_come_back_on_a_disk_from_before_that` is expected to fail.
+`a_service_that_was_followed_does_not_come_back_on_a_disk_from_before_that` was the expected failure, and passes unchanged. `it_takes_a_word_for_each_time_that_it_was_followed`, `a_move_waits_until_the_former_host_has_been_told`,
+`a_predecessor_whose_log_cannot_be_marked_takes_a_word_of_its_own`, and the stories in `succession.rs`.

@@ -13,7 +13,7 @@ A service with a new log takes a database that shows no name only on the operato
 with them elsewhere. After `amalgam retire` the refusal asks for another name. A newcomer that is refused writes nothing to its log, so it is still a newcomer at its next start.
 
 To ask the other hosts would miss a log that was dissolved, and would take every clone of one image for the same database. An empty database is no exception, since a service may make its tables as it starts.
-[A former service that comes back with its log](bug-postgres-predecessor-on-an-old-disk.md) remains.
+[A former service that comes back with its log](bug-postgres-predecessor-on-an-old-disk.md) has a fix of its own.
 
 ## What it costs
 Every new service needs that word at its first start, so a program that is deployed anew must add it. One that has run before does not.

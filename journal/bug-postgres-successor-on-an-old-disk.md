@@ -13,7 +13,7 @@ What a database [must have](bug-postgres-old-disk.md) is kept in the log of the 
 Each service leaves a row with its name in `amalgam_commits` before it serves. One that finds another's name refuses to start, until an operator vouches with `Database::taken_over_from`. The error says how to make sure: run the earlier service once more, since it checks.
 The successor then logs its own row like a commit, so the database cannot go back to before that word, and leaves a row that keeps its predecessors out.
 
-The successor does not ask the earlier host by itself. That may be gone, or in another cluster, and no answer of its log would show that its service has stopped.
+The successor does not read the earlier log by itself, which may be gone, or in another cluster. It only [has it marked](bug-postgres-predecessor-on-an-old-disk.md).
 [A database with no trace of its last service](bug-postgres-restored-to-before-any-service.md) needs a word of its own.
 
 ## What it costs

@@ -208,7 +208,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
 |  | [An insert that might do nothing lost its place in the queue for its table](bug-postgres-insert-queues-twice.md) | fixed |
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](bug-postgres-old-value-behind-a-scan.md) | fixed |
-|  | [A service that was said to have stopped for good takes its database back if that is restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | **open** |
+|  | [A service that was said to have stopped for good took its database back if that was restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
 |  | [A read by an index that was then dropped, or by a row's address, took no lock](bug-postgres-reads-that-no-count-shows.md) | fixed |

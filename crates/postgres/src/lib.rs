@@ -96,7 +96,8 @@ impl Database {
 
     /// Accepts a database that another service has had, as when the service moves to another host. This is
     /// your word that the other has stopped for good, and that the database has all its commits. `tenure`
-    /// is what the refusal named, so this excuses no later change of hands.
+    /// is what the refusal named, so this excuses no later change of hands. The other's host is told, so the
+    /// start waits until that is up or has been removed.
     pub fn taken_over_from(self, tenure: &str) -> Self {
         Self { predecessor: Some(tenure.to_owned()), ..self }
     }

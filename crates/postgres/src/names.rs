@@ -1,9 +1,6 @@
 //! What marks prepared transactions and connections as ours.
 
-use amalgam::{HostId, Lsn, TxnId};
-
-/// So that a gid stays within PostgreSQL's 199 bytes.
-const SERVICE_CHARS_MAX: usize = 48;
+use amalgam::{HostId, Lsn, TxnId, plain_name};
 
 /// The names that one run of a service gives out.
 pub struct Names {
@@ -61,8 +58,7 @@ impl Names {
 
 /// A service and its host, as people see them in gids.
 pub fn place(host: HostId, service: &str) -> String {
-    let plain = service.chars().map(|it| if it.is_ascii_alphanumeric() { it } else { '-' });
-    format!("{}@{host}", plain.take(SERVICE_CHARS_MAX).collect::<String>())
+    format!("{}@{host}", plain_name(service))
 }
 
 /// The transaction in one of our gids.

@@ -25,15 +25,19 @@ const PAUSE: Duration = Duration::from_millis(50);
 const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A header is this, the identity in our names, a space, and the origin of the database.
 const HEADER: &str = "postgres ";
+/// The operator has given a word for every successor's mark before this record.
+const RESUMED: &str = "resumed";
 
 pub async fn recover(start: Start, service: &str, database: &Database) -> Result<Adapter> {
     let Start { host, log, in_doubt, waits, .. } = start;
-    let (mut known, mut promises) = (None, HashMap::new());
+    let (mut known, mut promises, mut resumed) = (None, HashMap::new(), 0);
     let mut records = log.scan(log.tail());
     while let Some(record) = records.next().await? {
         let text = String::from_utf8_lossy(&record.data);
         if let Some(header) = text.strip_prefix(HEADER).and_then(|rest| rest.split_once(' ')) {
             known = Some((header.0.to_owned(), header.1.to_owned()));
+        } else if text == RESUMED {
+            resumed = record.lsn;
         } else if !record.aborted {
             promises.extend(Promise::read(&record, &in_doubt));
         }
@@ -48,7 +52,8 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         (place, _) => place,
     };
     let (vouched, adopter) = (database.predecessor.as_deref(), database.adopter.as_deref());
-    let warrant = Warrant { vouched, adopter, own_name };
+    let mark = records.last_mark().filter(|&(lsn, _)| lsn > resumed);
+    let warrant = Warrant { vouched, adopter, own_name, mark };
     let (identity, origin) = known.unzip();
     let mut address = Address {
         config: database.config.clone(),
@@ -83,9 +88,15 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
     };
     if let Some(lost) = database.lost {
         persist(|| history::write_off(&adapter, lost)).await?;
+    }
+    persist(|| succession::sign(&adapter, &log, &warrant)).await?;
+    if mark.is_some() {
+        log.write(None, RESUMED)?;
+    }
+    // Only now, or the tail would pass a mark that has had no word.
+    if database.lost.is_some() {
         adapter.promises.checkpoint()?;
     }
-    persist(|| succession::sign(&adapter, &warrant)).await?;
     log.force().await?;
     persist(|| janitor::sweep(&adapter)).await?;
     Ok(adapter)
@@ -123,7 +134,7 @@ where
                 }
             }
             Err(trouble) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!(%trouble, "waiting for PostgreSQL");
+                tracing::warn!(%trouble, "waiting to start");
             }
             Err(_) => {}
         }

@@ -7,11 +7,17 @@
 //! One that takes over also leaves a row that names it as the *heir*, which keeps its predecessors out. And
 //! it logs its signature like a commit, so that the database cannot go back to before the operator's word.
 //!
+//! All that is lost if the database goes back to before the move. So the heir first has its predecessor's log
+//! *marked*. A service that finds a mark needs a word too, whatever its database shows.
+//!
 //! A database with no row may be new, or may have gone back to before its first service. Nothing in it tells
 //! which, so a newcomer needs a word for that too. The word names the newcomer, and so is of no use to the
 //! next one that is started with the same settings.
 
-use amalgam::TxnId;
+use std::time::Duration;
+
+use amalgam::{HostId, Lsn, Predecessor, TxnId, server::Log};
+use tokio::time::timeout;
 
 use crate::{
     adapter::Adapter,
@@ -22,6 +28,10 @@ use crate::{
 
 /// Followed by the heir's signature. There is at most one such row.
 pub const HEIR: &str = "heir:";
+
+/// Ends a word that is for a predecessor whose log is not in this cluster.
+const ELSEWHERE: &str = ":elsewhere";
+const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Another service's row as the heir, or else the latest row. Earlier versions took over and left no heir.
 /// All rows are of one age once a dump has been loaded. Then the heir counts, or else any other service.
@@ -39,6 +49,8 @@ pub struct Warrant<'a> {
     pub adopter: Option<&'a str>,
     /// What this service would be called there.
     pub own_name: String,
+    /// A successor's mark for which no word has been given yet, and that one's host.
+    pub mark: Option<(Lsn, HostId)>,
 }
 
 impl Warrant<'_> {
@@ -50,9 +62,10 @@ impl Warrant<'_> {
         is_newcomer: bool,
     ) -> Result<Option<String>, Trouble> {
         let rows = promptly(connection.query(LAST, &[&identity])).await?;
+        let tenure = self.vouched.map(|it| it.trim_end_matches(ELSEWHERE));
         match rows.first().map(|row| row.get::<_, &str>(0).trim_start_matches(HEIR)) {
             Some(name) if name.split(':').nth(1) == Some(identity) => Ok(None),
-            Some(name) if self.vouched == Some(&tenure_of(name)) => Ok(Some(name.to_owned())),
+            Some(name) if tenure == Some(&tenure_of(name)) => Ok(Some(name.to_owned())),
             Some(name) => Err(refusal(name)),
             None if !is_newcomer || self.adopter == Some(&self.own_name) => Ok(None),
             None => Err(Trouble::Unfit(format!(
@@ -64,10 +77,56 @@ impl Warrant<'_> {
             ))),
         }
     }
+
+    /// For a database that shows no sign of a successor.
+    fn check_mark(&self, identity: &str) -> Result<(), Trouble> {
+        let Some((lsn, host)) = self.mark else { return Ok(()) };
+        let word = format!("{identity}:followed:{lsn}");
+        if self.vouched == Some(&word) {
+            return Ok(());
+        }
+        Err(Trouble::Unfit(format!(
+            "a service on host {host} has been told to take this service's database over, but the \
+             database does not show that. It may have been restored to before then, and lack that \
+             service's commits. Run that service on it once more, since it checks. If it never \
+             served this database, or you give its commits up, say Database::taken_over_from({word:?})"
+        )))
+    }
+
+    /// Has the log of the service that gave this name marked.
+    async fn follow(&self, log: &Log, name: &str) -> Result<(), Trouble> {
+        let place = place_of(name);
+        let answer = match place.split_once('@').map(|(service, host)| (service, host.parse())) {
+            Some((service, Ok(host))) => timeout(MARK_PATIENCE, log.follow(host, service)).await,
+            _ => Ok(Ok(Predecessor::Unknown)),
+        };
+        let advice = format!(
+            "If the one that had this database was in another cluster, retire its name there, since \
+             nothing else keeps it from coming back. Then say Database::taken_over_from({:?})",
+            tenure_of(name) + ELSEWHERE
+        );
+        match answer {
+            Ok(Ok(Predecessor::Told)) => Ok(()),
+            Ok(Ok(Predecessor::Running | Predecessor::Unknown))
+                if self.vouched.is_some_and(|it| it.ends_with(ELSEWHERE)) =>
+            {
+                Ok(())
+            }
+            Ok(Ok(Predecessor::Running)) => Err(Trouble::Taken(format!(
+                "{place} is running, and must be stopped before it can be followed. {advice}"
+            ))),
+            Ok(Ok(Predecessor::Unknown)) => {
+                Err(Trouble::Unfit(format!("this cluster has had no {place}. {advice}")))
+            }
+            _ => Err(Trouble::Away(
+                "the host of the database's last service does not answer. Bring it back, or remove it",
+            )),
+        }
+    }
 }
 
 /// Takes the database, if it is this service's or may become so.
-pub async fn sign(adapter: &Adapter, warrant: &Warrant<'_>) -> Result<(), Trouble> {
+pub async fn sign(adapter: &Adapter, log: &Log, warrant: &Warrant<'_>) -> Result<(), Trouble> {
     let Adapter { names, promises, .. } = adapter;
     let connection = adapter.control.connection().await?;
     let (voted, history) = (promises.voted(), History::read(adapter, &connection).await?);
@@ -80,13 +139,17 @@ pub async fn sign(adapter: &Adapter, warrant: &Warrant<'_>) -> Result<(), Troubl
         true => None,
         false => warrant.check(&connection, names.identity(), is_newcomer).await?,
     };
+    match &predecessor {
+        Some(name) => warrant.follow(log, name).await?,
+        None => warrant.check_mark(names.identity())?,
+    }
 
     let is_heir = predecessor.is_some() || history.heir.is_some();
     let is_logged = voted.iter().any(|(_, promise)| promise.is_committed() && promise.has_row);
     if predecessor.is_none() && history.has_rows() && (is_logged || !is_heir) {
         return Ok(());
     }
-    let signature = names.gid(u64::MAX, TxnId { birth: adapter.place.host, term: 0, sequence: 0 });
+    let signature = names.gid(u64::MAX, TxnId::none_at(adapter.place.host));
     let mut script = format!("{} ON CONFLICT DO NOTHING", history::row(&signature, 0));
     if predecessor.is_some() {
         let heir = history::row(&format!("{HEIR}{signature}"), 0);
@@ -105,8 +168,8 @@ pub fn refusal(name: &str) -> Trouble {
         "the database was last served by {}, and only that service's log knows which commits it must \
          have. If that service has stopped for good, and the database has not been restored or failed \
          over to a standby that lagged since it last served, say Database::taken_over_from({:?}). If \
-         you are not sure, run that service on this database once more, since it checks. Then retire \
-         its name, so that it cannot come back",
+         you are not sure, run that service on this database once more, since it checks. Its host must \
+         be up or have been removed, or the move waits",
         place_of(name),
         tenure_of(name)
     ))

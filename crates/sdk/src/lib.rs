@@ -28,8 +28,10 @@ pub mod store;
 mod token;
 
 pub use amalgam_wire::{
-    Abort, HostId, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote, Wait,
+    Abort, HostId, Lsn, NEVER_BEGUN, Outcome, PAYLOAD_BYTES_MAX, Predecessor, Reason, Style, TxnId,
+    Vote, Wait,
     local::{LogRecord, Status},
+    plain_name,
 };
 pub use bytes::Bytes;
 

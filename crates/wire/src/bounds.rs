@@ -7,7 +7,7 @@
 
 use crate::{
     Abort, Answer, Reason,
-    local::{Attach, Redeem, Refused, Request, Seize, TakeOver},
+    local::{Attach, Follow, Redeem, Refused, Request, Seize, TakeOver},
 };
 
 /// The most that one call, reply or log record may carry.
@@ -32,7 +32,9 @@ impl Request {
                 check(call.tag, NAME, call.service.len(), NAME_BYTES_MAX)?;
                 check(call.tag, "a call", call.payload.len(), PAYLOAD_BYTES_MAX)?;
             }
-            Self::Attach(Attach { tag, name, .. }) | Self::Seize(Seize { tag, name }) => {
+            Self::Attach(Attach { tag, name, .. })
+            | Self::Seize(Seize { tag, name })
+            | Self::Follow(Follow { tag, name, .. }) => {
                 check(*tag, NAME, name.len(), NAME_BYTES_MAX)?;
             }
             Self::Redeem(Redeem { tag, token }) | Self::TakeOver(TakeOver { tag, token }) => {

@@ -2,9 +2,19 @@
 
 use std::{fmt, str::FromStr};
 
-use crate::{Stamp, TxnId};
+use crate::{HostId, Stamp, TxnId};
+
+/// A server's name in a form that is short and needs no quoting, for use outside of Amalgam.
+pub fn plain_name(name: &str) -> String {
+    name.chars().map(|it| if it.is_ascii_alphanumeric() { it } else { '-' }).take(48).collect()
+}
 
 impl TxnId {
+    /// An id that names this host, and that no transaction has, since terms begin at 1.
+    pub fn none_at(birth: HostId) -> Self {
+        Self { birth, term: 0, sequence: 0 }
+    }
+
     /// Its place among the transactions of its birth host.
     pub fn stamp(self) -> Stamp {
         Stamp { term: self.term, sequence: self.sequence }

@@ -15,11 +15,12 @@ mod words;
 pub use bounds::{
     CYCLE_WAITS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PAYLOAD_BYTES_MAX, TEXT_BYTES_MAX,
 };
-pub use id::ParseIdError;
+pub use id::{ParseIdError, plain_name};
 pub use marks::Marks;
 pub use token::{Secret, Token};
 pub use txn::{
-    Abort, CallResult, Outcome, Reason, Stamp, Style, TxnId, Vote, Wait, call_result::Answer,
+    Abort, CallResult, Outcome, Predecessor, Reason, Stamp, Style, TxnId, Vote, Wait,
+    call_result::Answer,
 };
 
 /// A host's place in the cluster file, from 0.
@@ -32,7 +33,7 @@ pub type Lsn = u64;
 pub const VERSION: u32 = 1;
 
 /// The version of the protocol between daemons, which no client sees.
-pub const PEER_VERSION: u32 = 6;
+pub const PEER_VERSION: u32 = 7;
 
 /// The age that a retry passes if none of its earlier tries got as far as having one.
 pub const NEVER_BEGUN: u64 = 0;

@@ -16,6 +16,7 @@ impl Notice {
             Self::Attached(it) => Some(it.tag),
             Self::Forced(it) => Some(it.tag),
             Self::Scanned(it) => Some(it.tag),
+            Self::Followed(it) => Some(it.tag),
             Self::Status(it) => Some(it.tag),
             Self::Reloaded(it) => Some(it.tag),
             Self::Invoke(it) => it.tag,

@@ -325,10 +325,8 @@ async fn a_database_without_a_name_takes_only_the_service_that_the_operator_name
     assert_eq!(fleet.read(1, 0).await, 0);
 }
 
-/// Its log and the database are both as if its successor had never come.
-// Known issue: journal/bug-postgres-predecessor-on-an-old-disk.md
+/// The database is as if its successor had never come.
 #[tokio::test]
-#[should_panic(expected = "it answered from before the commit")]
 async fn a_service_that_was_followed_does_not_come_back_on_a_disk_from_before_that() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
@@ -342,6 +340,76 @@ async fn a_service_that_was_followed_does_not_come_back_on_a_disk_from_before_th
     tokio::select! {
         _refused = fleet.serve(1, fleet.database(1)) => {}
         read = fleet.read(1, 0) => assert_eq!(read, 1, "it answered from before the commit"),
+    }
+}
+
+/// Moves the first bank's service to this host, and puts the database back to before that.
+async fn move_and_go_back(fleet: &Fleet, host: u32) {
+    tamper(fleet, COPY).await;
+    let successor = fleet.serve_at(host, fleet.take_over(host).await);
+    fleet.wait_for_servers(host, 2).await;
+    successor.abort();
+    fleet.wait_for_servers(host, 1).await;
+    tamper(fleet, &format!("{SWAP} && rm -r $0.other")).await;
+}
+
+/// Neither a second try, nor a restart of its daemon, nor a vote that it has prepared lets it in.
+#[tokio::test]
+async fn it_takes_a_word_for_each_time_that_it_was_followed() {
+    let mut fleet = Fleet::start(2).await;
+    let end = fleet.wire(1).hold("End");
+    bump_both(&fleet).await;
+    let end = end.await;
+    fleet.stop_service(1).await;
+    drop(end);
+    tamper(&fleet, "cp -a $0 $0.prepared").await;
+    fleet.start_service(1);
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+
+    let mut database = fleet.database(1);
+    for (host, line) in [(3, "rm -r $0 && mv $0.prepared $0"), (0, "true")] {
+        move_and_go_back(&fleet, host).await;
+        tamper(&fleet, line).await;
+        fleet.refusal(1, database.clone()).await;
+        fleet.cluster.heal(fleet.cluster.apply(Fault::KillManager, &[1]).unwrap()).unwrap();
+        let why = fleet.refusal(1, database).await;
+        assert!(why.contains(&format!("a service on host {host}")), "{why}");
+        database = fleet.database(1).taken_over_from(tenure(&why));
+        for database in [database.clone(), fleet.database(1)] {
+            let service = fleet.serve_at(1, database);
+            assert_eq!(fleet.read(1, 0).await, 1);
+            service.abort();
+            fleet.wait_for_servers(1, 1).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_move_waits_until_the_former_host_has_been_told() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    let down = fleet.cluster.apply(Fault::KillManager, &[1]).unwrap();
+    let _successor = fleet.serve_at(3, fleet.take_over(3).await);
+    timeout(Duration::from_secs(1), fleet.wait_for_servers(3, 2)).await.unwrap_err();
+    fleet.cluster.heal(down).unwrap();
+    fleet.wait_for_servers(3, 2).await;
+}
+
+/// The database names a host without such a service, no host at all, and one whose service is another.
+#[tokio::test]
+async fn a_predecessor_whose_log_cannot_be_marked_takes_a_word_of_its_own() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    for place in ["db@0", "db@9", "db@2"] {
+        let stranger = STRANGER.replace("db@3", place);
+        fleet.bypass(1).await.batch_execute(&stranger).await.unwrap();
+        let why = fleet.refusal(1, fleet.take_over(1).await).await;
+        assert!(why.contains(place) && why.contains("another cluster"), "{why}");
+        let service = fleet.serve_at(1, fleet.database(1).taken_over_from(tenure(&why)));
+        assert_eq!(fleet.read(1, 0).await, 0);
+        service.abort();
+        fleet.wait_for_servers(1, 1).await;
     }
 }
 

@@ -26,7 +26,7 @@ use crate::{
     log::Storage,
     peers::Peers,
     replica::{Replicas, Standing},
-    servers::{Servers, Streams},
+    servers::{Servers, Streams, Succession},
     txn::{Intake, Manager},
 };
 
@@ -40,6 +40,7 @@ pub struct Host {
     admission: Admission,
     contention: Contention,
     streams: Streams,
+    succession: Succession,
     detector: Detector,
     gossip: Gossip,
     inspector: Inspector,
@@ -77,6 +78,7 @@ impl Host {
             admission: Admission::new(seed),
             contention: Contention::default(),
             streams: Streams::default(),
+            succession: Succession::new(seed),
             detector: Detector::new(&config, seed),
             inspector: Inspector::new(now, seed),
             sessions: FxHashSet::default(),

@@ -62,6 +62,7 @@ impl Host {
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);
                 self.inspector.handle_link_lost(cx, peer);
+                self.succession.handle_link_lost(cx, peer);
             }
             Input::Message(..) | Input::LinkLost(_) => {}
             Input::Disk(reply) => cx.replicas.handle_disk(now, reply, &mut cx.out),
@@ -143,6 +144,7 @@ impl Host {
 
             Request::Attach(attach) => streams.attach(cx, session, attach),
             Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),
+            Request::Follow(follow) => self.succession.ask(cx, session, follow),
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => streams.write(cx, txns, session, write)?,
@@ -235,6 +237,9 @@ impl Host {
             }
             Message::Logged(logged) => custodian.handle_logged(cx, from, logged.position),
 
+            Message::Mark(mark) => self.succession.handle_mark(cx, txns.table(), from, mark),
+            Message::Marked(marked) => self.succession.handle_marked(cx, from, marked),
+
             Message::Asked(asked) => {
                 let mut answer = self.inspector.answer(cx, txns.table(), detector, asked);
                 answer.report.summary.awaited_groups = self.restart.awaited();
@@ -279,6 +284,7 @@ impl Host {
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
+        self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);
         txns.handle_disconnected(cx, session, server);
     }
@@ -299,6 +305,7 @@ impl Host {
                 txns.handle_forced(cx, ticket);
                 custodian.handle_forced(cx, ticket);
                 streams.handle_forced(cx, ticket);
+                self.succession.handle_forced(cx, ticket);
             }
             Event::Confirmed(ticket) => txns.handle_confirmed(cx, ticket),
             Event::Advanced(group) => txns.handle_advanced(cx, group),

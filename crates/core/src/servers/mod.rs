@@ -2,6 +2,7 @@
 
 mod quota;
 mod streams;
+mod succession;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -11,7 +12,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::streams::Streams;
+pub(crate) use self::{streams::Streams, succession::Succession};
 use crate::{Outbox, SessionId, Time, room};
 
 const NAMES_MAX: usize = 4096;
@@ -83,6 +84,10 @@ impl Server {
             Presence::Ready(session) => Some(session),
             _ => None,
         }
+    }
+
+    pub fn is_held(&self) -> bool {
+        !matches!(self.presence, Presence::Absent)
     }
 
     pub fn has_room_for(&self, payload_bytes: usize) -> bool {

@@ -25,6 +25,7 @@ mod seals;
 mod set_back;
 mod stage;
 mod stalls;
+mod succession;
 mod survival;
 mod two_histories;
 mod views;

@@ -107,6 +107,7 @@ impl Guard {
             (Request::Seize(_), _) => {
                 need(rights.administer, "admins").map(|()| *role = Role::Seizer)
             }
+            (Request::Follow(_), Role::Plain) => Err("only a server can follow another".into()),
             (Request::Reload(_), _) => need(rights.administer, "admins"),
             (Request::AskStatus(_) | Request::Inspect(_), _) => need(rights.inspect, "inspectors"),
             _ => need(rights.transact, "clients"),
@@ -161,6 +162,7 @@ impl Guard {
             Request::AskOutcome(it) => (it.tag, PLAIN),
             Request::Attach(it) => (it.tag, PLAIN),
             Request::Seize(it) => (it.tag, PLAIN),
+            Request::Follow(it) => (it.tag, PLAIN),
             Request::Force(it) => (it.tag, PLAIN),
             Request::Scan(it) => (it.tag, PLAIN),
             Request::AskStatus(it) => (it.tag, PLAIN),

@@ -6,8 +6,8 @@ use std::{
 };
 
 use amalgam_wire::{
-    Lsn, TxnId,
-    local::{self, Attached, Force, LogRecord, MoveTail, Notice, Write},
+    HostId, Lsn, Predecessor, TxnId,
+    local::{self, Attached, Follow, Force, LogRecord, MoveTail, Notice, Write},
 };
 use bytes::Bytes;
 
@@ -81,6 +81,16 @@ impl Log {
         Scan::new(self.link.clone(), self.tail(), Some(txn))
     }
 
+    /// Marks the log of a server that has stopped, before this one takes over what that kept outside the
+    /// log. It then [finds out](Scan::last_mark) if it starts again. `name` is in its
+    /// [plain form](crate::plain_name). This waits for as long as its host is silent.
+    pub async fn follow(&self, host: HostId, name: &str) -> Result<Predecessor> {
+        match self.link.ask(|tag| Follow { tag, host, name: name.into() }).await? {
+            Notice::Followed(followed) => Ok(followed.predecessor()),
+            other => Err(unexpected(other)),
+        }
+    }
+
     /// Gives up the records below `lsn`.
     pub fn move_tail(&self, lsn: Lsn) {
         let mut extent = lock(&self.extent);
@@ -95,11 +105,13 @@ pub struct Scan {
     txn: Option<TxnId>,
     page: vec::IntoIter<LogRecord>,
     next_page: Option<Asked>,
+    last_mark: Option<(Lsn, HostId)>,
 }
 
 impl Scan {
     fn new(link: Link, from: Lsn, txn: Option<TxnId>) -> Self {
-        let mut scan = Self { link, txn, page: Vec::new().into_iter(), next_page: None };
+        let mut scan =
+            Self { link, txn, page: Vec::new().into_iter(), next_page: None, last_mark: None };
         scan.next_page = Some(scan.ask(from));
         scan
     }
@@ -114,11 +126,20 @@ impl Scan {
                 other => return Err(unexpected(other)),
             };
             self.next_page = page.next.map(|from| self.ask(from));
-            // These only keep the numbers in order, and no server's decoder expects them.
-            page.records.retain(|record| !(record.aborted && record.data.is_empty()));
+            // No server's decoder expects these. All but the marks only keep the numbers in order.
+            for record in page.records.extract_if(.., |it| it.aborted && it.data.is_empty()) {
+                if let Some(txn) = record.txn.filter(|&it| it == TxnId::none_at(it.birth)) {
+                    self.last_mark = Some((record.lsn, txn.birth));
+                }
+            }
             self.page = page.records.into_iter();
         }
         Ok(self.page.next())
+    }
+
+    /// Once all has been read: the last mark that a [successor](Log::follow) has left, and that one's host.
+    pub fn last_mark(&self) -> Option<(Lsn, HostId)> {
+        self.last_mark
     }
 
     fn ask(&self, from: Lsn) -> Asked {

@@ -38,6 +38,13 @@ class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     OUTCOME_COMMITTED: _ClassVar[Outcome]
     OUTCOME_ABORTED: _ClassVar[Outcome]
     OUTCOME_FORGOTTEN: _ClassVar[Outcome]
+
+class Predecessor(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    PREDECESSOR_UNREACHED: _ClassVar[Predecessor]
+    PREDECESSOR_TOLD: _ClassVar[Predecessor]
+    PREDECESSOR_RUNNING: _ClassVar[Predecessor]
+    PREDECESSOR_UNKNOWN: _ClassVar[Predecessor]
 STYLE_STATELESS: Style
 STYLE_IMMEDIATE: Style
 STYLE_STANDARD: Style
@@ -58,6 +65,10 @@ OUTCOME_UNDECIDED: Outcome
 OUTCOME_COMMITTED: Outcome
 OUTCOME_ABORTED: Outcome
 OUTCOME_FORGOTTEN: Outcome
+PREDECESSOR_UNREACHED: Predecessor
+PREDECESSOR_TOLD: Predecessor
+PREDECESSOR_RUNNING: Predecessor
+PREDECESSOR_UNKNOWN: Predecessor
 
 class TxnId(_message.Message):
     __slots__ = ("birth", "term", "sequence")
