@@ -27,7 +27,7 @@ have stopped does not work: only the end of its transaction stops a handler, and
 ## What it costs
 The peers' protocol changes: a call is about 20 bytes longer for each host that it rests on. Unless `machines_are_never_set_back`, a call from a host where the transaction has locks waits for a force, since its voucher is pledged. After a new era, a transaction under way may pay a round trip before a call as well as before a reply.
 If a handler is at work and one of its earlier hosts is silent just as an era begins, all replies from the handler's host wait until that one answers or counts as failed, which is about a second.
-If that host answers pings but cannot vouch, they wait [much longer](bug-one-handler-holds-up-its-host.md).
+If that host answers pings but cannot vouch, they wait [for 2 s](bug-one-handler-holds-up-its-host.md).
 
 `amalgam sim-load --hosts 40 --rate 6000 --seconds 6` with implicit votes, before and after. Neither run began an era.
 
@@ -44,5 +44,5 @@ mixes, and `a_host_that_restarted_cannot_commit_the_later_half`. `nobody_is_show
 also goes by the root. In the story of a question that might circle, the middle server is stateless, since one with locks now refuses the second branch.
 
 ## An independent check
-New stories found that [one handler can hold up its whole host](bug-one-handler-holds-up-its-host.md), and that a [streamed request](bug-streamed-request-shows-a-mix.md) could show a mix in either direction; a lock that is lost on the birth host showed none.
+New stories found that [one handler could hold up its whole host](bug-one-handler-holds-up-its-host.md), and that a [streamed request](bug-streamed-request-shows-a-mix.md) could show a mix in either direction; a lock that is lost on the birth host showed none.
 `a_slow_handler_is_not_shown_what_was_written_after_a_lock_was_lost` now runs on real daemons in both SDKs, and in Python it fails with the daemon of 094eee6. Crossing returns, and the order of pledged calls against aborts and probes, were checked only by reading.

@@ -1,17 +1,21 @@
-# One handler that cannot be validated keeps everybody from committing on its host
+# One handler that could not be validated kept everybody from committing on its host
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-After a new era, no owner is handed a reply from a healthy host while an unrelated transaction with a call in hand there cannot be validated, at worst until its deadline. It takes an earlier host of that transaction that answers pings but can force nothing, as with a hung disk and a dead guardian, or one lost request while the transaction keeps making other calls to the host.
+After a new era, no owner was handed a reply from a healthy host while an unrelated transaction with a call in hand there could not be validated, at worst until its deadline. It took an earlier host of that transaction that answered pings but could force nothing, as with a hung disk and a dead guardian, or one lost request while the transaction kept making other calls to the host.
 
 ## The cause
-A host [clears an era](bug-handler-sees-a-mix.md) only when all its handlers are validated. A validation gives up only on a host that is silent, and is repeated only while its branch stands still.
+A host [clears an era](bug-handler-sees-a-mix.md) only when all its handlers are validated. A validation gave up only on a host that was silent, and was repeated only while its branch stood still.
 
 ## The fix
-Tried: `needs_watching` holds for a clearing branch however busy it is, and `find_fault` aborts one at its sixth repeat without news, counted from the start of the clearing. Both stories then pass. But with it
-`with_the_defaults::so_do_smaller_fleets_and_those_with_leases_or_without_guardians` failed in three versions of three, the last of which did not give up during a slow start. Whether the rule harms a full network or only moves
-the seed of [a recovery that is fragile](bug-polls-of-seconds-became-usual.md) is left to find out, over many seeds.
+A branch that keeps its host from clearing an era is watched however busy it is, and aborts as `failure` once the host has waited for it for 2 s, or for eight intervals between requests if answers are slow.
+Answers of its other hosts earn it no more time. During a slow start it does not give up, since vouchers are then merely late.
+
+An earlier version was undone because a test of recovery from a full network failed with it. That was the test's seed: of 200 seeds of its case with leases, 66 failed without this fix and 67 with it. The other three cases passed on 24 seeds either way.
+
+## What it costs
+Such a transaction aborts although its earlier host might have recovered. The others on the handler's host still wait for those 2 s, or until its slow start ends.
 
 ## Tests
-`a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_disk` and `nor_on_one_whose_transaction_keeps_making_other_calls` are expected to fail.
+`a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_disk` and `nor_on_one_whose_transaction_keeps_making_other_calls`, unchanged.

@@ -187,7 +187,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
-|  | [One handler that cannot be validated keeps everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | **open** |
+|  | [One handler that could not be validated kept everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | fixed |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |

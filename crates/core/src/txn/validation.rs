@@ -36,6 +36,10 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 const REPEATS_MAX: u32 = 2;
 /// Later repeats come ever more seldom, since the network may be full.
 const DOUBLINGS_MAX: u32 = 4;
+/// A host may answer pings and still be unable to vouch. Nobody commits on one that waits for it to clear an
+/// era, so that gives up after this time, or after so many intervals between requests if those are longer.
+const CLEARING_TIME_MAX: Duration = Duration::from_secs(2);
+const CLEARING_INTERVALS_MAX: u32 = 8;
 
 /// What the calls and replies that have passed through a branch rest on.
 #[derive(Default)]
@@ -75,6 +79,7 @@ struct Validation {
     briefed: u64,
     /// The era that this host cannot clear until the vouchers reach it.
     clearing: Option<u64>,
+    clearing_since: Time,
     /// Names the owner's latest request to confirm.
     proof: Option<u64>,
     repeat_at: Time,
@@ -130,6 +135,13 @@ impl View {
     /// Whether its host waits for it, to clear an era.
     pub fn is_clearing(&self) -> bool {
         self.validation.as_ref().is_some_and(|it| it.clearing.is_some())
+    }
+
+    /// Whether its host has waited for it for too long. Answers of other hosts earn it no more time.
+    pub fn is_clearing_in_vain(&self, cx: &Context) -> bool {
+        let patience = CLEARING_TIME_MAX.max(CLEARING_INTERVALS_MAX * repeat_interval(cx, 0));
+        let is_overdue = |it: &Validation| cx.now.since(it.clearing_since) >= patience;
+        self.is_clearing() && self.validation.as_deref().is_some_and(is_overdue)
     }
 
     pub fn holds_call(&self) -> bool {
@@ -211,7 +223,8 @@ impl View {
     }
 
     pub fn start_clearing(&mut self, cx: &mut Context, era: u64) {
-        self.validation(cx).clearing = Some(era);
+        let validation = self.validation(cx);
+        (validation.clearing, validation.clearing_since) = (Some(era), cx.now);
     }
 
     /// The branch has no call in hand any more.
@@ -281,7 +294,7 @@ impl View {
     pub fn repeat(&mut self, cx: &mut Context, txn: TxnId) {
         if let Some(validation) = self.validation.as_mut().filter(|it| it.repeat_at <= cx.now) {
             validation.repeats += 1;
-            validation.repeat_at = next_repeat(cx, validation.repeats);
+            validation.repeat_at = cx.now + repeat_interval(cx, validation.repeats);
             self.briefs.repeat();
             self.ask(cx, txn, true);
         }
@@ -323,7 +336,8 @@ impl View {
     fn validation(&mut self, cx: &mut Context) -> &mut Validation {
         self.validation.get_or_insert_with(|| {
             cx.out.count("validations");
-            Validation { repeat_at: next_repeat(cx, 0), ..Validation::default() }.into()
+            Validation { repeat_at: cx.now + repeat_interval(cx, 0), ..Validation::default() }
+                .into()
         })
     }
 
@@ -340,7 +354,7 @@ impl View {
     }
 }
 
-fn next_repeat(cx: &Context, repeats: u32) -> Time {
+fn repeat_interval(cx: &Context, repeats: u32) -> Duration {
     let interval = REPEAT_INTERVAL * (1 << repeats.saturating_sub(REPEATS_MAX).min(DOUBLINGS_MAX));
-    cx.now + interval.max(2 * cx.peers.answer_time()).max(cx.peers.lull())
+    interval.max(2 * cx.peers.answer_time()).max(cx.peers.lull())
 }

@@ -405,9 +405,7 @@ fn a_host_that_is_set_back_and_refuses_a_call_that_it_took_leaves_no_orphan_to_b
 }
 
 /// That host has lost a guardian too. So it answers pings, but can pledge no voucher. The writer has nothing to do with it.
-// Known issue: journal/bug-one-handler-holds-up-its-host.md
 #[test]
-#[should_panic(expected = "expected End, got None")]
 fn a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_disk() {
     let mut scene = Scene::new();
     let earlier = scene.stage.server(2, "earlier");
@@ -427,9 +425,7 @@ fn a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_di
 }
 
 /// A branch that keeps moving must repeat its requests all the same.
-// Known issue: journal/bug-one-handler-holds-up-its-host.md
 #[test]
-#[should_panic(expected = "expected Returned, got None")]
 fn nor_on_one_whose_transaction_keeps_making_other_calls() {
     let mut scene = Scene::having_read_x();
     let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);

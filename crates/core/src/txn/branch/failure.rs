@@ -376,7 +376,9 @@ impl Branch {
     /// Whether [`Self::watch`] has anything to look at. Those that are settled are looked at less often.
     pub fn needs_watching(&self, now: Time, settled_too: bool) -> bool {
         let still = now.since(self.moved_at);
-        self.deadline <= now || STALLED <= still && (settled_too || still < SETTLED)
+        // Its whole host waits for one that is clearing, however busy that is otherwise.
+        self.deadline <= now
+            || (STALLED <= still || self.view.is_clearing()) && (settled_too || still < SETTLED)
     }
 
     pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
@@ -417,6 +419,9 @@ impl Branch {
             failure(format!("host {} cannot reach a majority of its replicas", cx.config.host))
         } else if self.inquiry.is_in_vain() {
             failure(format!("host {} no longer answers for it", self.txn.birth))
+        } else if self.view.is_clearing_in_vain(cx) && !cx.strain.is_network_full {
+            // On a full network the voucher is merely late, and a retry would add to the load.
+            failure(format!("host {} cannot learn whether its locks still stand", cx.config.host))
         } else if is_overdue {
             let what =
                 if self.is_late { "the votes did not come in time" } else { "its deadline passed" };
