@@ -10,7 +10,7 @@ Other hosts freed the locks without a new era, on the word that the abort was fi
 
 ## The fix
 Unless `machines_are_never_set_back`, a host pledges the word that a call is over, a root the word that an abort is final, and everybody each call that rests on any lock. The locks still go at once, so a host without a majority still breaks cycles. Only a plain server that has voted or offered [keeps its own for longer](bug-set-back-host-undoes-an-outside-part.md).
-Only their servers' next replies wait, as they do for [orphans](bug-handler-sees-a-mix.md), and after 50 ms an era takes the place of the word. [One word](bug-set-back-host-refuses-a-call-that-it-took.md) is still not pledged.
+Only their servers' next replies wait, as they do for [orphans](bug-handler-sees-a-mix.md), and after 50 ms an era takes the place of the word. [Refusals](bug-set-back-host-refuses-a-call-that-it-took.md) were pledged later.
 
 [Servers that keep their data elsewhere](bug-set-back-host-undoes-an-outside-part.md) were a bug of their own. An owner that is set back to before it began does its work again. That is a client that sends its request twice, which only a key of the application's can tell.
 

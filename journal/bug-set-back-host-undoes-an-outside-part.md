@@ -24,4 +24,4 @@ runs PostgreSQL, but reverts nothing: it prepares under the service's name while
 
 ## An independent check
 Both stories fail without the pledge. In three new ones a voter still hears within 2 s with a hung disk, with a dead birth host and no majority of its own, and after a long cut has healed; a full disk and the janitor were not tried.
-Two ways round the fix were found: [a forgotten commit](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) and [an offer that is still on its way](bug-set-back-host-undoes-an-unread-offer.md). The first is fixed, and the second is open.
+Two ways round the fix were found: [a forgotten commit](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) and [an offer that is still on its way](bug-set-back-host-undoes-an-unread-offer.md). Both are fixed.

@@ -250,12 +250,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
 |  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](bug-set-back-host-drops-a-call-that-had-left.md) | fixed |
+|  | [A machine that was set back could forget what its bearer relied on, and that handler was then shown a mix](bug-set-back-host-forgets-a-brief.md) | fixed |
 |  | [A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix](bug-set-back-host-forgets-a-first-call.md) | fixed |
 |  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
-|  | [A machine that is set back and then refuses a call can leave an orphan that is shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | **open** |
+|  | [A machine that was set back and then refused a call could leave an orphan that was shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | fixed |
 |  | [A machine that was set back could take a forgotten commit for an abort, and have a database undo its part](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) | fixed |
+|  | [A machine that was set back could have a server undo a vote that a late call had voided](bug-set-back-host-undoes-a-voided-vote.md) | fixed |
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
-|  | [A machine that is set back can have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | **open** |
+|  | [A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | fixed |
+|  | [A machine that is set back can forget a local read that it has sent on with a token, and the bearer is then shown a mix](bug-set-back-issuer-forgets-what-it-sent.md) | **open** |
 |  | [With an odd number of replicas, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |

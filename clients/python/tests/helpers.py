@@ -20,14 +20,14 @@ async def once_async(host: AsyncHost, at: int, service: str, request: str) -> st
 
 @asynccontextmanager
 async def serving(
-    cluster: Cluster, host: int, name: str, style: Style, server: Server
+    cluster: Cluster, host: int, name: str, style: Style, server: Server, **traits: bool
 ) -> AsyncIterator[None]:
     """Runs a server in the test's own event loop."""
 
     async def recover(_: Start) -> Server:
         return server
 
-    task = asyncio.create_task(serve(name, style, recover, socket=cluster.socket(host)))
+    task = asyncio.create_task(serve(name, style, recover, socket=cluster.socket(host), **traits))
     try:
         await asyncio.to_thread(cluster.await_server, host, name)
         yield

@@ -196,3 +196,22 @@ async def test_serve_gives_up_where_it_could_only_do_harm(cluster: Cluster) -> N
     cluster.kill_service(1, "bank")
     with pytest.raises(amalgam.Unrecoverable):
         await store.serve("bank", bank, recoverable=False, socket=socket)
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("is_declared", [False, True])
+async def test_an_abort_is_pledged_first_unless_the_server_prepares_only_when_asked(
+    cluster: Cluster, is_declared: bool
+) -> None:
+    gate, traits = Gate(), {"prepares_when_asked": True} if is_declared else {}
+    async with (
+        serving(cluster, 0, "gate", Style.TWO_PHASE, gate, **traits),
+        AsyncHost(cluster.socket(0)) as host,
+    ):
+        with pytest.raises(LookupError):
+            async with host.transaction() as tx:
+                await tx.call(0, "gate", "")
+                raise LookupError
+        assert await gate.ends.get() == (tx.id, False)
+        status = await asyncio.to_thread(cluster.status, 0)
+        assert status.counters["pledges"] == (0 if is_declared else 1)

@@ -146,6 +146,8 @@ impl From<Visit<Postgres>> for Sql {
 }
 
 impl Server for Postgres {
+    const PREPARES_WHEN_ASKED: bool = true;
+
     async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
         let part = self.join(&txn);
         let reply =

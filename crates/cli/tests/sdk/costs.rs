@@ -1,7 +1,8 @@
 //! What each style costs, by the daemons' own counters.
 
 use amalgam::{
-    HostId, Style,
+    Bytes, Caller, HostId, Result, Style,
+    server::{self, Server},
     store::{Durability, Options},
 };
 use futures::future::try_join_all;
@@ -114,5 +115,32 @@ async fn with_the_coordinator_log_they_all_share_the_force_of_the_decision() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.into();
         assert_eq!(cost_of_stores(options, servers, together).await, [(1, 1), (servers + 1, 0)]);
+    }
+}
+
+#[tokio::test]
+async fn an_abort_costs_a_force_unless_the_server_prepares_only_when_asked() {
+    struct Idle<const PREPARES_WHEN_ASKED: bool>;
+
+    impl<const PREPARES_WHEN_ASKED: bool> Server for Idle<PREPARES_WHEN_ASKED> {
+        const PREPARES_WHEN_ASKED: bool = PREPARES_WHEN_ASKED;
+
+        async fn handle(&self, _: Caller, request: Bytes) -> Result<Bytes> {
+            Ok(request)
+        }
+    }
+
+    let fleet = Fleet::start(&[]).await;
+    let (socket, style) = (fleet.cluster.socket(0), Style::TwoPhase);
+    tokio::spawn(server::serve(socket, "declared", style, |_| async { Ok(Idle::<true>) }));
+    fleet.wait_for_server(0, "declared").await;
+    Probe::default().start(&fleet, 0, "silent", style).await;
+    fleet.add_store(0, "store", Durability::Recoverable.with_two_phase_commit()).await;
+    for (service, pledges) in [("declared", 0), ("store", 0), ("silent", 1)] {
+        let txn = fleet.hosts[0].begin().await.unwrap();
+        txn.call(0, service, "get a").await.unwrap();
+        drop(txn);
+        fleet.settle().await;
+        assert_eq!(fleet.counter(0, "pledges").await, pledges, "{service}");
     }
 }

@@ -34,6 +34,7 @@ pub(crate) struct Server {
     pub style: Style,
     pub can_bequeath: bool,
     pub coordinator_log: bool,
+    pub prepares_when_asked: bool,
     presence: Presence,
     /// For how many reasons it may not start again yet.
     closures: usize,
@@ -153,6 +154,7 @@ impl Servers {
         (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
         server.can_bequeath = attach.can_bequeath();
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
+        server.prepares_when_asked = attach.prepares_when_asked();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);
         Ok(())

@@ -35,30 +35,40 @@ impl Invocation {
     }
 }
 
+/// Each with the force that it must wait for too, if any.
 #[derive(Default)]
-pub(super) struct HeldCalls(Awaiting<Invocation>);
+pub(super) struct HeldCalls(Awaiting<(Invocation, Option<Ticket>)>);
 
 impl HeldCalls {
     /// Gives the call back if it may be delivered at once, and otherwise holds it.
-    pub fn pass(&mut self, cx: &mut Context, invocation: Invocation) -> Option<Invocation> {
+    pub fn pass(
+        &mut self,
+        cx: &mut Context,
+        invocation: Invocation,
+        force: Option<Ticket>,
+    ) -> Option<Invocation> {
         if cx.config.machines_never_freeze {
             cx.replicas.note_call(cx.now);
         }
-        if is_known_to_be_current(cx) && self.0.is_empty() {
+        if is_known_to_be_current(cx) && self.0.is_empty() && force.is_none() {
             return Some(invocation);
         }
         cx.out.count("calls_held");
-        self.0.push(cx.replicas.confirm(), invocation);
+        self.0.push(cx.replicas.confirm(), (invocation, force));
         None
     }
 
     /// The next call that may be delivered, now that the group has confirmed this host so far.
     pub fn release(&mut self, cx: &Context, confirmed: Ticket) -> Option<Invocation> {
-        if is_known_to_be_current(cx) { self.take_any() } else { self.0.pop_done(confirmed) }
+        if self.0.iter().next()?.1 > Some(cx.replicas.forced()) {
+            return None;
+        }
+        let done = if is_known_to_be_current(cx) { Ticket(u64::MAX) } else { confirmed };
+        self.0.pop_done(done).map(|(invocation, _)| invocation)
     }
 
     pub fn take_any(&mut self) -> Option<Invocation> {
-        self.0.pop_done(Ticket(u64::MAX))
+        self.0.pop_done(Ticket(u64::MAX)).map(|(invocation, _)| invocation)
     }
 
     pub fn is_empty(&self) -> bool {

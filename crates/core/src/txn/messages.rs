@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Stamp, TxnId,
     peer::{
-        Call, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem, Verdicts,
-        Vouch, Vouched,
+        Call, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem, Return,
+        Verdicts, Vouch, Vouched,
     },
 };
 use bytes::Bytes;
@@ -122,13 +122,27 @@ impl Manager {
         *last = call.call;
         self.shared.eras.hear(cx, call.era);
         match (self.join(cx, from, &call), call.redeems) {
-            (Err(abort), _) => caller.abort(cx, abort),
+            (Err(abort), _) => self.refuse_call(cx, from, &call, abort),
             (Ok(()), Some(id)) => self.call_bearer(cx, txn, caller, id),
             (Ok(()), None) => {
                 let service = (cx.config.host, call.service);
                 let payload = (call.is_last != Some(true)).then_some(call.payload);
                 self.step(cx, txn, |it, cx, shared| it.call(cx, shared, caller, service, payload));
             }
+        }
+    }
+
+    /// The caller hears of the abort at once. But in another history this host may take the call, so it says
+    /// that the call is over only with a pledge. If it cannot force one, an era takes the place of that word.
+    fn refuse_call(&mut self, cx: &mut Context, from: HostId, call: &Call, abort: Abort) {
+        let caller = Caller::Peer { host: from, call: call.call };
+        if !cx.config.makes_pledges() {
+            return caller.abort(cx, abort);
+        }
+        caller.abandon(cx, abort.clone());
+        if self.can_force(cx) && self.shared.pledges.check_room(cx).is_ok() {
+            let over = Return { call: call.call, result: abort.into(), ..Return::default() };
+            self.shared.pledges.send(cx, call.txn, from, over);
         }
     }
 

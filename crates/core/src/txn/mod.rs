@@ -144,6 +144,7 @@ impl Manager {
         self.shared.orphans.handle_forced(cx, done);
         self.shared.inquiries.handle_forced(cx, done);
         self.advance_branches(cx);
+        self.release_calls(cx, cx.replicas.confirmed());
         self.handle_advanced(cx, cx.config.host);
     }
 
@@ -151,7 +152,11 @@ impl Manager {
         self.shared.eras.handle_confirmed(cx, done);
         self.forgetter.handle_confirmed(cx, done);
         self.advance_branches(cx);
-        while let Some(invocation) = self.shared.held.release(cx, done) {
+        self.release_calls(cx, done);
+    }
+
+    fn release_calls(&mut self, cx: &mut Context, confirmed: Ticket) {
+        while let Some(invocation) = self.shared.held.release(cx, confirmed) {
             if self.table.get(invocation.txn).is_some() {
                 self.step(cx, invocation.txn, |it, cx, shared| {
                     it.show_call(cx, shared, invocation)
@@ -325,6 +330,15 @@ impl Manager {
         };
         cx.out.count("refusals");
         Err(abort)
+    }
+
+    /// Whether a force would be done soon, as far as this host knows.
+    fn can_force(&self, cx: &Context) -> bool {
+        self.table.has_opened()
+            && not_open(cx).is_none()
+            && !cx.replicas.is_short_of_space()
+            && !cx.replicas.is_blocked(cx.now)
+            && cx.replicas.backlog_bytes() <= BACKLOG_BYTES_MAX
     }
 
     fn watch(&mut self, cx: &mut Context) {

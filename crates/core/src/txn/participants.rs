@@ -180,11 +180,14 @@ impl Participants {
     }
 
     /// Takes out those that may have prepared work on another machine, where a set-back would not undo its end.
-    pub fn take_outside_voters(&mut self, servers: &Servers) -> Self {
+    /// One that is working may have done so too: its offer may be on its way, or a call have voided its vote.
+    pub fn take_outside_voters(&mut self, servers: &Servers, is_late: bool) -> Self {
         let is_one = |it: &mut Participant| {
-            it.standing != Standing::Working
+            let server = &servers[it.server];
+            it.style == Style::TwoPhase
+                && (it.standing != Standing::Working || is_late || !server.prepares_when_asked)
                 && !it.has_only_read()
-                && !servers[it.server].coordinator_log
+                && !server.coordinator_log
         };
         Self { list: self.list.extract_if(.., is_one).collect(), ..Self::default() }
     }

@@ -9,11 +9,11 @@
 //!
 //! - **A vote** is pledged, so no host forgets one. There are no implicit votes.
 //! - **Prepare** is pledged, so branches prepare in only one history, and a commit of their id is their own.
-//! - **A voucher** is pledged, so no host forgets a lock that others rely on.
-//! - **Every call and return** is pledged, and so is the word that a call is over or an abort
+//! - **A voucher** is pledged, so no host forgets a lock that others rely on. So are a brief and its answer.
+//! - **Every call and return** is pledged, and so is the word that a call is over or refused, or an abort
 //!   [final](super::orphans). So no host forgets an orphan, or goes on with locks that others have freed on its word.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
-//!   branch takes no other word for it. And it is pledged before a local server that has voted hears of it, unless
+//!   branch takes no other word for it. And it is pledged before a local server that may have prepared hears of it, unless
 //!   that server keeps all in the log, and so is set back too.
 //!
 //! A pledge covers a message, and not what led to it. So as a second guard, [`Traffic`] shows the root a tree that
@@ -39,6 +39,7 @@ use crate::{
     Time,
     context::{Awaiting, Context},
     replica::Ticket,
+    servers::ServerId,
 };
 
 /// With this much waiting, no more calls or returns join it.
@@ -54,7 +55,7 @@ pub(super) struct Pledges {
     ask_at: Time,
 }
 
-/// Servers that have voted, and wait to hear of an abort.
+/// Servers that may have prepared, and wait to hear of an abort.
 struct Untold {
     servers: Participants,
     ending: Ending,
@@ -92,6 +93,11 @@ impl Pledges {
             let force = pledge_abort(cx, ending.txn);
             self.untold.push(Untold { servers, ending, force, since: cx.now });
         }
+    }
+
+    /// The force after which this server has heard of all aborts so far. No new call may overtake those.
+    pub fn last_untold(&self, server: ServerId) -> Option<Ticket> {
+        self.untold.iter().rfind(|it| it.servers.contains(server)).map(|it| it.force)
     }
 
     pub fn has_untold(&self) -> bool {

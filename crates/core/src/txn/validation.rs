@@ -257,7 +257,12 @@ impl View {
     }
 
     /// Asks for the vouchers that are missing, and gives up what no longer waits for any.
-    pub fn validate(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Held> {
+    pub fn validate(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        mut answer: impl FnMut(&mut Context, HostId, Briefed),
+    ) -> Vec<Held> {
         let mut released = Vec::new();
         if let Some(era) = self.validation.as_ref().and_then(|validation| validation.era()) {
             self.briefs.extend_to(self.extent(era));
@@ -271,7 +276,7 @@ impl View {
         let unbriefed = self.briefs.last_awaited();
         if is_within(validation.briefed, reached) {
             let answers = validation.answers.split_off(&unbriefed.unwrap_or(0));
-            answers.into_values().for_each(|(host, briefed)| cx.send(host, briefed));
+            answers.into_values().for_each(|(host, briefed)| answer(cx, host, briefed));
         }
         let is_within = |era, bound| unbriefed.is_none() && is_within(era, bound);
         validation.clearing.take_if(|&mut era| is_within(era, reached));

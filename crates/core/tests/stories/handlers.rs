@@ -383,9 +383,7 @@ fn a_handler_that_is_set_back_with_its_host_passes_on_nothing_from_before_its_ab
     }
 }
 
-// Known issue: journal/bug-set-back-host-refuses-a-call-that-it-took.md
 #[test]
-#[should_panic(expected = "the writer could commit beside the orphan")]
 fn a_host_that_is_set_back_and_refuses_a_call_that_it_took_leaves_no_orphan_to_be_shown_a_mix() {
     let ((mut scene, relay), (snapshot, _)) = (calling_a_relay(), calling_a_relay());
     let unread = scene.stage.lost.clone();
@@ -603,4 +601,92 @@ fn an_abort_that_overtakes_the_pledge_of_a_call_starts_no_era() {
     scene.stage.call(scene.writer, &[scene.owner, scene.x]);
     scene.stage.pass_ms(200);
     assert_eq!((scene.eras(), scene.stage.status(8).transactions), (eras, 0));
+}
+
+/// Host 13 drains, or cannot open. The writer then commits on other hosts.
+#[test]
+fn a_host_that_is_set_back_and_takes_a_call_that_it_refused_passes_on_nothing_stale() {
+    for is_closed in [false, true] {
+        let ((mut scene, relay), (snapshot, _)) = (calling_a_relay(), calling_a_relay());
+        let unread = std::mem::take(&mut scene.stage.lost);
+        if is_closed {
+            scene.stage.lose(|from, to, it| [from, to].contains(&13) && is_about_logs(it));
+            scene.stage.restart(13);
+            scene.stage.lost.clear();
+        } else {
+            scene.stage.host(13).set_intake(amalgam_core::Intake::Nothing);
+        }
+        scene.stage.lost = unread.clone();
+        scene.stage.hop();
+        assert!(!scene.stage.ended(scene.x));
+        scene.stage.lose(|from, to, _| [from, to].contains(&13));
+        scene.stage.pass_ms(100);
+        scene.write();
+        scene.commit();
+        scene.stage.set_back(13, snapshot.stage);
+        scene.stage.lost = unread;
+        scene.stage.deliver_lost();
+        if let Some(Notice::Invoke(invoke)) = scene.stage.next(relay) {
+            scene.stage.send_call(relay, Some(invoke.call), scene.txn, scene.y);
+        }
+        assert_eq!(scene.stage.next(scene.y), None, "{is_closed}");
+    }
+}
+
+fn is_about_logs(message: &Message) -> bool {
+    matches!(message, Message::Replica(_))
+}
+
+/// Eras would add to the load of a jam.
+#[test]
+fn a_refusal_for_overload_starts_no_era() {
+    let mut scene = Scene::having_read_x();
+    scene.stage.reconfigure(8, |config| config.transactions_max = 0);
+    scene.stage.pass_ms(1000);
+    let eras = scene.eras();
+    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+    assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Overload));
+    scene.stage.pass_ms(200);
+    assert_eq!(scene.eras(), eras);
+}
+
+/// The request goes on after the snapshot, and tells the bearer of `x`.
+#[test]
+fn a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on() {
+    let [mut scene, snapshot] = [(); 2].map(|()| {
+        let mut scene = Scene::new();
+        let token = scene.issue(scene.reader, None);
+        scene.stage.ask(scene.y, Redeem { tag: 72, token });
+        hears!(scene.stage, scene.y, Invoke);
+        scene
+    });
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    scene.stage.set_back(8, snapshot.stage);
+    scene.lose_x();
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
+    let Scene { mut stage, owner, writer, x, y, .. } = scene;
+    stage.call(writer, &[owner, x]);
+    stage.send_call(owner, None, writer, y);
+    stage.reply_if_called(y);
+    assert_eq!(stage.next(owner), None, "the writer could commit beside the bearer");
+}
+
+/// The owner has its token. Then it reads `x` on its own host, and sends a request that tells of that.
+// Known issue: journal/bug-set-back-issuer-forgets-what-it-sent.md
+#[test]
+#[should_panic(expected = "the bearer is shown the old x beside the new y")]
+fn an_issuer_that_is_set_back_leaves_no_request_under_way_that_shows_a_mix() {
+    let [(mut scene, token), (snapshot, _)] = [(); 2].map(|()| {
+        let mut scene = Scene::new();
+        scene.x = scene.stage.server(0, "x");
+        let token = scene.issue(scene.reader, None);
+        (scene, token)
+    });
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.write();
+    scene.commit();
+    scene.stage.ask(scene.y, Redeem { tag: 72, token });
+    let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
+    assert!(!is_shown, "the bearer is shown the old x beside the new y");
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
     HostId, Outcome, Style, TxnId, Vote,
-    local::{Checkpoint, Force, Notice, Write},
+    local::{Cancel, Checkpoint, Force, Notice, Write},
     peer::Message,
 };
 
-use crate::stage::{Process, Stage, hears};
+use crate::stage::{DATABASE, Process, Stage, hears};
 
 const TRUE: u8 = 1;
 const FALSE: u8 = 2;
@@ -499,9 +499,7 @@ fn a_host_that_was_set_back_does_not_take_a_forgotten_commit_for_an_abort() {
     assert_not_told_to_undo(&mut stage, outside);
 }
 
-// Known issue: journal/bug-set-back-host-undoes-an-unread-offer.md
 #[test]
-#[should_panic(expected = "it is told to undo its part of a commit")]
 fn a_host_that_was_set_back_has_no_server_undo_an_offer_that_was_on_its_way() {
     let [(mut stage, owner, outside, txn, call), (snapshot, ..)] = [(); 2].map(|()| {
         let mut stage = Stage::new(8);
@@ -522,6 +520,61 @@ fn a_host_that_was_set_back_has_no_server_undo_an_offer_that_was_on_its_way() {
     stage.set_back(4, snapshot);
     stage.input(4, Input::LinkLost(0));
     assert_not_told_to_undo(&mut stage, outside);
+}
+
+/// The server prepares only when it is asked. It has been, and a late call has since given it more to do.
+#[test]
+fn nor_a_vote_that_a_late_call_has_voided() {
+    let [(mut stage, [owner, outside, slow], txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(12);
+        let (owner, outside, slow) =
+            (stage.owner(0), stage.server(4, "s"), stage.server(8, "slow"));
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, outside, slow]);
+        stage.commit(owner, txn);
+        stage.vote(outside, Vote::Recoverable);
+        hears!(stage, slow, Prepare);
+        stage.call(txn, &[slow, outside]);
+        (stage, [owner, outside, slow], txn)
+    });
+    stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
+    stage.cast(slow, txn, Vote::Recoverable);
+    stage.vote(outside, Vote::Recoverable);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.set_back(4, snapshot);
+    stage.input(4, Input::LinkLost(0));
+    assert_not_told_to_undo(&mut stage, outside);
+}
+
+#[test]
+fn only_a_server_that_prepares_when_asked_hears_of_an_abort_before_that_is_pledged() {
+    let mut stage = Stage::new(8);
+    let (owner, servers) = (stage.owner(0), ["s", DATABASE].map(|name| stage.server(4, name)));
+    let txn = stage.begin(owner);
+    servers.into_iter().for_each(|server| stage.call(txn, &[owner, server]));
+    cut_off(&mut stage, &[5, 6]);
+    stage.ask(owner, Cancel { txn });
+    assert!(!stage.ended(servers[0]));
+    assert_eq!(stage.next(servers[1]), None);
+    stage.pass_ms(1000);
+    assert!(!stage.ended(servers[1]), "the birth group has pledged it");
+}
+
+#[test]
+fn no_call_overtakes_an_abort_that_waits_for_its_pledge() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(0, DATABASE));
+    let (first, next) = (stage.begin(owner), stage.begin(owner));
+    stage.call(first, &[owner, server]);
+    stage.lose(|_, _, it| {
+        use amalgam_wire::replica::{Body, GroupMessage};
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Appended(_)), .. }))
+    });
+    stage.ask(owner, Cancel { txn: first });
+    stage.send_call(owner, None, next, server);
+    stage.deliver_lost();
+    assert!(!stage.ended(server));
+    assert_eq!(hears!(stage, server, Invoke).txn, next);
 }
 
 fn assert_not_told_to_undo(stage: &mut Stage, server: Process) {

@@ -31,6 +31,9 @@ pub(crate) use hears;
 /// The name of a server whose ends can wait.
 pub const PATIENT: &str = "patient";
 
+/// The name of a server that does not say when it prepares, as no earlier client does.
+pub const DATABASE: &str = "database";
+
 /// Servers whose names begin so use the coordinator log.
 const STORE: &str = "store";
 
@@ -473,6 +476,7 @@ impl Stage {
             ends_can_wait: Some(name == PATIENT),
             can_bequeath: Some(name.starts_with(STORE)),
             coordinator_log: Some(name.starts_with(STORE)),
+            prepares_when_asked: (name != DATABASE).then_some(true),
         };
         self.ask(server, attach);
         server

@@ -41,6 +41,7 @@ impl<S: Server> Door<Visit<S>> {
                 ends_can_wait: None,
                 can_bequeath,
                 coordinator_log,
+                prepares_when_asked: Some(S::PREPARES_WHEN_ASKED),
             };
             let attached = match socket.run_until(link.ask(attach)).await? {
                 Notice::Attached(attached) => attached,

@@ -43,6 +43,11 @@ pub trait Server: Send + Sync {
     /// after an unclean stop of its host it starts only once the hosts that may hold its redo have answered.
     const COORDINATOR_LOG: bool = false;
 
+    /// Whether a two-phase server prepares nothing outside its log before [`Self::vote`]. It then hears of an
+    /// earlier abort at once. Any other might undo its part of a commit, if its machine was set back to a
+    /// snapshot. So it hears of each abort only after a force, and keeps its locks until then.
+    const PREPARES_WHEN_ASKED: bool = false;
+
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
 

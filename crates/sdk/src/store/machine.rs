@@ -106,6 +106,7 @@ impl Machine {
             ends_can_wait: Some(true),
             can_bequeath: Some(true),
             coordinator_log: Some(coordinator_log),
+            prepares_when_asked: Some(true),
         };
         Self {
             durability,

@@ -310,20 +310,22 @@ class Redeem(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
 class Attach(_message.Message):
-    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log")
+    __slots__ = ("tag", "name", "style", "ends_can_wait", "can_bequeath", "coordinator_log", "prepares_when_asked")
     TAG_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     STYLE_FIELD_NUMBER: _ClassVar[int]
     ENDS_CAN_WAIT_FIELD_NUMBER: _ClassVar[int]
     CAN_BEQUEATH_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_LOG_FIELD_NUMBER: _ClassVar[int]
+    PREPARES_WHEN_ASKED_FIELD_NUMBER: _ClassVar[int]
     tag: int
     name: str
     style: _txn_pb2.Style
     ends_can_wait: bool
     can_bequeath: bool
     coordinator_log: bool
-    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ...) -> None: ...
+    prepares_when_asked: bool
+    def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ...) -> None: ...
 
 class Attached(_message.Message):
     __slots__ = ("tag", "tail", "next", "in_doubt")

@@ -82,11 +82,13 @@ def door(
     socket: Path | None = None,
     can_bequeath: bool = False,
     coordinator_log: bool = False,
+    prepares_when_asked: bool = False,
 ) -> Door[Visit[S]]:
     """Like `serve`, for a server that also takes work that comes with a token."""
+    traits = can_bequeath, coordinator_log, prepares_when_asked
     return Door(
         socket,
-        lambda link: attach(link, name, style, recover, can_bequeath, coordinator_log),
+        lambda link: attach(link, name, style, recover, *traits),
         lambda server, call, work: work(Visit(server, call)),
     )
 

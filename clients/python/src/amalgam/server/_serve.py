@@ -35,6 +35,7 @@ async def serve(
     socket: Path | None = None,
     can_bequeath: bool = False,
     coordinator_log: bool = False,
+    prepares_when_asked: bool = False,
 ) -> NoReturn:
     """Serves calls to `name`, through any number of restarts of the daemon.
 
@@ -42,13 +43,13 @@ async def serve(
     `Start.locks` may say `can_bequeath`; otherwise it aborts a transaction's `checkpoint`.
     With `coordinator_log` a two-phase server's offers count as votes at once, so that a commit
     takes one round trip. After an unclean stop of its host it then starts only once the hosts that
-    may hold its redo have answered.
+    may hold its redo have answered. One that prepares nothing outside its log before `vote` may say
+    `prepares_when_asked`; any other hears of an abort only after a force.
     This raises `Refused` if the name is taken, and whatever `recover`, `offer`, `end` or
     `checkpoint` raises.
     """
-    await keep_connected(
-        socket, lambda link: attach(link, name, style, recover, can_bequeath, coordinator_log)
-    )
+    traits = can_bequeath, coordinator_log, prepares_when_asked
+    await keep_connected(socket, lambda link: attach(link, name, style, recover, *traits))
 
 
 async def keep_connected(
@@ -77,11 +78,21 @@ async def keep_connected(
 
 
 async def attach(
-    link: Link, name: str, style: Style, recover: Recover, can_bequeath: bool, coordinator_log: bool
+    link: Link,
+    name: str,
+    style: Style,
+    recover: Recover,
+    can_bequeath: bool,
+    coordinator_log: bool,
+    prepares_when_asked: bool,
 ) -> Session:
     link.server_name = name
     request = local.Attach(
-        name=name, style=style.value, can_bequeath=can_bequeath, coordinator_log=coordinator_log
+        name=name,
+        style=style.value,
+        can_bequeath=can_bequeath,
+        coordinator_log=coordinator_log,
+        prepares_when_asked=prepares_when_asked,
     )
     attached: local.Attached = await answer(link.ask(request))
     log, locks = Log(link, attached.tail, attached.next), Locks(link)

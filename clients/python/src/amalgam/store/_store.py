@@ -68,7 +68,13 @@ def door(
 
     def open_session(link: Link) -> Awaitable[Session]:
         return attach(
-            link, name, Style.TWO_PHASE, recover, can_bequeath=True, coordinator_log=coordinator_log
+            link,
+            name,
+            Style.TWO_PHASE,
+            recover,
+            can_bequeath=True,
+            coordinator_log=coordinator_log,
+            prepares_when_asked=True,
         )
 
     return Door(socket, open_session, _Store.run)

@@ -158,7 +158,9 @@ impl Branch {
         };
         let invocation =
             Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
-        if let Some(invocation) = shared.held.pass(cx, invocation) {
+        if let Some(invocation) =
+            shared.held.pass(cx, invocation, shared.pledges.last_untold(server))
+        {
             self.show_call(cx, shared, invocation);
         }
     }

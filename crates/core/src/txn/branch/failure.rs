@@ -182,7 +182,11 @@ impl Branch {
         let ending = Ending { txn, outcome: Outcome::Aborted, reason, heir: None };
         // One that has voted or decided aborts only on what the birth group has logged.
         if cx.config.makes_pledges() && !self.is_prepared() && !self.is_deciding() {
-            shared.pledges.tell(cx, self.participants.take_outside_voters(&cx.servers), ending);
+            shared.pledges.tell(
+                cx,
+                self.participants.take_outside_voters(&cx.servers, self.is_late),
+                ending,
+            );
         }
         self.participants.tell(cx, ending, false);
         // A callee hears of the abort after the call itself, on the same link.
@@ -345,7 +349,7 @@ impl Branch {
                     let ending = Ending { txn, outcome: Outcome::Aborted, reason, heir: None };
                     shared.pledges.tell(
                         cx,
-                        self.participants.take_outside_voters(&cx.servers),
+                        self.participants.take_outside_voters(&cx.servers, self.is_late),
                         ending,
                     );
                 }

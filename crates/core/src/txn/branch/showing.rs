@@ -210,7 +210,10 @@ impl Branch {
 
     /// Asks for the vouchers that are missing, and shows what no longer waits for any.
     pub fn validate(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let released = self.view.validate(cx, self.txn);
+        // The issuer relies on this host to remember the vouchers of a brief.
+        let released = self.view.validate(cx, self.txn, |cx, host, briefed| {
+            self.pledge = shared.pledges.send(cx, self.txn, host, briefed);
+        });
         self.send_briefs(cx, shared);
         for held in released {
             self.moved_at = cx.now;
