@@ -34,6 +34,8 @@ const COUNT_INTERVAL: Duration = Duration::from_millis(250);
 /// An answer is late after this share of the time after which its peer is down. TCP has then had to repeat.
 const LATE_DIVISOR: u32 = 5;
 const LATE_MEMORY: Duration = Duration::from_secs(2);
+/// A ping that is answered when an outage ends has taken as long as the outage. No wait may be planned by that.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 const BEAT: Duration = Duration::from_millis(25);
 const BEAT_MAX: Duration = Duration::from_millis(100);
 /// A link loses nothing unless it breaks, so a ping is seldom worth repeating.
@@ -229,7 +231,7 @@ impl Peers {
 
     /// How long an answer may well take, of late.
     pub fn answer_time(&self) -> Duration {
-        self.round_trip.delay().max(self.answer_time_min)
+        self.round_trip.delay().clamp(self.answer_time_min, ANSWER_TIME_MAX)
     }
 
     pub fn note_strain(&mut self, strain: &Strain) {

@@ -272,6 +272,35 @@ fn a_handlers_host_needs_no_link_to_the_earlier_hosts() {
     assert_eq!(scene.stage.returned(scene.reader), Ok(()));
 }
 
+/// The pings of the handler's host were answered only when each outage ended, and so took seconds.
+#[test]
+fn a_lost_request_for_a_voucher_is_soon_repeated_also_after_long_outages() {
+    let mut scene = Scene::new();
+    let stage = &mut scene.stage;
+    let servers = Vec::from_iter((0..16).filter(|&it| it != 8).map(|it| stage.server(it, "far")));
+    for _ in 0..3 {
+        stage.lose(|_, to, message| to == 8 && !matches!(message, Message::Replica(_)));
+        for &server in &servers {
+            let owner = stage.owner(8);
+            let txn = stage.begin(owner);
+            stage.send_call(owner, None, txn, server);
+        }
+        stage.pass_ms(4000);
+        stage.heal();
+        stage.pass_ms(1500);
+    }
+    (scene.txn, scene.writer) = (stage.begin(scene.reader), stage.begin(scene.owner));
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.lose(|_, _, message| matches!(message, Message::Vouch(_)));
+    scene.start_era();
+    scene.write();
+    scene.stage.heal();
+    scene.stage.pass_ms(1200);
+    assert_eq!(scene.stage.counter(8, "handlers_validated"), 1);
+    scene.commit();
+}
+
 /// Nothing has failed but the word of the abort, which frees `x` and does not reach `y`.
 #[test]
 fn an_orphan_is_stopped_before_a_writer_can_commit_beside_it() {
