@@ -83,6 +83,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W16 | [A veto could rest on a mix](bug-veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
+| H1 | [After an outage, one lost request for a voucher could stop a host for over 5 s](bug-outage-taken-for-a-round-trip.md) | fixed |
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](bug-small-fleet-on-a-full-network.md) | fixed |
 | H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
@@ -143,6 +144,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`fleet show` said that all was well while outcomes piled up](bug-all-is-well-beside-an-unsettled-host.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](bug-any-fault-excused-any-failure.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
+|  | [The backlog of a jam filled the network again, just as the slow start ended](bug-backlog-fills-the-network-again.md) | fixed |
 |  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
 |  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](bug-checkpoint-waits-for-a-late-writer.md) | fixed |
@@ -193,7 +195,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
 |  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
-|  | [A jam that lasts for 15 s teaches the slow start that polls of seconds are usual](bug-polls-of-seconds-became-usual.md) | **open** |
+|  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](bug-polls-of-seconds-became-usual.md) | fixed |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |

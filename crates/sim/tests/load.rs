@@ -218,17 +218,19 @@ fn full_network(play: Play) {
 /// The usual load takes under half of this network.
 #[test]
 fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
-    full_network_of_six(play);
+    full_network_of_six(play, 100);
+    full_network_of_six(play, 130);
 }
 
-fn full_network_of_six(play: Play) {
+fn full_network_of_six(play: Play, rate: u32) {
     let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
-    let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, 1) };
+    let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, rate.into(), 36.0, 1) };
     let (stories, _) = play(&workload.trace().collect(), wide(Some(7000)), 1);
     let is_late_commit =
         |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
     let commits = stories.iter().filter(is_late_commit).count();
-    assert!(commits >= 540, "it stays down, with {commits} commits in the last 6 s");
+    let least = 6 * rate as usize * 9 / 10;
+    assert!(commits >= least, "it stays down, with {commits} commits in the last 6 s");
 }
 
 #[test]
@@ -431,12 +433,34 @@ mod with_the_defaults {
 
     #[test]
     fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
-        full_network_of_six(wider);
+        full_network_of_six(wider, 100);
     }
 
     #[test]
     fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
         full_small_networks(wider);
+    }
+
+    /// The load takes three quarters of this network, so the backlog of the cut lasts to the end.
+    #[test]
+    fn the_backlog_of_a_jam_does_not_fill_the_network_again() {
+        for seed in 1..=4 {
+            let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
+            let workload =
+                Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, seed) };
+            let conditions = Conditions { machines_never_freeze: true, ..wide(Some(8000)) };
+            let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
+            let mut commits = [0; 18];
+            for (at_us, _) in
+                stories.iter().filter_map(|it| it.end).filter(|it| it.1 == Ending::Done)
+            {
+                commits
+                    .get_mut(at_us as usize / 2_000_000)
+                    .into_iter()
+                    .for_each(|count| *count += 1);
+            }
+            assert!(commits[10..].iter().all(|&count| count >= 100), "seed {seed}: {commits:?}");
+        }
     }
 
     #[test]
@@ -455,6 +479,7 @@ mod with_the_defaults {
     #[test]
     #[should_panic(expected = "it stays down")]
     fn the_same_network_carries_the_same_load() {
-        full_network_of_six(as_it_is);
+        // It carries about 93 a second, so the lesser load would pass or fail by chance.
+        full_network_of_six(as_it_is, 130);
     }
 }

@@ -216,6 +216,9 @@ impl Admission {
             self.slow_start.note_poll(took);
         }
         if self.slow_start.is_due(cx.now) {
+            if self.queue.first_key_value().is_some_and(|(&place, _)| is_backlog(cx.now, place)) {
+                self.slow_start.note_backlog();
+            }
             let is_wide = cx.config.placement.hosts() >= WIDE_FLEET_HOSTS;
             self.slow_start.tick(cx.now, cx.peers.take_answers(cx.now), is_wide);
             cx.strain.is_network_full = self.slow_start.is_on();

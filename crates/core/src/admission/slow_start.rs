@@ -11,7 +11,8 @@
 //!
 //! While the sign lasts, fewer begin than commit. Then the rate grows as in TCP's slow start: quickly until it
 //! covers the demand, and with care beyond that, or the backlog would fill the network again. It falls whenever
-//! polls stand in queues at all, which they do before anything is lost.
+//! polls stand in queues at all, which they do before anything is lost. It falls from what really begins, since
+//! the limit may have kept that far lower. And it stays until the backlog has gone.
 
 use std::{mem, time::Duration};
 
@@ -47,6 +48,8 @@ const NARROW_JAM_TIME: Duration = Duration::from_millis(200);
 const AGEING: Duration = Duration::from_micros(250);
 /// Queues that have lasted this long, however little began, are the round trip itself.
 const USUAL_AFTER: Duration = Duration::from_secs(15);
+/// But not one so long that peers seem down. The work that is left from before a jam can keep that up for longer.
+const USUAL_MAX: Duration = Duration::from_secs(1);
 /// Round trips may also be slow only at times. Once the rate has been below this share of the demand for
 /// [`USUAL_AFTER`] longer than above it, with no late peers, the slowest poll of that time is tolerated.
 const SHORT_SHARE: f64 = 0.9;
@@ -62,6 +65,7 @@ pub(super) struct SlowStart {
     /// `None` while there is no need for one.
     ramp: Option<Ramp>,
     round_began: Time,
+    begins: Meter<4>,
     commits: Meter<4>,
     /// First tries that have asked to begin.
     demand: Meter<16>,
@@ -125,11 +129,19 @@ impl SlowStart {
         is_due
     }
 
+    /// Some have long been waiting, whatever holds them. They would fill the network again if this ended.
+    pub fn note_backlog(&mut self) {
+        if let Some(ramp) = self.ramp.as_mut().filter(|it| it.calm_rounds < WARY_ROUNDS) {
+            ramp.easy_rounds = 0;
+        }
+    }
+
     pub fn note_first_try(&mut self) {
         self.demand.count += 1;
     }
 
     pub fn note_begin(&mut self, now: Time) {
+        self.begins.count += 1;
         let Some(ramp) = &mut self.ramp else { return };
         let earliest = Time(now.0.saturating_sub(BURST.as_micros() as u64));
         ramp.began_at = earliest.max(ramp.began_at + Duration::from_secs_f64(1.0 / ramp.rate));
@@ -151,6 +163,7 @@ impl SlowStart {
     pub fn tick(&mut self, now: Time, answers: Answers, is_wide: bool) {
         let lasted = now.since(mem::replace(&mut self.round_began, now));
         let rounds = lasted.div_duration_f64(ROUND).min(EASY_ROUNDS.into()) as u32;
+        self.begins.tick(lasted);
         self.commits.tick(lasted);
         self.demand.tick(lasted);
         let is_timed = self.poll_time.is_some();
@@ -187,7 +200,8 @@ impl SlowStart {
         }
         let queue_time_max = if ramp.calm_rounds < WARY_ROUNDS { QUEUE_TIME } else { JAM_TIME };
         if has_sign || queue_time > queue_time_max {
-            ramp.rate = RATE_MIN.max(ramp.rate * CUT);
+            let used = ramp.rate.min(self.begins.rate.max(self.demand.rate));
+            ramp.rate = RATE_MIN.max(used * CUT);
             (ramp.good_rounds, ramp.easy_rounds) = (0, 0);
         } else if now >= self.awaited_until {
             (0..rounds).for_each(|_| ramp.grow(self.demand.rate));
@@ -202,7 +216,9 @@ impl SlowStart {
         let mut usual = self.usual_poll_time.map_or(took, |usual| took.min(usual + AGEING));
         if !self.is_on() || took - usual <= QUEUE_TIME {
             self.queued_since = None;
-        } else if now.since(*self.queued_since.get_or_insert(now)) >= USUAL_AFTER {
+        } else if now.since(*self.queued_since.get_or_insert(now)) >= USUAL_AFTER
+            && took <= USUAL_MAX
+        {
             (usual, self.queued_since) = (took, None);
         }
         self.usual_poll_time = Some(usual);
@@ -317,9 +333,41 @@ mod tests {
         }
     }
 
-    // Known issue: journal/bug-polls-of-seconds-became-usual.md
+    /// It has just seen a full network, at a rate of 100 a second.
+    fn after_a_jam() -> SlowStart {
+        let mut slow_start = SlowStart::default();
+        slow_start.note_poll(Duration::from_millis(1));
+        begun(&mut slow_start, 40, CALM);
+        begun(&mut slow_start, 20, FULL);
+        slow_start
+    }
+
+    fn calm_with_a_backlog(slow_start: &mut SlowStart, rounds: u32) {
+        for _ in 0..rounds {
+            slow_start.note_backlog();
+            begun(slow_start, 1, CALM);
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "it has grown back")]
+    fn it_outlasts_a_backlog_that_something_else_holds_but_not_for_ever() {
+        let mut slow_start = after_a_jam();
+        calm_with_a_backlog(&mut slow_start, 100);
+        assert!(slow_start.is_on());
+        calm_with_a_backlog(&mut slow_start, 40);
+        assert!(!slow_start.is_on());
+    }
+
+    #[test]
+    fn the_first_queue_holds_work_back_however_far_the_rate_has_outgrown_its_use() {
+        let mut slow_start = after_a_jam();
+        calm_with_a_backlog(&mut slow_start, 60);
+        slow_start.note_poll(Duration::from_millis(30));
+        assert_eq!(begun(&mut slow_start, 1, CALM), 25);
+        assert!(slow_start.ramp.is_some_and(|ramp| ramp.rate < 75.0));
+    }
+
+    #[test]
     fn polls_that_take_seconds_never_become_usual() {
         let mut slow_start = SlowStart::default();
         slow_start.note_poll(Duration::from_millis(1));
