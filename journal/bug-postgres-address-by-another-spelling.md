@@ -13,3 +13,7 @@ A name with escapes counts too, and so do `ts_stat` and `ts_rewrite`, which run 
 
 ## Tests
 Five more cases in `so_is_one_that_is_read_beside_an_insert_into_its_table`, each of which failed before. None of them uses `ts_rewrite`.
+
+## An independent check
+The list of functions was compared with PostgreSQL 15's catalog. The same functions still read without a lock [from a default or a check](bug-postgres-default-runs-a-query.md), and `cursor_to_xml` led to
+[skipped rows](bug-postgres-function-moves-a-cursor.md). Both are fixed.

@@ -16,3 +16,7 @@ A service that took over under an earlier version is no heir, so it needs `Datab
 
 ## Tests
 `nor_after_the_database_was_loaded_from_a_dump` and `an_heir_needs_no_second_word_for_a_database_that_was_loaded_from_a_dump`. They write the rows anew in one transaction, and do not run `pg_dump`.
+
+## An independent check
+A dump of single inserts gives the rows their order on the disk as their ages. With the heir's row deleted and the first service's made the youngest, that service was kept out only by [the mark in its log](bug-postgres-predecessor-on-an-old-disk.md).
+So after a move under an earlier version, which left neither, the former name must be retired.

@@ -13,3 +13,6 @@ It counts if the inner condition is a key alone, both name one table, and the ou
 
 ## Tests
 `so_it_is_if_the_writer_joins_the_row_to_its_old_value`. `nor_does_one_that_may_not_want_its_old_value` guards against a false victim, and shares its body with `a_writer_that_may_not_want_the_row_makes_no_victim_there`.
+
+## An independent check
+Five more writers that never want the row were tried: with two values for the key, a further condition inside or outside, `SKIP LOCKED`, and `LIMIT 0`. None made a victim.

@@ -200,6 +200,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
 |  | [A commit that was finished at a former primary was missed at its successor](bug-postgres-commit-finished-at-a-former-primary.md) | fixed |
+|  | [A default or a check that gave a query to one of PostgreSQL's own functions read without a lock](bug-postgres-default-runs-a-query.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
 |  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
 |  | [After a dump was loaded, the first service of a database passed for its last](bug-postgres-dump-hides-the-last-service.md) | fixed |
@@ -207,6 +208,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
 |  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
 |  | [A service that was retired, or followed under an earlier version, took its database back unasked](bug-postgres-former-service-needs-no-word.md) | fixed |
+|  | [A statement that was run again skipped the rows that its function had fetched from a cursor](bug-postgres-function-moves-a-cursor.md) | fixed |
 |  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
 |  | [An insert that might do nothing lost its place in the queue for its table](bug-postgres-insert-queues-twice.md) | fixed |
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](bug-postgres-old-value-behind-a-scan.md) | fixed |
@@ -227,7 +229,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
 |  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
 |  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |
-|  | [A writer that turns out to need its whole table queues for it twice](bug-postgres-writer-queues-twice.md) | **open** |
+|  | [A writer that turned out to need its whole table was passed by later scans](bug-postgres-writer-queues-twice.md) | fixed |
 |  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
 |  | [An owner or a handler that was set back with its machine could be shown a mix](bug-processes-that-are-set-back.md) | fixed |
 |  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |

@@ -33,6 +33,10 @@ const CLAUSES: [&str; 17] = [
     "window",
 ];
 
+/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`. The catalog
+/// notes no dependence on those.
+const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690) '";
+
 /// The text does not show where an operator, a cast or a domain's check is used, so one that may read
 /// leaves no statement plain. Language 13 is C, in which extensions write theirs.
 const HAS_UNNAMED_CALLS: &str = "EXISTS (
@@ -204,6 +208,7 @@ impl Shape {
             "SELECT format('%s.%I', relnamespace::regnamespace, relname), {key}
              FROM pg_class t WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
                AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
+               AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ {READS})
                AND current_setting('transaction_isolation') = 'read committed'
                AND current_setting('transaction_read_only') = 'off'",
             quote(&self.table)
@@ -229,7 +234,13 @@ impl Shape {
                         SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
                         SELECT 'pg_type'::regclass, atttypid FROM pg_attribute
                         WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
-                        SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid))"
+                        SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid))
+                  AND NOT EXISTS (SELECT FROM (
+                        SELECT adbin FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
+                        SELECT (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) FROM pg_attribute
+                        WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
+                        SELECT conbin FROM pg_constraint WHERE conrelid = t.oid) AS code (tree)
+                    WHERE tree::text ~ {READS})"
             );
         }
         let rows = connection.query(&text, &[]).await?;

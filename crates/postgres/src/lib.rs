@@ -6,7 +6,7 @@
 //! | module | |
 //! | --- | --- |
 //! | `sql`, `part` | run a part's statements, prepare it and finish it |
-//! | `locking`, `keyed`, `scans` | lock what a statement reads: the row that a key finds, or else the table |
+//! | `locking`, `keyed`, `scans`, `tables` | lock what a statement reads: the row that a key finds, or else the table |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `rivals`, `succession` | refuse a database that lacks a commit, or that another service has or had |
@@ -30,6 +30,7 @@ mod rivals;
 mod scans;
 mod sql;
 mod succession;
+mod tables;
 mod tokens;
 mod watch;
 

@@ -24,9 +24,11 @@ use crate::{
     connection::{Connection, Parameters, Trouble},
     keyed::{Key, Shape, Verb},
     lock,
+    part::Part,
     reasons::reason,
     scans::{self, Scans},
     sql::first_word,
+    tables::Tables,
     tokens::{self, Token},
 };
 
@@ -45,6 +47,14 @@ const DEFERRED: &str = "
     SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable AND 0 <
         pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
+/// Whether a cursor is open, and this text or any stored code may move it. Parsed code calls `cursor_to_xml` 2925.
+const MAY_MOVE_CURSOR: &str = r"
+    SELECT FROM (
+        SELECT $1::text UNION ALL SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384) AS code (text)
+    WHERE EXISTS (SELECT FROM pg_cursors WHERE name <> '') AND text ~*
+        '\m(fetch\M(?!\s+(first|next)\s+(\S+\s+)?rows?\s+(only|with)\M)|move\M|cursor_to_xml)|:funcid 2925 '
+    LIMIT 1";
 const UNIQUE_KEYS: &str = "SELECT FROM pg_index WHERE indrelid = to_regclass($1) AND indisunique";
 
 #[derive(Clone, Copy)]
@@ -68,6 +78,8 @@ pub struct Done {
 pub struct Rows {
     held: Mutex<HashMap<String, Mode>>,
     wanted: Mutex<Option<Wanted>>,
+    /// The whole tables that the running statement has asked for, and not got yet.
+    pub tables_asked: Mutex<Tables>,
 }
 
 /// The row that the running statement locks.
@@ -127,7 +139,7 @@ pub struct Locking<'a> {
     /// The call in hand, which has the latest marks.
     pub txn: &'a Caller,
     pub connection: &'a Connection,
-    pub rows: &'a Rows,
+    pub part: &'a Part,
 }
 
 /// How a statement comes by its locks.
@@ -140,8 +152,8 @@ enum Way<'a> {
     Own,
 }
 
-/// A statement's result, and the tables that it should have locked first. True for those that it writes.
-type Trial = (Result<Done, Trouble>, BTreeMap<String, bool>);
+/// A statement's result, and the tables that it should have locked first.
+type Trial = (Result<Done, Trouble>, Tables);
 
 impl Locking<'_> {
     pub async fn run(&self, query: Query<'_>) -> Result<Done, Trouble> {
@@ -188,7 +200,7 @@ impl Locking<'_> {
     /// Runs the deferred triggers and undoes them, to lock now what they will read at the end. A table's
     /// lock that comes last is likely to close a cycle.
     pub async fn rehearse(&self) -> Result<(), Trouble> {
-        let mut goes_on = true;
+        let mut goes_on = !self.may_move_cursor(CHECK_DEFERRED).await?;
         while goes_on {
             // They were not written for this moment, and may not come to an end. They run again at the end.
             self.command("SAVEPOINT amalgam; SET LOCAL statement_timeout = '1s'").await?;
@@ -213,13 +225,14 @@ impl Locking<'_> {
     }
 
     /// An insert that may do nothing is sure to read its table. If that showed only in a trial, it would
-    /// queue for the table twice, and the second time behind all who had come since.
+    /// queue for the table twice, and the second time behind the writers who had come since.
     async fn lock_ahead(&self, tokens: &[Token]) -> Result<(), Trouble> {
         if let Some(shape) = Shape::of_timid_insert(tokens)
             && let Some(Key { table, .. }) = shape.find_key(self.connection).await?
             && !self.connection.query(UNIQUE_KEYS, &[&table]).await?.is_empty()
         {
-            self.command(&format!("LOCK {table} IN SHARE ROW EXCLUSIVE MODE")).await?;
+            self.command("SAVEPOINT amalgam").await?;
+            self.undo_and_lock(&[(table, true)].into()).await?;
         }
         Ok(())
     }
@@ -242,6 +255,14 @@ impl Locking<'_> {
                 return self.command("RELEASE amalgam").await.map(|()| done);
             }
             self.undo_and_lock(&unlocked).await?;
+            if !matches!(way, Way::Keyed(..)) && self.may_move_cursor(query).await? {
+                let why = format!(
+                    "it would have to run again, and may have moved a cursor, which does not go back. \
+                     Lock its tables first: {:?}",
+                    unlocked.keys()
+                );
+                return Err(Trouble::Refused(Reason::Vetoed, why));
+            }
             if unlocked.is_empty() {
                 self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
@@ -251,14 +272,9 @@ impl Locking<'_> {
         }
     }
 
-    async fn undo_and_lock(&self, tables: &BTreeMap<String, bool>) -> Result<(), Trouble> {
-        let mut text = "ROLLBACK TO amalgam; RELEASE amalgam".to_owned();
-        for (table, &is_written) in tables {
-            // Two writers that each took SHARE would then wait for each other.
-            let mode = if is_written { "SHARE ROW EXCLUSIVE" } else { "SHARE" };
-            text += &format!("; LOCK {table} IN {mode} MODE");
-        }
-        self.command(&text).await
+    /// If so, a second run would skip rows.
+    async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {
+        Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
     }
 
     async fn try_keyed(&self, query: Query<'_>, shape: &Shape, key: &Key) -> Trial {
@@ -281,7 +297,7 @@ impl Locking<'_> {
         let want = |types: Option<&[Type]>| {
             let row = shape.row(key, types, query.parameters);
             let is_sure = shape.is_sure_of(key);
-            *lock(&self.rows.wanted) = row.clone().map(|row| Wanted { row, mode, is_sure });
+            *lock(&self.part.rows.wanted) = row.clone().map(|row| Wanted { row, mode, is_sure });
             row
         };
         let done = async {
@@ -293,7 +309,7 @@ impl Locking<'_> {
             };
             let waits = self.adapter.watch.waits();
             let arrive = |is_new| waits.arrive(self.txn, row.as_bytes(), mode, is_new);
-            let is_new = !lock(&self.rows.held).contains_key(&row);
+            let is_new = !lock(&self.part.rows.held).contains_key(&row);
             let arrival = match arrive(is_new) {
                 // The whole queue waits for whoever has locked the table.
                 Err(_) if scans::is_covered(self.connection, &key.table).await? => arrive(false),
@@ -303,13 +319,13 @@ impl Locking<'_> {
             let done = query.run(self.connection).await?;
             if done.count > 0 {
                 arrival.granted();
-                let held = &mut *lock(&self.rows.held);
+                let held = &mut *lock(&self.part.rows.held);
                 held.entry(row).and_modify(|held| *held = mode.max(*held)).or_insert(mode);
             }
             Ok(done)
         };
         let done = done.await;
-        *lock(&self.rows.wanted) = None;
+        *lock(&self.part.rows.wanted) = None;
         done
     }
 
@@ -330,18 +346,11 @@ impl Locking<'_> {
         let outside = &self.adapter.control;
         let unlocked =
             after.unlocked_since(&before, may_hide_read, self.connection, outside).await?;
-        // A cursor does not go back with its savepoint, so a second run would skip rows.
-        if let Some(table) = unlocked.keys().next()
-            && ["fetch", "move"].iter().any(|it| it.eq_ignore_ascii_case(verb))
-        {
-            let why = format!("a cursor read {table}, which was not locked when it was declared");
-            return Err(Trouble::Refused(Reason::Vetoed, why));
-        }
         Ok((done, unlocked))
     }
 
     /// It may wait for a lock, so only the transaction's end cuts it short.
-    async fn command(&self, text: &str) -> Result<(), Trouble> {
+    pub async fn command(&self, text: &str) -> Result<(), Trouble> {
         Ok(self.connection.client.batch_execute(text).await?)
     }
 }

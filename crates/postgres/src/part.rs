@@ -361,7 +361,7 @@ impl Part {
     }
 
     fn locking<'a>(&'a self, adapter: &'a Adapter, connection: &'a Connection) -> Locking<'a> {
-        Locking { adapter, txn: &self.txn, connection, rows: &self.rows }
+        Locking { adapter, txn: &self.txn, connection, part: self }
     }
 
     async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {

@@ -36,7 +36,7 @@ const LOOK: &str = "
     FROM (SELECT count(*) AS ids FROM held WHERE locktype = 'transactionid') AS whole
     LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}'";
 /// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
-/// 12 to 14 cannot. Or a function, view, rule or policy may read by address, or run SQL that is made
+/// 12 to 14 cannot. Or a function, view, rule, default, check or policy may read by address, or run SQL that is made
 /// as it goes. Parsed code calls an address column -1, and has numbers for PostgreSQL's own functions.
 const HIDES_READS: &str = r"
     SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND prolang > 14
@@ -45,7 +45,10 @@ const HIDES_READS: &str = r"
         SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT ev_action::text FROM pg_rewrite
         WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
-        UNION ALL SELECT polqual::text FROM pg_policy) AS code (text)
+        UNION ALL SELECT adbin::text FROM pg_attrdef
+        UNION ALL SELECT conbin::text FROM pg_constraint WHERE oid >= 16384
+        UNION ALL SELECT typdefaultbin::text FROM pg_type WHERE oid >= 16384
+        UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy) AS code (text)
     WHERE text ~* '\m(ctid|execute)\M|query_to_xml|ts_stat|ts_rewrite|\mu&|:varattno -1 |:funcid (2924|2930|3685|3689|3690) '
     LIMIT 1";
 const COVERS: &str = "SELECT FROM pg_locks

@@ -112,6 +112,36 @@ async fn a_read_behind_an_operator_a_cast_or_a_domain_is_locked() {
     assert!(missed.is_empty(), "{missed:?}");
 }
 
+/// The catalog notes no dependence on PostgreSQL's own functions.
+#[tokio::test]
+async fn so_is_one_that_a_default_or_a_check_gives_to_postgres_as_text() {
+    let fleet = Fleet::start(2).await;
+    let (session, mut missed) = (fleet.bypass(1).await, Vec::new());
+    let copy = "query_to_xml('TABLE cells', true, true, '')::text";
+    let by_address = copy.replace("TABLE cells", "SELECT id FROM notes WHERE ctid = ''(0,1)''");
+    let (row, own_row) = (&*bump(0), "DELETE FROM notes");
+    for (domain, column, write) in [
+        (String::new(), format!("text DEFAULT {copy}"), row),
+        (String::new(), format!("text CHECK ({copy} <> note)"), row),
+        (format!("DEFAULT {copy}"), "copied".into(), row),
+        (format!("CHECK ({copy} <> VALUE)"), "copied".into(), row),
+        (String::new(), format!("text DEFAULT {by_address}"), own_row),
+    ] {
+        let schema = format!(
+            "CREATE DOMAIN copied AS text {domain}; CREATE TABLE notes (id int, note {column});
+             INSERT INTO notes VALUES (0, '')"
+        );
+        session.batch_execute(&schema).await.unwrap();
+        let txn = fleet.begin().await;
+        let lines = "SET LOCAL enable_seqscan = off\nunlocked SELECT id FROM notes\nINSERT INTO notes VALUES (1)";
+        sql(&txn, 1, lines).await.unwrap();
+        missed.extend(is_free(&fleet, write).await.then_some(schema));
+        txn.abort();
+        session.batch_execute("DROP TABLE notes; DROP DOMAIN copied").await.unwrap();
+    }
+    assert!(missed.is_empty(), "{missed:#?}");
+}
+
 /// The check of a unique key counts as no scan, and its lock goes with the error.
 #[tokio::test]
 async fn a_row_that_a_function_finds_by_failing_to_insert_it_is_locked() {
@@ -425,6 +455,32 @@ async fn a_cursor_skips_no_row() {
     assert_eq!(sql(&*fleet.begin().await, 1, read).await.unwrap(), "0");
     let error = sql(&*fleet.begin().await, 1, &format!("unlocked {read}")).await.unwrap_err();
     assert!(error.to_string().contains("cursor"), "{error}");
+}
+
+/// Each statement turns out to need a lock, and a second run would get the next row.
+#[tokio::test]
+async fn nor_does_one_that_a_function_fetches_from() {
+    let fleet = Fleet::start(2).await;
+    let session = fleet.bypass(1).await;
+    session.batch_execute("CREATE TABLE notes AS SELECT 0 AS n").await.unwrap();
+    let function = "CREATE FUNCTION next(c refcursor) RETURNS text LANGUAGE plpgsql AS
+                    'DECLARE id text; BEGIN FETCH c INTO id; RETURN id; END'";
+    let declare = "DECLARE c CURSOR FOR SELECT id::text FROM cells";
+    let beside = format!("{declare}\nSELECT sum(n) FROM notes\nFETCH c");
+    assert_eq!(sql(&*fleet.begin().await, 1, &beside).await.unwrap(), "0");
+    for (schema, fetch) in [
+        ("", "substring(cursor_to_xml('c', 1, true, true, '')::text from '[0-9](?=</id>)')"),
+        (function, "next('c')"),
+    ] {
+        session.batch_execute(schema).await.unwrap();
+        let lines = format!("{declare}\nSELECT {fetch} FROM notes");
+        match sql(&*fleet.begin().await, 1, &lines).await {
+            Ok(id) => assert_eq!(id, "0", "{fetch}"),
+            Err(error) => assert!(error.to_string().contains("cursor"), "{error}"),
+        }
+        let lines = format!("LOCK notes IN SHARE MODE\n{lines}");
+        assert_eq!(sql(&*fleet.begin().await, 1, &lines).await.unwrap(), "0");
+    }
 }
 
 /// It runs at the end, and the writer waits for what the same transaction read at the second bank. In the

@@ -489,11 +489,16 @@ async fn an_insert_that_may_do_nothing_keeps_its_place_in_the_queue_for_its_tabl
     write_between_two_scans("INSERT INTO cells VALUES (10, 0) ON CONFLICT DO NOTHING").await;
 }
 
-// Known issue: journal/bug-postgres-writer-queues-twice.md
 #[tokio::test]
-#[should_panic(expected = "a later scan passed it")]
 async fn so_does_an_update_that_finds_no_row() {
     write_between_two_scans(&bump(10)).await;
+}
+
+#[tokio::test]
+async fn and_any_other_write_that_turns_out_to_read_its_table() {
+    write_between_two_scans("UPDATE cells SET n = 1 WHERE id < 2").await;
+    write_between_two_scans("DO 'BEGIN INSERT INTO cells SELECT max(id) + 1, 0 FROM cells; END'")
+        .await;
 }
 
 /// The row does not meet the rest of its condition, so it will never wait for the sharer.

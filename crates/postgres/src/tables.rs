@@ -1,0 +1,70 @@
+//! Takes the locks on whole tables that a statement has turned out to need.
+//!
+//! A writer has by then waited its turn for the table once, in its trial. Undoing that gives the lock to those who
+//! queued behind it, and puts the writer at the back. It could not keep that lock, or any two such writers would
+//! deadlock. So whoever gets a table in the way of an earlier statement lets go at once, and queues behind that.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::time::{Instant, sleep};
+
+use crate::{connection::Trouble, lock, locking::Locking, part::Part};
+
+/// For an earlier statement's request to reach the queue, which it has all but done.
+const PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(1);
+
+/// Nothing if that backend does not wait.
+const IS_IN_ITS_WAY: &str =
+    "SELECT bool_or(pid = pg_backend_pid()) FROM unnest(pg_blocking_pids($1)) pid";
+
+/// By name. True for those that the transaction writes.
+pub type Tables = BTreeMap<String, bool>;
+
+impl Locking<'_> {
+    /// Undoes the savepoint and ends it. Then takes these locks, which stay.
+    pub async fn undo_and_lock(&self, tables: &Tables) -> Result<(), Trouble> {
+        if tables.is_empty() {
+            return self.command("ROLLBACK TO amalgam; RELEASE amalgam").await;
+        }
+        lock(&self.part.rows.tables_asked).clone_from(tables);
+        let mut opening = "ROLLBACK TO amalgam";
+        for (table, &is_written) in tables {
+            // Two writers that each took SHARE would then wait for each other.
+            let mode = if is_written { "SHARE ROW EXCLUSIVE" } else { "SHARE" };
+            let take = format!("LOCK {table} IN {mode} MODE");
+            self.command(&format!("{opening}; {take}")).await?;
+            // Only once, since it may also be in the way by a lock that it had before.
+            if self.has_passed_a_writer(table).await? {
+                self.command(&format!("ROLLBACK TO amalgam; {take}")).await?;
+            }
+            lock(&self.part.rows.tables_asked).remove(table);
+            opening = "RELEASE amalgam; SAVEPOINT amalgam";
+        }
+        self.command("RELEASE amalgam").await
+    }
+
+    async fn has_passed_a_writer(&self, table: &str) -> Result<bool, Trouble> {
+        let (began, until) = (self.part.activity().busy_since, Instant::now() + PATIENCE);
+        let is_asking = |part: &Arc<Part>| {
+            lock(&part.rows.tables_asked).get(table) == Some(&true)
+                && part.activity().busy_since.is_some_and(|it| Some(it) < began)
+        };
+        let parts = Vec::from_iter(lock(&self.adapter.parts).values().cloned());
+        let mut has_passed = false;
+        for writer in parts {
+            while let Some(backend) = writer.activity().backend
+                && is_asking(&writer)
+                && Instant::now() < until
+            {
+                let rows = self.connection.query(IS_IN_ITS_WAY, &[&backend.pid]).await?;
+                if let Some(is_in_its_way) = rows[0].get::<_, Option<bool>>(0) {
+                    has_passed |= is_in_its_way;
+                    break;
+                }
+                sleep(PAUSE).await;
+            }
+        }
+        Ok(has_passed)
+    }
+}
