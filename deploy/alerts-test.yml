@@ -187,3 +187,17 @@ tests:
           - exp_labels: { severity: critical, instance: returned }
             exp_annotations:
               summary: returned keeps a copy of a log aside that holds more than its group does.
+
+  - name: An unsettled host raises one alert for the fleet, after an hour
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_knows_unsettled_host{job="one", instance="a"}', values: 1x70 }
+      - { series: 'amalgam_knows_unsettled_host{job="one", instance="b"}', values: 1x70 }
+      - { series: 'amalgam_knows_unsettled_host{job="other", instance="c"}', values: 0x30 1x40 }
+    alert_rule_test:
+      - alertname: AmalgamHostUnsettled
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: one }
+            exp_annotations:
+              summary: "A removed host is unsettled, so outcomes pile up on all hosts. See `amalgam fleet show`."

@@ -123,6 +123,13 @@ groups:
         annotations:
           summary: "{{ $labels.server }} at {{ $labels.instance }} does not checkpoint."
 
+      - alert: AmalgamHostUnsettled
+        expr: max by (job) (amalgam_knows_unsettled_host) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "A removed host is unsettled, so outcomes pile up on all hosts. See `amalgam fleet show`."
+
       - alert: AmalgamCertificateExpiring
         expr: amalgam_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

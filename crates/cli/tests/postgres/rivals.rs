@@ -120,8 +120,20 @@ async fn so_is_one_that_only_the_removed_hosts_log_knows_until_the_operator_has_
     assert!(has_its_log());
     let shown = amalgam(&fleet, "fleet show --wait");
     assert!(shown.contains("`amalgam fleet settle 1`") && !shown.contains("is well"), "{shown}");
+    let status = || {
+        Command::new(BINARY)
+            .args(["status", "--json", "--dir"])
+            .arg(fleet.cluster.directory())
+            .output()
+    };
+    let alerts = || {
+        String::from_utf8(status().unwrap().stdout)
+            .unwrap()
+            .contains(r#""knows_unsettled_host": true"#)
+    };
+    assert!(alerts());
     amalgam(&fleet, "fleet settle 1");
-    eventually(async || !has_its_log()).await;
+    eventually(async || !has_its_log() && !alerts()).await;
 }
 
 #[tokio::test]

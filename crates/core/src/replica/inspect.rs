@@ -61,6 +61,7 @@ impl Replicas {
         let (disk, summary) = (&self.shared.disk, &mut report.summary);
         summary.caught_up = self.is_caught_up();
         summary.copies_aside = self.copies_aside();
+        summary.knows_unsettled_host = self.shared.directory.map.is_unsettled().then_some(true);
         summary.disk_full = self.is_short_of_space();
         summary.kept_bytes = Some(self.kept_bytes).filter(|&bytes| bytes > 0);
         summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;

@@ -59,6 +59,7 @@ impl Collector for Scrape {
             ("disk_full", "Whether the disk has refused the log more room", flag(host.disk_full)),
             ("disk_wait_seconds", "Of the oldest force that is not done", seconds(host.disk_wait_ms())),
             ("kept_bytes", "What it keeps of a damaged log", host.kept_bytes() as f64),
+            ("knows_unsettled_host", "Whether a removed host keeps outcomes from being forgotten", flag(host.knows_unsettled_host())),
             ("strained", "Whether the event loop is short of processor time", flag(host.strained)),
             ("uptime_seconds", "Since the daemon started", seconds(host.uptime_ms)),
             ("servers", "Servers that take calls", host.servers.len() as f64),
