@@ -11,7 +11,9 @@ An independent check met it with one restored and one empty disk. That group had
 It is the price of [not opening on three old disks](bug-three-old-disks-in-silence.md). The laggard's disk may be the third, and a later commit may have been on just those three. To lose that in silence was the worse bug, so the fix stays.
 
 ## The fix
-None has been tried. The replicas see the same if the laggard was restored, so no rule at the gate can tell. Guardians that never rest would make it rarer, for a fourth fsync in each force.
+No rule at the gate can tell. Back the laggard up at the moment of the power loss instead, and let only the replica that is ahead lose power. The other three go on and make a commit. Then the laggard is restored, and the other two go bad as before.
+All four disks are the same in both histories, and in the second the commit is gone. To excuse a lag that resting explains, or one that the laggard never acknowledged, would open in that history too, which now waits.
+Guardians that never rest would make it rarer, for a fourth fsync in each force.
 
 ## Tests
-`an_old_and_an_empty_disk_beside_a_laggard_that_has_rebooted_need_no_operator` is expected to fail. The audit's `former_members_start_empty` is unchanged, and fails whenever its moves put both bad disks into one group.
+`an_old_and_an_empty_disk_beside_a_laggard_that_has_rebooted_need_no_operator` is expected to fail. The audit's `former_members_start_empty` met this wait whenever its moves put two bad disks into one group. It now demands that only such a group waits, and vouches for its sound members alone. Its faults and judges are as before.

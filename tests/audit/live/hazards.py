@@ -5,7 +5,9 @@ must work again, and the ordinary rules judge everything that was said meanwhile
 """
 
 import asyncio
+import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -133,6 +135,14 @@ def former_members_start_empty(seed):
                 harms.wipe(cluster.machines[each])
             outage.start([ward, *emptied, dead])
             await asyncio.sleep(6)
+            # Two bad disks beside a laggard that has rebooted look like three. No other group may ask for a word.
+            outage.start(trace.hosts)
+            bad, shown = {ward, *emptied}, (await cluster.order("show", "--wait")).stdout
+            if waiting := set(map(int, re.findall(r"log of host (\d+), it waits for an operator", shown))):
+                groups = [set(group["members"]) for group in json.loads(shown)["groups"] if group["ward"] in waiting]
+                cluster.expect("whether each group that waits has two bad disks", True, all(len(each & bad) > 1 for each in groups))
+                sound = set().union(*groups) - bad
+                await cluster.fleet("vouch", "--no-disk-was-restored", *(word for host in sound for word in ("--on", host)))
             await outage.end()
             await asyncio.sleep(2)
 
