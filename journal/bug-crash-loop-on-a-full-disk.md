@@ -21,4 +21,4 @@ Such a start votes only after it has read its log. It could take no entries befo
 
 ## An independent check
 By reading only. An operator's check of the host still writes one frame while its start is put off.
-A second reading suspects that `assure_refounded`, unlike `assure`, takes the word during that time, so that a replacement need not be heard by all. That has not been reproduced.
+[The word of a last resort was taken during that time](bug-last-resort-vouches-for-a-replacement.md), which is fixed.

@@ -13,3 +13,6 @@ The alert and its counter `majorities_behind` are gone. [The gate now waits](bug
 
 ## Tests
 `disks_that_are_replaced_in_turn_ask_for_no_operator_and_nor_does_a_power_loss` is the earlier test of false alerts, and now also loses that news. With the counter it failed. It now demands that every replica catches up by itself.
+
+## An independent check
+No rule, metric or document names the alert any more. By reading, the wait that replaces it counts only answers of a replica's present incarnation, so lost news cannot add up. The changed test demands more than it did.

@@ -9,7 +9,9 @@ A newcomer loses its disk between drawing level and taking its seat. If the grou
 The leaver drops its replica as soon as the handover is committed. The group is left with two lost disks and a dead host, which [waits in any epoch](../docs/fault-model.md#with-four-replicas).
 
 ## The fix
-None was built. The leaver could keep its copy until the newcomer has caught up, but that copy lacks whatever the new epoch commits, so it could vouch only while a majority is sure that nothing has been. The window is the seconds in which the newcomer is rebuilt.
+It would not help if the leaver kept its copy. The ward and the leaver see the same if the silent member was only cut off from them, and took over together with the other two before those lost their disks. What those three committed, such as a later term that
+aborts the ward's transactions, is then only on the silent one. So the group must wait as soon as the newcomer may have voted, and whenever that is, it can lose its disk just afterwards.
+The window is the seconds in which the newcomer is rebuilt.
 
 ## Tests
 `a_move_to_a_newcomer_that_loses_its_copy_costs_no_more_than_that_disk` is expected to fail.

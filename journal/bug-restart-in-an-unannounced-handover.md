@@ -1,15 +1,16 @@
-# A restart keeps the followers from completing a handover whose leader was lost
+# A reboot just after a handover whose leader was lost keeps the next epoch at its gate
 
 New. Open.
 
 ## How it showed
-A ward dies between committing the move of a dead guardian's seat and announcing it, and one of the two guardians that stay restarts within about two seconds. Three of the new four replicas then run, and decide nothing until the ward or the dead guardian is back, or an operator reopens the log.
+A ward dies between committing the move of a dead guardian's seat and announcing it, and the machine of one of the two guardians that stay reboots within about two seconds. Three of the new four replicas then run, and decide nothing until the ward is back or an operator vouches.
 
 ## The cause
-The one that has restarted is at the gate of the old epoch, where only one other answers. [It takes no part in the completion](bug-unannounced-handover.md), since an old disk could have forgotten a vote in a later term, whose leader overwrote the handover.
+The followers [do complete the handover](bug-daemon-restart-in-an-unannounced-handover.md). But in the next epoch neither the newcomer nor the guardian that has rebooted has proof of its disk, and the ward is silent. That is [the wait after a power loss](bug-power-loss-with-a-host-down.md).
 
 ## The fix
-None was built. After a reboot the two see the same in both histories, so the wait is needed. After a restart of the daemon alone the marker proves the disk, and such a replica could take part from the gate. That is left to try.
+A newcomer that has run since it drew its ticket could count as current. That was rejected as it stands: it may be an old copy, whose successor has taken the seat as a lost disk without being heard by all. With one more lost disk the old copy would then vouch for a log that lacks a commit.
+Left to try: it first has its own group confirm that it has no successor.
 
 ## Tests
 `a_restart_delays_no_handover_that_was_never_announced` is expected to fail.

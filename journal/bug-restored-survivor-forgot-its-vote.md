@@ -18,7 +18,7 @@ that it names. Unless that one has proof of its disk, it must then also hear the
 
 ## What it costs
 After a reopening that was given up, a survivor that reboots may wait for the other one, until the group has had an election, that host is removed, or the operator vouches. A decree of an earlier release
-bounds no term, and so holds for its whole epoch. A wiped survivor may now [stall its group](bug-wiped-survivor-stalls-its-group.md) where it might have lost commits.
+bounds no term, and so holds for its whole epoch. A wiped survivor may now [stall its group](bug-survivor-wiped-in-the-next-epoch.md) where it might have lost commits.
 The decree and the two answers each have a new optional field, which an earlier release ignores.
 
 A survivor that is set back with its memory to before the reopening passes no gate, and [is not covered](bug-epoch-revived-without-a-census.md).
@@ -30,4 +30,4 @@ The operators of the stories and of the simulator now make the decree, as the re
 
 ## An independent check
 By reading only: each way through the gate, the overlap of a census with the decree, and orders that are still on their way. None was found by which a survivor that lost its disk helps commit without the other.
-The command asks whether a survivor may be old only as it begins, so one that reboots on a restored disk between two of its looks would be taken without the operator's word. That was not tried.
+[One that was restored between two looks of the command](bug-survivor-restored-during-a-reopening.md) was taken for sound, which is fixed.

@@ -10,7 +10,7 @@ The two guardians that stayed could not tell this from a handover that the ward 
 
 ## The fix
 A leader stores a handover before it sends it. A follower that misses its leader tells the others that it holds one, and one that lacks it copies it. Followers that hold it in its own term, and with the leader make a majority, know that it is committed.
-Every later leader needs the vote of one of them. They do not do this once a member that stays has restarted, since its disk may be old. So [a restart within the two seconds that it takes](bug-restart-in-an-unannounced-handover.md) leaves them waiting as before.
+Every later leader needs the vote of one of them. They count only if they took it before they knew of any restart, and [then also after one](bug-daemon-restart-in-an-unannounced-handover.md).
 
 ## What it costs
 A move waits for two fsyncs in a row where they were side by side. The peers' protocol has one more message.

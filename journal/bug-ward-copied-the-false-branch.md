@@ -15,3 +15,6 @@ It looks for a fork whenever it tries the gate, and so also after a pull.
 
 ## Tests
 `a_ward_that_copies_the_false_branch_at_the_gate_changes_to_the_true_one` fails without the fix.
+
+## An independent check
+`a_ward_ends_on_the_true_branch_whatever_it_meets_at_the_gate` tries 72 variations: branches of several lengths, an empty disk, a late guardian and a reboot on the way. All open with every forced record.

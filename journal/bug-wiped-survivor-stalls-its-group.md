@@ -1,17 +1,19 @@
-# A survivor that is wiped during a reopening can stall its group until the last resort
+# A survivor that was wiped during an interrupted reopening stalled its group until the last resort
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-If a reopening has proposed its handover, and a survivor loses its whole disk before the newcomers have caught up, the group says that too few copies are left, although the missing members are back with theirs. Nothing is lost: the other survivor has
-the whole log, and `fleet refound` goes on from that.
+A reopening had proposed its handover and was interrupted, and a survivor lost its whole disk. The group then said that too few copies were left, although the missing members were back with theirs.
 
 ## The cause
-The wiped survivor [must take the handover back](bug-restored-survivor-forgot-its-vote.md), since the operator may have relied on it. So the epoch ends. In the next one it counts as lost, for it may have forgotten promises there. So do the newcomers and
-the members that were left out.
+The wiped survivor [must take the handover back](bug-restored-survivor-forgot-its-vote.md), so the epoch ends. In the next one it counted as lost, for it might have forgotten promises there. So do the newcomers and the members that were left out.
 
 ## The fix
-None was tried. A replica that is rebuilt from a handover could be spared the suspicion if enough of the next members answered it as current in the old epoch, since the next can then have had no majority.
+Only the survivors bring a log into that epoch, and its first gate needs the logs of them all. So nothing has been promised there while one survivor is still in the old epoch. One that has proof of its disk now says so at the gate, and the
+wiped one is then no lost disk in the next epoch. [Without such an answer the stall remains](bug-survivor-wiped-in-the-next-epoch.md).
+
+## What it costs
+An optional field in answers at the gate.
 
 ## Tests
-`a_survivor_that_is_wiped_after_the_handover_was_proposed_stalls_nothing` is expected to fail.
+`a_survivor_that_is_wiped_after_the_handover_was_proposed_stalls_nothing` passes unchanged. `a_wiped_survivor_is_not_spared_on_the_answer_of_one_that_may_be_old` bounds the rule. No model covers reopenings.

@@ -3,6 +3,9 @@
 //! Replica 0 leads the first term, and proposes the handover. Its appends and the followers' news of it
 //! may arrive at any time, or never. Any majority may elect a leader for the second term. A gate hears
 //! one replica after another, and every message carries the incarnations that its sender knew.
+//!
+//! A follower that has once *taken* the handover takes part from then on: at the gate, in a later term, and
+//! from a disk that was restored to that moment.
 
 use stateright::{Model, Property};
 
@@ -16,8 +19,10 @@ const LEADER: usize = 0;
 enum Rule {
     /// The leader stores the handover before it sends it.
     LeaderStoresFirst,
-    /// A follower takes part only while it is in the handover's term.
+    /// A follower takes it only while it is in the handover's term.
     SameTerm,
+    /// And past the gate, in the incarnation that the handover names.
+    SameRun,
     /// And while it knows of no later incarnation of the leader, whether that stays or leaves.
     SameLeader,
     /// The followers must be all but one of a majority.
@@ -34,6 +39,7 @@ struct Completion {
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Replica {
     holds: bool,
+    has_taken: bool,
     is_in_second_term: bool,
     /// Whose second incarnations it knows of. Sets of replicas are bits.
     knows: u8,
@@ -57,10 +63,19 @@ struct State {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    Sound,
+    Empty,
+    /// From when it took the handover.
+    Restored,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Store,
     Send,
     Append(usize),
+    Take(usize),
     Tell(usize),
     /// The news arrives, and a follower that lacks the handover copies it.
     Hear {
@@ -70,7 +85,7 @@ enum Step {
     Complete(usize),
     Restart {
         replica: usize,
-        has_bad_disk: bool,
+        disk: Disk,
     },
     Answer {
         from: usize,
@@ -96,21 +111,22 @@ impl Completion {
             && state.replicas.iter().all(|it| it.heard.is_none())
     }
 
-    fn takes_part(&self, state: &State, replica: usize) -> bool {
+    fn may_take(&self, state: &State, replica: usize) -> bool {
         let own = state.replicas[replica];
-        let ignored = u8::from(!self.keeps(Rule::SameLeader)) << LEADER;
+        let ignored = u8::from(!self.keeps(Rule::SameLeader)) << LEADER
+            | u8::from(!self.keeps(Rule::SameRun)) << replica;
         replica != LEADER
             && own.holds
             && own.knows & !ignored == 0
             && !(own.is_in_second_term && self.keeps(Rule::SameTerm))
     }
 
-    /// False if the message is from an incarnation that the receiver knows to be over, or it is at the gate.
+    /// False if the message is from an incarnation that the receiver knows to be over.
     fn admit(state: &mut State, from: usize, knows: u8, to: usize) -> bool {
         let own = &mut state.replicas[to];
         let is_stale = own.knows & !knows & (1 << from | 1 << to) != 0;
         own.knows |= knows;
-        !is_stale && own.heard.is_none()
+        !is_stale
     }
 }
 
@@ -126,7 +142,9 @@ impl Model for Completion {
         actions.extend([Step::Store, Step::Send]);
         for to in 0..self.replicas {
             actions.extend([Step::Append(to), Step::Tell(to), Step::Complete(to), Step::Vote(to)]);
-            actions.extend([false, true].map(|it| Step::Restart { replica: to, has_bad_disk: it }));
+            let disks = [Disk::Sound, Disk::Empty, Disk::Restored];
+            actions.extend(disks.map(|disk| Step::Restart { replica: to, disk }));
+            actions.push(Step::Take(to));
             for from in (0..self.replicas).filter(|&from| from != to) {
                 actions.extend([Step::Hear { from, to }, Step::Answer { from, to }]);
             }
@@ -145,9 +163,11 @@ impl Model for Completion {
             Step::Append(to) => {
                 let is_taken = to != LEADER && Self::admit(&mut next, LEADER, 0, to);
                 let own = &mut next.replicas[to];
-                own.holds |= state.is_sent && is_taken && !own.is_in_second_term;
+                own.holds |=
+                    state.is_sent && is_taken && own.heard.is_none() && !own.is_in_second_term;
             }
-            Step::Tell(from) if self.takes_part(state, from) => {
+            Step::Take(by) if self.may_take(state, by) => next.replicas[by].has_taken = true,
+            Step::Tell(from) if state.replicas[from].has_taken => {
                 next.replicas[from].told = Some(state.replicas[from].knows);
             }
             Step::Hear { from, to } => {
@@ -156,14 +176,21 @@ impl Model for Completion {
                 // One follower stands for all that count, since they differ only in their names.
                 next.replicas[to].holders |= u8::from(to == 1) << from;
             }
-            Step::Complete(by) if self.takes_part(state, by) => {
+            Step::Complete(by) if state.replicas[by].has_taken => {
                 let count = 2 + state.replicas[by].holders.count_ones();
                 next.is_completed |=
                     count + u32::from(!self.keeps(Rule::Majority)) >= self.majority();
             }
-            Step::Restart { replica, has_bad_disk } if self.may_restart(state, replica) => {
-                let own = state.replicas[replica];
-                let disk = if has_bad_disk { Replica::default() } else { own };
+            Step::Restart { replica, disk } if self.may_restart(state, replica) => {
+                let (own, has_bad_disk) = (state.replicas[replica], disk != Disk::Sound);
+                let disk = match disk {
+                    Disk::Sound => own,
+                    Disk::Empty => Replica::default(),
+                    Disk::Restored if !own.has_taken => return None,
+                    Disk::Restored => {
+                        Replica { holds: true, has_taken: true, ..Replica::default() }
+                    }
+                };
                 next.replicas[replica] = Replica {
                     knows: disk.knows | 1 << replica,
                     heard: Some(0),
@@ -216,7 +243,8 @@ fn followers_complete_only_a_handover_that_no_leader_can_lack() {
 #[test]
 fn every_rule_is_needed() {
     use Rule::*;
-    for (rule, replicas) in [(LeaderStoresFirst, 3), (SameTerm, 5), (SameLeader, 5), (Majority, 5)]
+    for (rule, replicas) in
+        [(LeaderStoresFirst, 3), (SameTerm, 5), (SameRun, 5), (SameLeader, 5), (Majority, 5)]
     {
         let model = Completion { replicas, restarts: 1, without: Some(rule) };
         assert_eq!(broken_property(model), Some(ENDED), "{model:?}");

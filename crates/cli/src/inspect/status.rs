@@ -237,7 +237,8 @@ impl<'a> Status<'a> {
             writeln!(
                 out,
                 "If the missing hosts stay down, `amalgam fleet reopen` gives the groups of {groups} \
-                 a majority again, without loss."
+                 a majority again. That loses nothing unless a survivor was restored from a backup or \
+                 reverted to a snapshot, so it may ask for your word (--no-disk-was-restored)."
             )?;
         }
         Ok(())

@@ -38,7 +38,8 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
     cluster.heal(cluster.apply(Fault::PowerLoss, &[1, 4, 5, 6, 7]).unwrap()).unwrap();
     cluster.heal(dead).unwrap();
 
-    await_status(&cluster, "`amalgam fleet reopen` gives the groups of hosts 0");
+    let said = await_status(&cluster, "`amalgam fleet reopen` gives the groups of hosts 0");
+    assert_says(said, "--no-disk-was-restored).");
     refused(directory, "show", "has no majority; see `amalgam fleet reopen`");
     refused(directory, "reopen", "say --no-disk-was-restored");
     let report = fleet(directory, "reopen --no-disk-was-restored");
@@ -89,6 +90,25 @@ fn survivors_that_may_have_been_set_back_need_the_word() {
     cluster.deposit(2, &ALL);
     assert_eq!(ALL.map(|host| cluster.balance(host)), [3, 3, 2, 2, 2, 2, 2, 2]);
     assert!(cluster.exits().is_empty());
+}
+
+#[test]
+fn the_word_covers_no_survivor_that_reboots_after_the_command_has_begun() {
+    let cluster = Fixture::rigged(8);
+    cluster.deposit(0, &ALL);
+    fleet(cluster.directory(), "show --wait");
+    let _dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
+    let mut operator = Fleet::open(cluster.layout().clone(), LIMIT, |_| {}).unwrap();
+    operator.reopen(1, true).unwrap();
+    cluster.heal(cluster.apply(Fault::PowerLoss, &[0]).unwrap()).unwrap();
+    await_status(&cluster, "host 0 is at the gate");
+    // The first try meets the new run on its way. The second begins with it.
+    for _ in 0..2 {
+        assert_says(operator.reopen(0, true).unwrap_err().to_string(), "host 0 has started again");
+    }
+
+    fleet(cluster.directory(), "reopen 0 --no-disk-was-restored");
+    cluster.deposit(0, &[0, 1]);
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub struct Report {
     pub caught_up: bool,
     /// It is at the gate, and must be heard by all, since another copy of its host may run.
     pub is_replacement: bool,
-    /// It is at the gate without proof, and has been found to lack a committed entry.
+    /// It is at the gate without proof, and has been found to lack a committed entry or a run of its own.
     pub is_behind: bool,
     /// It has heard of another copy of its host, and waits for the host's own group to rule that out.
     pub has_rival: bool,
@@ -141,6 +141,10 @@ impl Replicas {
     /// The same word about disks, but only for the epoch that a last resort has just begun. Its gates would
     /// otherwise wait for a ward that is gone.
     pub fn assure_refounded(&mut self, now: Time, group: HostId, epoch: u64, out: &mut Outbox) {
+        if self.put_off.is_some() {
+            // Its replicas do not know yet whether they are replacements. The operator says it again.
+            return;
+        }
         let is_meant = |it: &&mut Group| it.roster().epoch == epoch && !it.is_halted;
         if let Some(group) = find(&mut self.groups, group).filter(is_meant) {
             let word = Assurance { no_disk_was_restored: true, old_machines_are_off: false };
@@ -151,7 +155,7 @@ impl Replicas {
     /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.
     pub fn state(&self, group: HostId) -> Option<ReplicaState> {
         let group = self.groups.iter().find(|it| it.store.group == group && !it.is_apprentice())?;
-        Some(group.state(&self.shared.disk, &self.shared.directory))
+        Some(group.state(&self.shared.disk, &self.shared.directory, self.writer.run()))
     }
 
     /// Takes one step of a reopening, if it still can. [`Self::state`] shows whether it has.

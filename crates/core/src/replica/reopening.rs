@@ -25,8 +25,10 @@ use std::collections::BTreeMap;
 use amalgam_wire::{
     HostId,
     fleet::Reopen,
-    replica::{Proposal, ReopeningOrder, ReplicaState, Roster, Step},
+    replica::{Point, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
 };
+
+use super::consensus::are_forked;
 
 /// The replicas of one group on the hosts that answer.
 pub type States = BTreeMap<HostId, ReplicaState>;
@@ -36,6 +38,8 @@ pub type States = BTreeMap<HostId, ReplicaState>;
 pub struct Reopening {
     roster: Roster,
     survivors: Vec<HostId>,
+    /// What was proven or vouched for. It says nothing of a survivor that goes back in time afterwards.
+    first_look: States,
 }
 
 /// Why a group is not reopened.
@@ -61,6 +65,14 @@ pub enum Refusal {
     /// It has run all along in its own eyes, and nobody has ruled out that it went back with its memory.
     #[error("host {0} cannot tell whether its machine was reverted to a snapshot")]
     MayBeSetBack(HostId),
+    /// It may have lost what it had when it was first looked at, and the operator's word was given.
+    #[error("host {0} has started again or gone back in time since the command began")]
+    Restarted(HostId),
+    /// A ward that was set back has written other entries to one survivor, and either may have the commits.
+    #[error(
+        "the logs of hosts {0} and {1} differ, since the machine that wrote them was reverted to a snapshot"
+    )]
+    Forked(HostId, HostId),
     /// Another member or epoch has turned up since it began.
     #[error("its members have changed meanwhile")]
     Changed,
@@ -101,7 +113,7 @@ impl Reopening {
             (None, _) if sound > roster.members.len() / 2 => Err(Refusal::NotNeeded),
             (Some(&host), _) if !no_disk_is_old => Err(Refusal::MayBeOld(host)),
             (_, Some(&host)) if !no_disk_is_old => Err(Refusal::MayBeSetBack(host)),
-            _ => Ok(Self { roster, survivors }),
+            _ => Ok(Self { roster, survivors, first_look: states.clone() }),
         }
     }
 
@@ -136,8 +148,16 @@ impl Reopening {
 
     /// To be called with fresh states until it says to publish.
     pub fn next(&self, states: &States, members: &[HostId]) -> Result<Next, Refusal> {
-        if Self::begin(states, true)? != *self {
+        let now = Self::begin(states, true)?;
+        if (&now.roster, &now.survivors) != (&self.roster, &self.survivors) {
             return Err(Refusal::Changed);
+        }
+        let may_have_forgotten = |host: &&HostId| {
+            let (then, now) = (&self.first_look[host], &states[host]);
+            now.run != then.run || now.term < then.term || now.last < then.last
+        };
+        if let Some(&host) = self.survivors.iter().find(may_have_forgotten) {
+            return Err(Refusal::Restarted(host));
         }
         let those = |is_meant: &dyn Fn(&ReplicaState) -> bool| {
             Vec::from_iter(self.survivors.iter().copied().filter(|host| is_meant(&states[host])))
@@ -148,6 +168,11 @@ impl Reopening {
         let all = || self.survivors.iter().map(|host| (*host, &states[host]));
         let (first, term) = (self.survivors[0], all().map(|(_, it)| it.term).max().unwrap_or(0));
         let (holder, best) = all().max_by_key(|(_, it)| it.last).expect("there are survivors");
+        // The shorter of two branches refuses to copy the longer. Of equal ones, neither would be asked to.
+        let end = |it: &ReplicaState| Point { position: it.last, checksum: it.checksum };
+        if let Some(&host) = those(&|state| are_forked(end(state), end(best))).first() {
+            return Err(Refusal::Forked(host, holder));
+        }
         let order = |hosts, term, step| {
             let Roster { group, epoch, .. } = self.roster;
             Ok(Next::Order(hosts, ReopeningOrder { group, epoch, term, step: Some(step) }))

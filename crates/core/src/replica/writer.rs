@@ -66,6 +66,10 @@ impl Writer {
         Self { run, batch_bytes_max, ..Self::default() }
     }
 
+    pub fn run(&self) -> u64 {
+        self.run
+    }
+
     pub fn has_opened(&self) -> bool {
         self.inherited.is_some()
     }

@@ -157,6 +157,31 @@ fn a_crash_loop_of_its_guardians_leaves_a_full_disk_its_reserve() {
     }
 }
 
+#[test]
+fn the_word_of_a_last_resort_does_not_spare_a_replacement_on_a_full_disk_from_being_heard_by_all() {
+    let mut world = open(0, 4);
+    let storage = &mut world.processes.get_mut(&world.runs[1]).unwrap().storage;
+    storage.set_capacity(Some(storage.used_bytes()));
+    (0..3 * RECORDS).for_each(|lsn| world.force_record(record("idle", lsn)));
+    world.cut_off(3);
+    // Each start takes a little of what is left.
+    let is_put_off = (0..100).any(|_| {
+        world.pass(ms(100));
+        world.kill(world.runs[1]);
+        world.newcomers.insert(1);
+        world.start(1);
+        world.count("starts_put_off") > 0
+    });
+    assert!(is_put_off);
+
+    let now = world.now;
+    world.turn(world.runs[1], |Process { replicas, out, storage, .. }, _| {
+        replicas.assure_refounded(now, 0, 0, out);
+        storage.set_capacity(None);
+    });
+    world.assert_waits(1, &["waits for host 3", "--old-machines-are-off"]);
+}
+
 // Known issue: journal/bug-no-room-for-a-checkpoint.md
 #[test]
 #[should_panic(expected = "stays full")]

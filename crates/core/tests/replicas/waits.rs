@@ -1,6 +1,6 @@
 //! Where a group cannot tell a harmless fault from one that loses a commit, it waits and says why.
 
-use amalgam_core::{log::MemoryStorage, replica::Standing};
+use amalgam_core::{Placement, log::MemoryStorage, replica::Standing};
 use amalgam_wire::{
     HostId, Outcome,
     replica::{Body, GroupMessage, Knock},
@@ -167,6 +167,63 @@ fn a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted() {
     let pass = std::panic::AssertUnwindSafe(|| world.pass_until(ms(5000), is_open));
     let took = std::panic::catch_unwind(pass);
     assert!(matches!(took, Ok(None)), "the group has opened without the commit");
+}
+
+/// Host 3 hears the others knock after a reboot, and is cut off before it gets any entry.
+#[test]
+fn a_group_does_not_open_on_three_old_disks_whose_later_runs_the_fourth_has_met() {
+    for seed in 0..8 {
+        let mut world = open(seed, 4);
+        world.pass(ms(2000));
+        let backups = Vec::from_iter((0..3).map(|host| world.process(host).storage.clone()));
+        world.weather.withholds =
+            Some(|_, to, body| to == 3 && matches!(body, Body::Append(_) | Body::Pulled(_)));
+        (0..3).for_each(|host| world.kill(world.runs[host]));
+        (0..3).for_each(|host| world.start(host));
+        world.reopen().unwrap();
+        commit_without_host_3(&mut world);
+        world.weather.withholds = None;
+        if seed % 2 == 1 {
+            world.cut_off(3);
+        }
+        (0..3).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+        world.pass(ms(100));
+        world.weather.cuts.clear();
+        (0..3).for_each(|host| world.assert_waits(host, &["waits for an operator", "refound"]));
+    }
+}
+
+#[test]
+fn a_replacement_beside_a_laggard_is_not_behind_for_lack_of_its_old_copys_runs() {
+    let mut world = open(0, 3);
+    world.kill(world.runs[2]);
+    (0..2).for_each(|_| _ = world.force(5));
+    let copy = world.process(1).storage.clone();
+    world.kill(world.runs[1]);
+    world.start(1);
+    world.pass(ms(100));
+    world.kill(world.runs[1]);
+    world.newcomers.insert(1);
+    world.start_from(1, copy);
+    world.start(2);
+    world.pass(ms(2000));
+    assert!((0..3).all(|host| world.process(host).replicas.is_caught_up()));
+}
+
+/// The replicas see just the same if hosts 1 and 2 were backed up at the power loss, made a commit with host 0
+/// afterwards, and were restored as well.
+#[test]
+fn one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss() {
+    let mut world = open(0, 4);
+    let backup = world.process(0).storage.clone();
+    world.cut_off(1);
+    world.force(100);
+    world.force(1);
+    world.runs.clone().into_iter().for_each(|run| world.kill(run));
+    world.weather.cuts.clear();
+    world.start_from(0, backup);
+    (1..4).for_each(|host| world.start(host));
+    assert!(world.reopen().unwrap() < ms(1000));
 }
 
 #[test]
@@ -439,6 +496,35 @@ fn an_old_machine_that_boots_again_must_be_heard_by_all_as_well() {
     world.kill(world.runs[0]);
     world.start(0);
     assert!(world.reopen().unwrap() < ms(100));
+}
+
+/// Host 1 guards host 0, and has no majority of its own. It hears of a copy of itself, which is dead.
+fn outbid_a_guardian_beside_a_dead_one(disks_are_never_restored: bool) -> World {
+    let mut world = World::with_setting(0, Placement::ring(6, 4), disks_are_never_restored);
+    world.pass(ms(500));
+    world.force(1);
+    [3, 4].into_iter().for_each(|host| world.kill(world.runs[host]));
+    world.force(1);
+    let (incarnations, body) = (vec![0, 1 << 61, 0, 0], Some(Knock::default().into()));
+    world.inject(1, 0, GroupMessage { incarnations, body, ..GroupMessage::default() });
+    world.pass(ms(10));
+    world.start_force(1);
+    world
+}
+
+#[test]
+fn a_guardian_outbids_a_dead_copy_without_its_own_group_where_no_disk_is_restored() {
+    let mut world = outbid_a_guardian_beside_a_dead_one(true);
+    assert!(world.finish_force().is_some_and(|took| took < ms(2500)));
+}
+
+#[test]
+fn a_guardian_outbids_a_dead_copy_without_its_own_group_on_the_operators_word() {
+    let mut world = outbid_a_guardian_beside_a_dead_one(false);
+    world.assure(0..6, NO_DISK_WAS_RESTORED);
+    world.assert_waits(1, &["another copy", "--old-machines-are-off"]);
+    world.assure(0..6, OLD_MACHINES_ARE_OFF);
+    assert!(world.finish_force().is_some_and(|took| took < ms(1000)));
 }
 
 // Known issue: journal/bug-outbid-guardian-waits-for-its-own-group.md

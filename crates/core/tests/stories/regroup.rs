@@ -431,6 +431,18 @@ fn followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its
     assert_eq!(stage.host(2).replicas().epoch(0), 0, "the epoch has ended, and goes on");
 }
 
+#[test]
+fn restarts_of_the_daemons_that_stay_delay_no_handover_that_was_never_announced() {
+    for restarts in [&[2][..], &[3], &[3, 3], &[2, 3, 2]] {
+        let (mut stage, middle, _) = lose_the_ward_as_it_hands_over();
+        stage.lose(|_, _, _| true);
+        restarts.iter().for_each(|&host| stage.restart_daemon(host));
+        stage.heal();
+        stage.pass_ms(5000);
+        assert!(stage.next(middle).is_some(), "nothing is decided after {restarts:?}");
+    }
+}
+
 // Known issue: journal/bug-restart-in-an-unannounced-handover.md
 #[test]
 #[should_panic(expected = "three of the new four run, and nothing is decided")]

@@ -15,7 +15,7 @@ use amalgam_wire::{
     replica::{Body, GroupMessage, Roster},
 };
 
-use crate::stage::Stage;
+use crate::stage::{Stage, hears};
 
 fn states(stage: &mut Stage, hosts: &[HostId]) -> States {
     hosts.iter().map(|&host| (host, stage.host(host).replicas().state(0).unwrap())).collect()
@@ -35,9 +35,19 @@ fn agree_on(
     survivors: &[HostId],
     steps: usize,
 ) -> Option<Roster> {
+    try_to_agree(stage, reopening, members, survivors, steps).unwrap()
+}
+
+fn try_to_agree(
+    stage: &mut Stage,
+    reopening: &Reopening,
+    members: &[HostId],
+    survivors: &[HostId],
+    steps: usize,
+) -> Result<Option<Roster>, Refusal> {
     for _ in 0..steps {
-        match reopening.next(&states(stage, survivors), members).unwrap() {
-            Next::Publish(roster) => return Some(roster),
+        match reopening.next(&states(stage, survivors), members)? {
+            Next::Publish(roster) => return Ok(Some(roster)),
             Next::Await(_) => {}
             Next::Order(hosts, order) => {
                 decree(stage, reopening.claim(order.term), survivors);
@@ -47,7 +57,15 @@ fn agree_on(
         }
         stage.pass_ms(10);
     }
-    None
+    Ok(None)
+}
+
+/// Hosts 1 and 2 go on with a reopening, unless it is refused or gets nowhere.
+fn finish_if_possible(stage: &mut Stage, reopening: &Reopening) {
+    if let Ok(Some(roster)) = try_to_agree(stage, reopening, &[0, 1, 2, 6], &[1, 2], 20) {
+        stage.publish(roster, &[1, 2, 4, 5, 6, 7]);
+    }
+    stage.pass_ms(1000);
 }
 
 /// It reaches the survivors, and all who are no members.
@@ -250,6 +268,63 @@ fn it_is_refused_unless_just_enough_replicas_answer_and_all_of_them_are_sound() 
     stage.swap_disk(2, MemoryStorage::new());
     stage.pass_ms(1000);
     assert_eq!(refusal(&mut stage, &[1, 2], true), too_few);
+}
+
+/// Neither the first look nor the operator's word says anything of what happens afterwards.
+#[test]
+fn a_survivor_that_goes_back_in_time_after_the_first_look_loses_no_commit() {
+    for (has_word, is_set_back) in [(false, false), (true, false), (true, true)] {
+        let twin = || Stage::with(8, |it| it.machines_are_never_set_back = !has_word);
+        let (mut stage, snapshot) = (twin(), twin());
+        let txn = commit_and_lose_0_and_3(&mut stage);
+        let reopening = Reopening::begin(&states(&mut stage, &[1, 2]), has_word).unwrap();
+        match is_set_back {
+            true => stage.set_back(2, snapshot),
+            false => stage.swap_disk(2, snapshot.backup(2)),
+        }
+        finish_if_possible(&mut stage, &reopening);
+        [0, 3].into_iter().for_each(|host| stage.restart(host));
+        stage.pass_ms(5000);
+        assert_eq!(stage.outcome(4, txn), Outcome::Committed, "{has_word}, {is_set_back}");
+    }
+}
+
+/// The ward forces records without one survivor, is set back, writes others to that one alone, and dies.
+/// The operator's word about both survivors is true.
+#[test]
+fn survivors_on_two_branches_of_a_ward_that_was_set_back_lose_no_commit() {
+    let write = |stage: &mut Stage, server, count, byte| {
+        for lsn in 0..count {
+            stage.ask(server, Write { lsn, txn: None, data: vec![byte; 100].into() });
+            stage.ask(server, Force { tag: lsn });
+            stage.pass_ms(30);
+        }
+    };
+    for (laggard, holder) in [(1, 2), (2, 1)] {
+        for (forced, others) in [1, 3].into_iter().flat_map(|it| (0..5).map(move |n| (it, n))) {
+            let (mut stage, mut snapshot) = (Stage::new(8), Stage::new(8));
+            let [server, _] = [&mut stage, &mut snapshot].map(|it| it.server(0, "s"));
+            [&mut stage, &mut snapshot].into_iter().for_each(|it| it.pass_ms(1000));
+            stage.lose(move |from, to, _| from == laggard || to == laggard);
+            write(&mut stage, server, forced, 1);
+            (0..forced).for_each(|_| _ = hears!(stage, server, Forced));
+            stage.crash(3);
+            stage.lose(move |from, to, _| from == holder || to == holder);
+            stage.set_back(0, snapshot);
+            write(&mut stage, server, others, 2);
+            stage.crash(0);
+            stage.heal();
+
+            let reopening = Reopening::begin(&states(&mut stage, &[1, 2]), true).unwrap();
+            finish_if_possible(&mut stage, &reopening);
+            [3, 0].into_iter().for_each(|host| stage.restart(host));
+            stage.pass_ms(5000);
+            let case = format!("{forced} were forced, and host {laggard} has {others} others");
+            assert!(stage.status(0).open, "{case}: {}", stage.status(0).standing);
+            let server = stage.server(0, "s");
+            assert!(stage.records(server) == vec![vec![1; 100]; forced as usize], "{case}");
+        }
+    }
 }
 
 /// The records of host 0's servers in each copy that a host has set aside, as its disk has them.
@@ -670,14 +745,42 @@ fn meet_again(stage: &mut Stage, roster: Option<Roster>) {
     stage.pass_ms(5000);
 }
 
-// Known issue: journal/bug-wiped-survivor-stalls-its-group.md
 #[test]
-#[should_panic(expected = "too few copies are left")]
 fn a_survivor_that_is_wiped_after_the_handover_was_proposed_stalls_nothing() {
     let mut stage = Stage::new(8);
     let roster = lose_a_survivors_disk(&mut stage, 2, true);
     meet_again(&mut stage, roster);
     assert!(stage.status(0).open, "{}", stage.status(0).standing);
+}
+
+// Known issue: journal/bug-survivor-wiped-in-the-next-epoch.md
+#[test]
+#[should_panic(expected = "too few copies are left")]
+fn a_survivor_that_is_wiped_after_the_roster_was_published_stalls_nothing() {
+    let mut stage = Stage::new(8);
+    commit_and_lose_0_and_3(&mut stage);
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.crash(2);
+    stage.publish(roster, &[1, 4, 5, 6, 7]);
+    stage.swap_disk(2, MemoryStorage::new());
+    [0, 3].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "{}", stage.status(0).standing);
+}
+
+/// Host 1 has rebooted, so it might have been restored from the next epoch, in which host 2 made promises.
+#[test]
+fn a_wiped_survivor_is_not_spared_on_the_answer_of_one_that_may_be_old() {
+    let mut stage = Stage::new(8);
+    commit_and_lose_0_and_3(&mut stage);
+    agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.crash(2);
+    stage.restart(1);
+    stage.swap_disk(2, MemoryStorage::new());
+    [0, 3].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    let state = &states(&mut stage, &[2])[&2];
+    assert!(state.roster.epoch == 1 && state.rebuilding, "{state:?}");
 }
 
 /// The ward and host 3 answer first, and would vouch for a log without the handover.
@@ -714,4 +817,34 @@ fn a_reopening_that_was_given_up_holds_nobody_at_the_gate_once_a_later_term_has_
     stage.swap_disk(2, backup);
     stage.pass_ms(3000);
     commit(&mut stage);
+}
+
+/// Host 2 is the one guardian that gets a commit and returns. The ward is set back, and writes over it.
+#[test]
+fn the_last_resort_keeps_a_commit_that_a_ward_has_written_over_after_it_was_set_back() {
+    for (idle_ms, entries) in
+        [0, 3000].into_iter().flat_map(|it| [0, 1, 2, 3, 100].map(|n| (it, n)))
+    {
+        let (mut stage, mut snapshot) = (Stage::new(8), Stage::new(8));
+        let [server, _] = [&mut stage, &mut snapshot].map(|it| it.server(0, "s"));
+        stage.lose(|from, to, _| (from, to) == (0, 1));
+        commit(&mut stage);
+        stage.pass_ms(idle_ms);
+        [2, 3].into_iter().for_each(|host| stage.crash(host));
+        stage.set_back(0, snapshot);
+        stage.heal();
+        for lsn in 0..entries {
+            stage.ask(server, Write { lsn, txn: None, data: vec![1; 100].into() });
+            stage.ask(server, Force { tag: lsn });
+            stage.pass_ms(1);
+        }
+        stage.crash(0);
+        let now = stage.now;
+        stage.host(1).refound(now, 0, vec![0, 1, 6, 7]).unwrap();
+        stage.pass_ms(1000);
+        stage.restart(2);
+        stage.pass_ms(3000);
+        let copies = stage.host(2).replicas().copies_aside();
+        assert!(copies.iter().any(|it| it.excess.is_some()), "{idle_ms} ms, {entries}");
+    }
 }

@@ -134,6 +134,36 @@ fn a_ward_that_copies_the_false_branch_at_the_gate_changes_to_the_true_one() {
     assert_nothing_lost(&mut stage, server, 2, "");
 }
 
+/// The same with branches of any length, a reboot on the way, and a guardian of the true branch that is late.
+#[test]
+fn a_ward_ends_on_the_true_branch_whatever_it_meets_at_the_gate() {
+    let lengths = [1, 2, 5].into_iter().flat_map(|forced| [1, 2, 9].map(|others| (forced, others)));
+    for ((forced, others), way) in lengths.flat_map(|it| (0..8).map(move |way| (it, way))) {
+        let (mut stage, snapshot, server) = twins(|_, _| {});
+        let disk = if way & 1 == 0 { stage.backup(0) } else { Default::default() };
+        cut_off(&mut stage, &[3]);
+        write_for_good(&mut stage, server, forced);
+        cut_off(&mut stage, &[1, 2]);
+        stage.set_back(0, snapshot);
+        write(&mut stage, server, 0..others, FALSE);
+        stage.pass_ms(100);
+        stage.swap_disk(0, disk);
+        stage.pass_ms(100);
+        if way & 2 != 0 {
+            cut_off(&mut stage, &[2]);
+            stage.pass_ms(1000);
+        }
+        if way & 4 != 0 {
+            stage.restart(0);
+        }
+        stage.heal();
+        stage.pass_ms(5000);
+        let story = format!("{forced} and {others}, way {way}");
+        assert!(stage.status(0).open, "{story}: {}", stage.status(0).standing);
+        assert_nothing_lost(&mut stage, server, forced, &story);
+    }
+}
+
 #[test]
 fn guardians_on_two_branches_elect_nobody_who_lacks_a_commit() {
     let (mut stage, snapshot, server) = twins(|_, _| {});

@@ -158,6 +158,14 @@ impl Stage {
         self.settle();
     }
 
+    /// Only the daemon starts again, so it finds its marker.
+    pub fn restart_daemon(&mut self, host: HostId) {
+        let marker = self.host(host).replicas().marker();
+        self.boot(host);
+        self.host(host).recall(Some(&marker), false).unwrap();
+        self.settle();
+    }
+
     /// All hosts lose power, and start again with their clocks set to `now`.
     pub fn restart_all_at(&mut self, now: Time) {
         let hosts = 0..self.hosts.len() as HostId;

@@ -59,6 +59,8 @@ pub struct Fleet {
     findings: Vec<String>,
     /// They have not answered, and are not asked again.
     given_up: BTreeSet<HostId>,
+    /// The run of each host when the first log was to be reopened. The operator's word covers no later one.
+    runs_vouched_for: Option<BTreeMap<HostId, Option<u64>>>,
     /// See [`Order::is_mending`].
     is_mending: bool,
     deadline: Instant,
@@ -85,6 +87,7 @@ impl Fleet {
             rosters: BTreeMap::new(),
             findings: Vec::new(),
             given_up: BTreeSet::new(),
+            runs_vouched_for: None,
             is_mending: false,
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),

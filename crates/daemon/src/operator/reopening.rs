@@ -31,7 +31,7 @@ impl Fleet {
             self.replies.keys().copied().filter(|&it| self.reply(it).is_none()).collect();
         // If the group was changing its members, the first round only completes that change.
         let error = loop {
-            let reopening = Reopening::begin(&self.states(ward), no_disk_is_old);
+            let reopening = self.begin_reopening(ward, no_disk_is_old);
             if let Err(error) =
                 reopening.map_err(Into::into).and_then(|it| self.end_epoch(ward, &it))
             {
@@ -61,6 +61,23 @@ impl Fleet {
     pub(super) fn states(&self, ward: HostId) -> States {
         let replicas = self.replicas().filter(|(_, replica)| replica.group == ward);
         replicas.filter_map(|(host, replica)| Some((host, replica.state.clone()?))).collect()
+    }
+
+    fn begin_reopening(
+        &mut self,
+        ward: HostId,
+        no_disk_is_old: bool,
+    ) -> Result<Reopening, Refusal> {
+        let states = self.states(ward);
+        let runs = self.replicas().filter_map(|(host, it)| Some((host, it.state.as_ref()?.run)));
+        let runs = runs.collect();
+        let vouched_for = self.runs_vouched_for.get_or_insert(runs);
+        let reopening = Reopening::begin(&states, no_disk_is_old)?;
+        let is_new = |host: &&HostId| vouched_for.get(host) != Some(&states[host].run);
+        match reopening.survivors().iter().find(is_new) {
+            Some(&host) => Err(Refusal::Restarted(host)),
+            None => Ok(reopening),
+        }
     }
 
     fn end_epoch(&mut self, ward: HostId, reopening: &Reopening) -> Result<()> {

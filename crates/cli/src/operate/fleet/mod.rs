@@ -279,7 +279,8 @@ fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Re
             Some(Refusal::MayBeOld(_) | Refusal::MayBeSetBack(_)) => {
                 " If you know that none was, say --no-disk-was-restored."
             }
-            Some(Refusal::TooFew { .. }) => {
+            Some(Refusal::Restarted(_)) => " If its disk is sound, run this command again.",
+            Some(Refusal::TooFew { .. } | Refusal::Forked(..)) => {
                 " Bring a host back with its disk. If none can be, see `amalgam fleet refound`."
             }
             _ => "",

@@ -21,6 +21,8 @@
 //! The same goes for disks that are *behind*: they have no proof, and were found to lack a committed entry.
 //! That entry was on a majority, so only a minority can have missed it. If a majority is behind or lost,
 //! one more bad disk among those could have taken the last commits along, and the operator must rule that out.
+//! A disk is behind as well if it lacks an incarnation of its own that another replica has met. No sound
+//! one does, since a run says nothing before its incarnation is durable.
 //!
 //! All that holds within one epoch. That the epoch has not ended may take a [census](super::census). So may
 //! finding out that a reopening was begun, whose quorum is too small for two answers to overlap.
@@ -94,6 +96,10 @@ pub struct Gate {
     /// The seats that have said that they were behind, and the latest committed entry that it has heard of.
     were_behind: Vec<bool>,
     applied: Option<Position>,
+    /// By seat, the incarnation that its start found on its disk.
+    found: Vec<Option<u64>>,
+    /// The seats that have proof that they have been in no later epoch.
+    are_before_next_epoch: Vec<bool>,
     /// None while all the others are known to be current.
     knock_at: Option<Time>,
     knocks: u32,
@@ -112,6 +118,8 @@ impl Gate {
             answers: vec![None; seats],
             were_behind: vec![false; seats],
             applied: None,
+            found: vec![None; seats],
+            are_before_next_epoch: vec![false; seats],
             knock_at: Some(Time::default()),
             knocks: 0,
             waited: Duration::ZERO,
@@ -188,9 +196,10 @@ impl Gate {
         matches!(self.answers[seat], Some(Answer::Current(_)))
     }
 
-    fn is_behind(&self, seat: Seat) -> bool {
+    fn is_behind(&self, seat: Seat, forerunner: u64) -> bool {
+        let lacks_run = self.found[seat].is_some_and(|found| found < forerunner);
         let lacks_commit = |last| self.were_behind[seat] || Some(last) < self.applied;
-        matches!(self.answers[seat], Some(Answer::MayBeOld(last)) if lacks_commit(last))
+        matches!(self.answers[seat], Some(Answer::MayBeOld(last)) if lacks_run || lacks_commit(last))
     }
 
     fn last_of(&self, seat: Seat) -> Option<Position> {
@@ -225,6 +234,7 @@ impl Group {
             }
             let knock = Knock { whereabouts: self.whereabouts(turn) };
             asked.into_iter().for_each(|seat| self.send(seat, knock, turn));
+            self.tell_of_handover(turn);
         }
         self.try_gate(turn);
     }
@@ -244,6 +254,9 @@ impl Group {
             applied: self.applied_in_epoch(),
             was_behind: self.store.promises.was_behind,
             involvement: turn.directory.involvement(self.roster(), self.roster().members[to]),
+            is_before_next_epoch: (self.is_current && self.store.has_handover()).then_some(true),
+            found: self.found,
+            forerunners: self.forerunners.clone(),
         };
         self.send(to, holding, turn);
     }
@@ -257,6 +270,7 @@ impl Group {
         }
         if let Some(gate) = &mut self.gate {
             gate.has_met_founder |= holding.founding();
+            gate.are_before_next_epoch[from] |= holding.is_before_next_epoch();
         }
         self.note_whereabouts(from, holding.whereabouts, turn);
         if self.notes_move(holding.your_machine, turn) {
@@ -286,15 +300,20 @@ impl Group {
         let applied = holding.applied.max(self.applied_in_epoch());
         let Some(gate) = &mut self.gate else { return };
         (gate.were_behind[from], gate.applied) = (holding.was_behind(), gate.applied.max(applied));
+        gate.found[from] = holding.found;
+        for (known, &told) in self.forerunners.iter_mut().zip(&holding.forerunners) {
+            *known = told.max(*known);
+        }
+        let lacks_run = self.found.is_some_and(|found| found < self.forerunners[self.seat]);
         let promises = &mut self.store.promises;
         let is_known = self.is_current || promises.rebuilding || promises.was_behind();
-        if Some(self.node.last()) < applied && !is_known {
+        if (lacks_run || Some(self.node.last()) < applied) && !is_known {
             promises.was_behind = Some(true);
             self.write_promises(turn);
         }
     }
 
-    /// It is at the gate without proof, and has been found to lack a committed entry.
+    /// It is at the gate without proof, and has been found to lack a committed entry or a run of its own.
     pub fn is_behind(&self) -> bool {
         self.store.promises.was_behind() && !self.is_current
     }
@@ -341,7 +360,14 @@ impl Group {
     /// Why it has not passed, and what can be done about that.
     pub fn stall(&self, directory: &Directory) -> Option<String> {
         const VOUCH: &str = "run `amalgam fleet vouch --no-disk-was-restored`";
-        if self.awaits_census() {
+        if self.awaits_own_group() {
+            return Some(
+                "it has heard of another copy of this host, and waits for the host's own group to \
+                 rule that out. If that copy is off for good, run `amalgam fleet vouch \
+                 --old-machines-are-off`"
+                    .into(),
+            );
+        } else if self.awaits_census() {
             let lacking = self.witnesses_lacking(directory);
             let why = format!(
                 "it waits for {lacking} more of the fleet's hosts, which would know if its group has \
@@ -359,8 +385,8 @@ impl Group {
         if self.awaits_operator(directory) && !self.rests_on_one_disk(gate, directory) {
             let behind = self.seats_behind(gate).map(|seat| self.roster().members[seat]);
             return Some(format!(
-                "it waits for an operator, since most copies are lost or lacked a commit, as those on \
-                 {} did, and later commits may have been only there. If one of those hosts was merely \
+                "it waits for an operator, since most copies are lost or were behind, as those on \
+                 {} were, and later commits may have been only there. If one of those hosts was merely \
                  away and its disk was not restored, {VOUCH} with `--on` that host. Otherwise see \
                  `amalgam fleet refound`",
                 in_words(behind.collect())?
@@ -510,7 +536,7 @@ impl Group {
     fn seats_behind(&self, gate: &Gate) -> impl Iterator<Item = Seat> {
         let is_behind = move |&seat: &Seat| match seat == self.seat {
             true => self.is_behind() && !self.store.promises.rebuilding,
-            false => gate.is_behind(seat),
+            false => gate.is_behind(seat, self.forerunners[seat]),
         };
         (0..self.seats()).filter(is_behind)
     }
@@ -546,14 +572,25 @@ impl Group {
         self.store.promises.founding && self.roster().epoch == 0 && self.node.last().index == 0
     }
 
+    /// Whether its log ends with a reopening whose epoch cannot have begun. Only the survivors bring a log
+    /// into that epoch, and its first gate takes them all. So nothing is promised there while one is still here.
+    fn is_before_reopened_epoch(&self, gate: &Gate) -> bool {
+        let next = self.store.handover().filter(|next| next.founded == next.epoch);
+        let mut seats =
+            next.into_iter().flat_map(|it| it.survivors).flat_map(|it| self.seat_of(it));
+        seats.any(|seat| gate.are_before_next_epoch[seat])
+    }
+
     fn pass_gate(&mut self, turn: &mut Turn) {
-        (self.gate, self.pull, self.outbid_in) = (None, None, None);
+        let may_have_been_in_next = self.store.has_handover()
+            && !self.gate.as_ref().is_some_and(|gate| self.is_before_reopened_epoch(gate));
+        (self.gate, self.pull, self.outbid_in, self.found) = (None, None, None, None);
         self.store.promises.ward_in_service.take_if(|_| self.seat == WARD);
         // Every answer has raised the term to its own, and an earlier run may have voted in it.
         self.node.spend_vote();
         let was_rebuilding = std::mem::take(&mut self.store.promises.rebuilding);
         self.store.end_salvage();
-        self.store.promises.amnesic |= was_rebuilding && self.store.has_handover();
+        self.store.promises.amnesic |= was_rebuilding && may_have_been_in_next;
         let was_behind = self.store.promises.was_behind.take().is_some();
         if std::mem::take(&mut self.store.promises.founding) || was_rebuilding || was_behind {
             self.write_promises(turn);

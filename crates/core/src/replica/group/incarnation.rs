@@ -16,6 +16,10 @@
 //! number shows what it is: a start takes an even count, and a bid the odd one just above its rival's.
 //! A run that finds a bid against itself answers it at once, with an even count.
 //!
+//! A guardian whose own group has no majority cannot ask. It outbids on the operator's word, or after a while
+//! where no disk is ever restored. To its group that is one more start, and a live successor only bids again.
+//! With the defaults each bid makes a replacement, so an old copy would keep its successor at the gate.
+//!
 //! A start that finds its [marker](crate::replica::marker) *resumes*: it keeps its forerunner's count,
 //! and only raises the random bits. So an old copy that restarts still ranks below its successor. If it
 //! hears of one in a later term it stops for good, and otherwise it starts over, as a replacement.
@@ -69,7 +73,7 @@ pub struct Rival {
     known_to: Vec<Seat>,
     /// For how long the run has looked for a majority that follows it. A pause adds nothing.
     waited: Duration,
-    /// When that is next added to. Only in the host's own group, which decides.
+    /// When that is next added to, unless it has waited long enough.
     tick_at: Option<Time>,
 }
 
@@ -172,10 +176,22 @@ impl Group {
         let Some(rival) = self.rival.as_mut().filter(is_due) else { return };
         rival.waited += RETRY;
         rival.tick_at = Some(turn.now + RETRY);
-        if rival.waited >= SILENCE_TIMEOUT {
+        if rival.waited < SILENCE_TIMEOUT {
+            return;
+        }
+        if self.is_own() {
             turn.out.count("rivals_not_ruled_out");
             self.stop_as_replaced(turn);
+        } else if turn.directory.disks_are_never_restored {
+            self.outbid_rival(turn);
+        } else {
+            self.rival.iter_mut().for_each(|rival| rival.tick_at = None);
         }
+    }
+
+    /// Whether it is a guardian that has long been kept out by a rival.
+    pub(super) fn awaits_own_group(&self) -> bool {
+        self.rival.as_ref().is_some_and(|rival| rival.tick_at.is_none())
     }
 
     /// Stops a ward that has outbid a rival too late, and says whether it did.
@@ -190,6 +206,7 @@ impl Group {
     pub(super) fn incarnate_once(&mut self, turn: &mut Turn) {
         if self.gate.as_ref().is_some_and(Gate::needs_incarnation) {
             let known = self.store.promises.incarnations[self.seat];
+            self.found = (self.is_recovered && !self.is_replacement).then_some(known);
             self.incarnate(start_above(known, turn.now), Gate::first(self.seats()), turn);
         }
     }
@@ -240,13 +257,12 @@ impl Group {
         in_service: u64,
         turn: &mut Turn,
     ) {
-        let tick_at = self.is_own().then_some(turn.now + RETRY);
         let rival = self.rival.get_or_insert(Rival {
             incarnation,
             heard_at: turn.now,
             known_to: Vec::new(),
             waited: Duration::ZERO,
-            tick_at,
+            tick_at: Some(turn.now + RETRY),
         });
         rival.incarnation = rival.incarnation.max(incarnation);
         if !rival.known_to.contains(&from) {
@@ -293,6 +309,13 @@ impl Group {
 
     fn learn(&mut self, told: &[u64], in_service: u64, turn: &mut Turn) {
         let (in_service, mut has_learnt) = (in_service.max(self.ward_in_service()), false);
+        for (seat, (&told, &known)) in
+            told.iter().zip(&self.store.promises.incarnations).enumerate()
+        {
+            if told != known {
+                self.forerunners[seat] = self.forerunners[seat].max(told.min(known));
+            }
+        }
         for seat in self.others() {
             if told[seat] > self.store.promises.incarnations[seat] {
                 self.store.promises.incarnations[seat] = told[seat];

@@ -76,6 +76,10 @@ pub struct Group {
     census: Census,
     /// It was in this epoch when the host started, which may have been from a backup.
     is_recovered: bool,
+    /// Its own incarnation as that start found it, until it has passed. Not if another copy would explain later ones.
+    found: Option<u64>,
+    /// By seat, the latest incarnation that is known to have come before the present one.
+    forerunners: Vec<u64>,
     /// The last frame that it had written when it passed.
     passed_with: Option<Location>,
     /// This run has been past the gate of an epoch that had not ended, or has its marker's or the
@@ -144,6 +148,8 @@ impl Group {
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
             census: Census::default(),
             is_recovered: false,
+            found: None,
+            forerunners: vec![0; members.len()],
             passed_with: None,
             is_current: false,
             is_overruled: false,
@@ -335,14 +341,17 @@ impl Group {
             self.write_promises(turn);
             self.post.term_frame = self.store.written;
         }
+        let mut has_new_handover = false;
         for (index, entry) in self.node.take_appended() {
-            if handover::is_one(&entry) {
-                self.reconsider_look();
-            }
+            has_new_handover |= handover::is_one(&entry);
             self.store.write_entry(index, entry.clone(), turn.disk);
             if index > self.node.committed() {
                 self.tell_learners(entry, turn);
             }
+        }
+        if has_new_handover {
+            self.reconsider_look();
+            self.take_handover(turn);
         }
         if self.store.promises.amnesic && !self.store.has_handover() {
             // It was overwritten, so it had never been committed.

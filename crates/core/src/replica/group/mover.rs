@@ -7,8 +7,9 @@
 //! the leaver may drop its own.
 //!
 //! The leader may be lost before it says that the handover is committed, and with a dead leaver nobody
-//! can be elected. So it stores that entry before it sends it. Followers that hold it in its own term,
-//! and are one short of a majority, then know that it is committed.
+//! can be elected. So it stores that entry before it sends it. Followers that have taken it in its own term,
+//! and are one short of a majority, then know that it is committed. That stays true whatever becomes of them,
+//! so they write it down, and may say so after a restart, from the gate, and even from an old disk.
 //!
 //! Nobody would notice a dead guardian of an idle group, so the leader polls a few times in each
 //! period of grace.
@@ -347,7 +348,7 @@ impl Group {
     }
 
     pub(super) fn tell_of_handover(&mut self, turn: &mut Turn) {
-        if self.has_leaders_handover() {
+        if self.take_handover(turn) {
             self.others().for_each(|seat| self.send(seat, HasHandover {}, turn));
             self.complete_handover(turn);
         }
@@ -358,7 +359,7 @@ impl Group {
         if self.ends[from].is_some_and(|end| end.position > last) {
             return self.start_pull(from, turn);
         }
-        if !self.has_leaders_handover() || self.ends[from] != Some(self.node.end()) {
+        if !self.take_handover(turn) || self.ends[from] != Some(self.node.end()) {
             return;
         }
         if self.mover.holders.insert((last, from)) {
@@ -375,6 +376,17 @@ impl Group {
             self.node.commit_through(last);
             turn.out.count("handovers_completed_by_followers");
         }
+    }
+
+    /// Whether it has ever held the handover at the end of its log as a follower that the leader could count.
+    pub(super) fn take_handover(&mut self, turn: &mut Turn) -> bool {
+        let end = Some(self.node.end());
+        let is_news = self.store.promises.handover_taken != end;
+        if is_news && self.gate.is_none() && !self.is_apprentice() && self.has_leaders_handover() {
+            self.store.promises.handover_taken = end;
+            self.write_promises(turn);
+        }
+        self.store.promises.handover_taken == end && self.store.has_handover()
     }
 
     /// Whether its log ends with a handover that another replica has proposed as the leader of this term.

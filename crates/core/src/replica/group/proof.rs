@@ -41,7 +41,7 @@ impl Group {
     /// To copy a host's directory is one way to restore it.
     pub(super) fn note_other_copy(&mut self, turn: &Turn) {
         self.is_replacement = !turn.directory.disks_are_never_restored;
-        self.is_alone = false;
+        (self.is_alone, self.found) = (false, None);
     }
 
     pub(super) fn whereabouts(&self, turn: &Turn) -> Option<Whereabouts> {
@@ -100,6 +100,11 @@ impl Group {
     /// Takes the operator's word, and says whether it was news. It covers no disk that is known to
     /// be bad. Nor does it cover a replacement's, while its forerunner may still be making promises.
     pub fn assure(&mut self, word: Assurance, turn: &mut Turn) -> bool {
+        if word.old_machines_are_off && self.awaits_own_group() {
+            // The rival may have made promises that this disk lacks, so the other word does not count.
+            self.outbid_rival(turn);
+            return self.assure(Assurance { no_disk_was_restored: false, ..word }, turn);
+        }
         let (knows_of_bad_disk, is_unused) = (self.knows_of_bad_disk(), self.is_unused());
         let is_heard_by_all =
             self.gate.as_ref().is_some_and(|gate| self.silent(gate, turn.directory).is_empty());

@@ -76,6 +76,7 @@ impl Group {
             Body::Pulled(pulled) => self.handle_pulled(from, pulled, turn),
             Body::Fetch(request) => self.serve_fetch(from, request, turn),
             Body::Fetched(fetched) => self.handle_fetched(from, fetched, turn),
+            Body::HasHandover(_) => self.handle_has_handover(from, turn),
 
             // The rest is said within one term, by replicas that have passed the gate.
             _ if term < self.node.term() => self.send(from, Outdated {}, turn),
@@ -89,7 +90,6 @@ impl Group {
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),
             Body::Polled(polled) => self.handle_polled(from, polled, turn),
-            Body::HasHandover(_) => self.handle_has_handover(from, turn),
             Body::Probe(_) => self.handle_probe(from, turn),
             Body::InCharge(_) => self.election.note_in_charge(turn.now),
             Body::CaughtUp(_) => {

@@ -17,7 +17,7 @@ use crate::replica::{
 };
 
 impl Group {
-    pub fn state(&self, disk: &Disk, directory: &Directory) -> ReplicaState {
+    pub fn state(&self, disk: &Disk, directory: &Directory, run: u64) -> ReplicaState {
         let vote = (0..self.seats()).find(|&seat| self.node.has_voted_for(seat));
         ReplicaState {
             roster: bare(self.roster()),
@@ -30,6 +30,8 @@ impl Group {
             lacks_records: self.store.lacks_records(),
             on_disk: disk.is_durable(self.store.written),
             is_never_set_back: Some(directory.machines_are_never_set_back),
+            run: Some(run),
+            checksum: self.node.end().checksum,
         }
     }
 
