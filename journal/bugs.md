@@ -48,6 +48,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | G3 | [A machine that was set back to a snapshot with its memory lost commits for good](bug-set-back-machine-overwrites-commits.md) | fixed |
 | G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](bug-old-copy-beside-a-bad-disk.md) | fixed |
 | G4 | [`fleet replace` succeeded while a member that could go on with the old machine lacked its decree](bug-replace-beside-a-member-that-is-away.md) | fixed |
+| G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](bug-old-disks-that-lack-a-run.md) | fixed |
 | G5 | [Three bad disks of four lose a commit unnoticed if the fourth replica knows of no commit that they all lack](bug-three-bad-disks-across-reboots.md) | **open** |
 | G5 | [With an old disk and two empty ones, a group opened without a word and showed a mix](bug-three-bad-disks.md) | fixed |
 | G5 | [Three disks were restored across reboots, and the group opened although the fourth replica could see it](bug-three-old-disks-in-silence.md) | fixed |
@@ -156,6 +157,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
+|  | [A restart of a daemon kept the followers from completing a handover whose leader was lost](bug-daemon-restart-in-an-unannounced-handover.md) | fixed |
 |  | [A record could rot on one running host after another, until no copy was left](bug-damage-gathers-unnoticed.md) | fixed |
 |  | [A dead copy's knock and a takeover together left a healthy host down](bug-dead-copy-and-a-takeover.md) | fixed |
 |  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
@@ -180,6 +182,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
 |  | [Last calls were still made after one of them had aborted the transaction](bug-last-call-after-an-abort.md) | fixed |
+|  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](bug-leaving-leader-was-counted.md) | fixed |
@@ -193,7 +196,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
-|  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
+|  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](bug-outbid-guardian-ignores-the-word.md) | fixed |
+|  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](bug-polls-of-seconds-became-usual.md) | fixed |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
@@ -246,7 +250,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
 |  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
-|  | [A restart keeps the followers from completing a handover whose leader was lost](bug-restart-in-an-unannounced-handover.md) | **open** |
+|  | [A reboot just after a handover whose leader was lost keeps the next epoch at its gate](bug-restart-in-an-unannounced-handover.md) | **open** |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
 |  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
 |  | [Damage to the promises that three disks had just made stalled their group](bug-rot-in-fresh-promises.md) | fixed |
@@ -279,6 +283,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
 |  | [A request that was streamed while its sender made other calls could show a handler a mix](bug-streamed-request-shows-a-mix.md) | fixed |
+|  | [A reopening lost a commit if a survivor went back in time after the command had begun](bug-survivor-restored-during-a-reopening.md) | fixed |
+|  | [A survivor that is wiped just after a reopening stalls its group until the last resort](bug-survivor-wiped-in-the-next-epoch.md) | **open** |
+|  | [A reopening wrote over a commit if its survivors were on two branches of a ward that had been set back](bug-survivors-on-two-branches.md) | fixed |
 |  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
 |  | [A disk that was far behind starved its cleaner, and rival copies could put it ever further behind](bug-swamped-disk-starved-its-cleaner.md) | fixed |
 |  | [The last resort gave up all of a server's records, although they were intact](bug-tail-beyond-a-hole-took-the-records.md) | fixed |
@@ -292,7 +299,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
-|  | [A survivor that is wiped during a reopening can stall its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | **open** |
+|  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -117,7 +117,11 @@ impl World {
             let record = self.health.record(host);
             // A daemon that was paused has yet to read what its disk said before.
             let ends_at = record.full_until.max(daemon.paused_until + LOOK_INTERVAL);
-            record.is_full = now < ends_at || daemon.host.replicas().is_short_of_space();
+            // So has an old copy, which may answer a call before it finds that it was replaced.
+            let copies =
+                self.machines.iter().filter(|it| it.host == host).flat_map(|it| &it.daemon);
+            let mut copies = copies.map(|it| it.host.replicas());
+            record.is_full = now < ends_at || copies.any(|it| it.is_short_of_space());
         }
         let is_active = machine.map.state(host) == Some(State::Active);
         if self.health.of(host).is_closed || !is_active {
