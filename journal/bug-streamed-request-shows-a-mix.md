@@ -23,3 +23,6 @@ a brief is pledged, unless `machines_are_never_set_back`. Requests that do not o
 
 In the token's case of `nobody_is_shown_a_mix_by_two_calls_at_once` the bearer is now stopped before the writer commits, which the story demands besides what it did. The check of a token's response, which that case
 used to reach, has `nor_if_the_writer_has_called_by_a_token`.
+
+## An independent check
+Stories with the bearer's host replaced [still showed a mix](bug-bearer-on-an-old-copy.md), which is fixed. By reading, a brief cannot overtake its call, a lost one is repeated since its branch then stands still, and a token that is redeemed late gets the vouchers of that moment.

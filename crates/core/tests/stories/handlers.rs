@@ -504,6 +504,36 @@ fn an_issuer_is_shown_nothing_that_would_be_a_mix_to_its_bearer() {
     assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Failure));
 }
 
+/// The bearer has read `x` from its own data, and its host has been replaced since. The issuer may be there too.
+#[test]
+fn nor_to_a_bearer_on_an_old_copy() {
+    let mut shown = Vec::new();
+    for (birth, makes_pledges) in [(0, true), (0, false), (4, true), (4, false)] {
+        let mut stage = if makes_pledges { Stage::new(16) } else { Stage::implicit(16) };
+        let (reader, x, y) = (stage.owner(birth), stage.server(4, "x"), stage.server(8, "y"));
+        let txn = stage.begin(reader);
+        stage.send_call(reader, None, txn, y);
+        let call = hears!(stage, y, Invoke).call;
+        stage.ask(reader, Issue { tag: 70, returned_tag: 71, txn, secret: SECRET, within: None });
+        let token = hears!(stage, reader, Issued).token;
+        stage.ask(x, Redeem { tag: 72, token });
+        let _ = hears!(stage, x, Invoke);
+        // Nobody learns that the reader's part has gone, and the old copy hears nothing of its successor.
+        stage.lose(|_, _, it| matches!(it, Message::Vouch(_) | Message::Inquire(_)));
+        stage.supplant(4, |stage| {
+            stage.pass_ms(110);
+            let (owner, x) = (stage.owner(12), stage.server(4, "x"));
+            stage.transact(owner, &[x, y]);
+        });
+        stage.lose(|from, to, it| (from == 4 || to == 4) && matches!(it, Message::Replica(_)));
+        stage.reply(y, call);
+        stage.pass_ms(20);
+        assert_eq!(stage.next(x), None, "the bearer is no longer at work");
+        shown.extend(stage.next(reader).map(|it| (birth, makes_pledges, it)));
+    }
+    assert_eq!(shown, [], "the request may bring the new y to the bearer");
+}
+
 /// Here the issuer is a handler, which could read the new `y` at any time.
 #[test]
 fn nor_can_a_writer_commit_beside_such_an_issuer() {

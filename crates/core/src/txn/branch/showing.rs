@@ -29,6 +29,7 @@ impl Branch {
         result: CallResult,
     ) {
         let era = shared.eras.present();
+        self.rest_on_handlers(cx, shared);
         match caller {
             _ if self.is_late => self.hand_over(cx, shared, caller, result),
             Caller::Session { within: None, .. } | Caller::Root if !self.view.has_cleared(era) => {
@@ -187,6 +188,7 @@ impl Branch {
         if let Err(host) = self.rest_on(cx, from, &vouchers) {
             return self.fail(cx, shared, lost_its_part(host));
         }
+        self.rest_on_handlers(cx, shared);
         let answer = (from, Briefed { txn, call, extent });
         self.view.hold_answer(cx, shared.eras.present(), own.stamp.sequence, answer);
     }
@@ -200,6 +202,15 @@ impl Branch {
         for (host, call, extent) in self.view.briefs.take_due() {
             let brief = Brief { txn: self.txn, call, extent, vouchers: self.view.vouchers() };
             self.pledge = shared.pledges.send(cx, self.txn, host, brief);
+        }
+    }
+
+    /// A bearer that is at work here may be streamed what this branch is about to let through. If that is from the
+    /// time of this host's successor, the ceiling will not rise, and so this voucher will never reach its era.
+    fn rest_on_handlers(&mut self, cx: &Context, shared: &Shared) {
+        let is_behind = shared.eras.safe() < shared.eras.present();
+        if is_behind && !self.is_late && self.participants.is_any_two_phase_called(&self.calls) {
+            self.vouch(cx, shared);
         }
     }
 
