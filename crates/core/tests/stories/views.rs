@@ -295,6 +295,29 @@ fn a_reader_is_not_shown_what_was_written_after_its_host_was_set_back() {
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }
 
+/// One guardian has missed the read, and another has lost power since. So a reader's pledge must be on their disks.
+#[test]
+fn nor_if_a_guardian_has_lost_its_memory_too() {
+    let [(mut stage, reader, x), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(HOSTS);
+        let (reader, x) = (stage.owner(0), stage.server(4, "x"));
+        stage.pass_ms(1000);
+        (stage, reader, x)
+    });
+    stage.lose(|from, to, _| from == 7 || to == 7);
+    let txn = stage.begin(reader);
+    stage.call(txn, &[reader, x]);
+    stage.lose(|from, to, _| from == 6 || to == 6);
+    stage.set_back(4, snapshot);
+    stage.restart(5);
+    stage.pass_ms(RESTART_MS);
+    let writer = stage.owner(12);
+    let txn = stage.begin(writer);
+    stage.send_call(writer, None, txn, x);
+    stage.pass_ms(RESTART_MS);
+    assert_eq!(stage.next(x), None, "it serves as if nobody held the lock");
+}
+
 /// Host 4 would let go without a new era, since it has forgotten that it vouched for this one.
 #[test]
 fn nor_if_the_host_has_forgotten_only_that_it_vouched_again() {
