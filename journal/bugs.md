@@ -147,6 +147,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
 |  | [The backlog of a jam filled the network again, just as the slow start ended](bug-backlog-fills-the-network-again.md) | fixed |
 |  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
+|  | [A streamed request could show a mix to a bearer on an old copy of its host](bug-bearer-on-an-old-copy.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
 |  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](bug-checkpoint-waits-for-a-late-writer.md) | fixed |
 |  | [The cleaner reused damaged segments whose records no replica had](bug-cleaner-erased-unmended-damage.md) | fixed |
@@ -176,6 +177,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
 |  | [In a gridlock beside hosts that are 400 ms slower than the rest, a cycle can stand for 3 s](bug-gridlock-beside-slow-hosts.md) | **open** |
+|  | [Past the limit of a few keys, every owner without tries to spare waited for seconds](bug-holds-fed-the-thrashing.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
