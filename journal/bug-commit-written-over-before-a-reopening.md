@@ -21,4 +21,4 @@ Foundings of earlier builds have no list.
 `a_commit_that_a_ward_has_written_over_after_it_was_set_back_is_kept_by_those_who_return`, and `a_copy_that_ends_among_the_survivors_uncommitted_entries_raises_no_alert`. For the last resort, `the_last_resort_keeps_a_commit_that_a_ward_has_written_over_after_it_was_set_back`.
 
 ## An independent check
-The last resort keeps such a copy too, with false branches of five lengths. With the ward among the missing, [two survivors on different branches lost a commit](bug-survivors-on-two-branches.md), which is fixed.
+The last resort keeps such a copy too, with false branches of five lengths. With the ward among the missing, [two survivors on different branches lost a commit](bug-survivors-on-two-branches.md), and [a damaged copy was still dropped](bug-loose-commit-dropped-after-a-reopening.md). Both are fixed.

@@ -10,7 +10,7 @@ The followers [do complete the handover](bug-daemon-restart-in-an-unannounced-ha
 
 ## The fix
 A newcomer that has run since it drew its ticket could count as current. That was rejected as it stands: it may be an old copy, whose successor has taken the seat as a lost disk without being heard by all. With one more lost disk the old copy would then vouch for a log that lacks a commit.
-Left to try: it first has its own group confirm that it has no successor.
+Its own group could first confirm that it has no successor. That was not built, and would not help in the test, where the two dead hosts leave that group without a majority.
 
 ## Tests
 `a_restart_delays_no_handover_that_was_never_announced` is expected to fail.

@@ -188,6 +188,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](bug-leaving-leader-was-counted.md) | fixed |
+|  | [The last copy of a commit was dropped in silence after a reopening if its log was damaged further back](bug-loose-commit-dropped-after-a-reopening.md) | fixed |
 |  | [A healthy peer was taken for down, because a ping that its link had lost was not repeated](bug-lost-ping-was-not-repeated-in-a-lull.md) | fixed |
 |  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](bug-marker-directory-taken.md) | fixed |
 |  | [A host with `machines_are_never_set_back` aborted calls of hosts without it](bug-mixed-settings-aborted-overtaken-calls.md) | fixed |

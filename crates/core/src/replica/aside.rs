@@ -64,14 +64,27 @@ impl Group {
 
     /// A ward that was set back writes other entries in the same term, so that positions alone show nothing.
     fn may_have_forked_from(&self, founding: &Founding) -> bool {
+        // Nothing for an entry that the founder knew to be committed. For any other, its point if that is listed.
+        let unsure_at = |index: u64| {
+            let at = index.checked_sub(founding.committed?)?.checked_sub(1)?;
+            Some(founding.checksums.get(at as usize).map(|&it| Point {
+                position: Position { index, ..founding.after },
+                // Entries of the first version have no checksum.
+                checksum: (it != 0).then_some(it),
+            }))
+        };
         let index = self.last().index.min(founding.after.index);
-        let listed = founding.committed.and_then(|it| index.checked_sub(it)?.checked_sub(1));
-        let position = Position { index, ..founding.after };
-        listed.is_some_and(|at| match founding.checksums.get(at as usize) {
-            // Entries of the first version have no checksum.
-            Some(&it) => self.forks_from(Point { position, checksum: (it != 0).then_some(it) }),
-            None => self.has_reached(position),
-        })
+        let is_log_forked = unsure_at(index).is_some_and(|listed| match listed {
+            Some(listed) => self.forks_from(listed),
+            None => self.has_reached(Position { index, ..founding.after }),
+        });
+        // Damage may have cut its log short of the entries in question.
+        let mut loose = self.store.loose_points().filter(|it| it.position <= founding.after);
+        is_log_forked
+            || loose.any(|own| {
+                let listed = unsure_at(own.position.index);
+                listed.is_some_and(|listed| listed.is_none_or(|it| are_forked(own, it)))
+            })
     }
 
     /// A member that returns during a reopening may store its handover, or the empty entry of a new term.

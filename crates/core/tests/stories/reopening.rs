@@ -1,7 +1,7 @@
 //! The group of host 0, with the members 0 to 3, is reopened from two of them.
 
 use amalgam_core::{
-    log::MemoryStorage,
+    log::{MemoryStorage, Storage},
     replica::{
         Replicas,
         reopening::{Next, Refusal, Reopening, States},
@@ -613,6 +613,48 @@ fn a_commit_that_a_ward_has_written_over_after_it_was_set_back_is_kept_by_those_
             [false; 2],
             "{idle_ms} ms, {entries}"
         );
+    }
+}
+
+/// Damage cuts host 2's log short of all that is in question, and leaves its later entries loose.
+#[test]
+fn a_commit_that_was_written_over_is_kept_by_one_who_returns_with_a_hole_before_it() {
+    let write = |stage: &mut Stage, server, lsn, byte| {
+        stage.ask(server, Write { lsn, txn: None, data: vec![byte; 3000].into() });
+        stage.ask(server, Force { tag: lsn });
+        stage.pass_ms(30);
+    };
+    for is_set_back in [true, false] {
+        let (mut stage, mut snapshot) = (Stage::new(8), Stage::new(8));
+        let [server, _] = [&mut stage, &mut snapshot].map(|stage| {
+            let server = stage.server(0, "s");
+            (0..5).for_each(|lsn| write(stage, server, lsn, b'a' + lsn as u8));
+            server
+        });
+        stage.lose(|from, to, _| (from, to) == (0, 1));
+        write(&mut stage, server, 5, b't');
+        stage.pass_ms(200);
+        [2, 3].into_iter().for_each(|host| stage.crash(host));
+        stage.heal();
+        if is_set_back {
+            stage.set_back(0, snapshot);
+            (5..8).for_each(|lsn| write(&mut stage, server, lsn, b'f'));
+        }
+        let roster = agree(&mut stage, &[0, 1], 10).unwrap();
+        stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+
+        let mut disk = stage.backup(2);
+        for (file, len) in disk.list().unwrap() {
+            let mut bytes = vec![0; len as usize];
+            disk.read(file, 0, &mut bytes).unwrap();
+            if let Some(at) = bytes.windows(100).position(|it| it == [b'b'; 100]) {
+                disk.flip_bit(file, at as u64, 0);
+            }
+        }
+        stage.swap_disk(2, disk);
+        stage.pass_ms(3000);
+        let copies = stage.host(2).replicas().copies_aside();
+        assert_eq!(copies.iter().any(|it| it.excess.is_some()), is_set_back);
     }
 }
 

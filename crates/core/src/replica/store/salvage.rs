@@ -201,7 +201,14 @@ impl Store {
 
     /// The last of the entries that it has beyond a hole.
     pub fn last_loose(&self) -> Option<Position> {
-        self.loose.iter().map(|(&index, entry)| Position { term: entry.term, index }).max()
+        self.loose_points().map(|point| point.position).max()
+    }
+
+    pub fn loose_points(&self) -> impl Iterator<Item = Point> {
+        self.loose.iter().map(|(&index, entry)| Point {
+            position: Position { term: entry.term, index },
+            checksum: entry.checksum,
+        })
     }
 
     /// Its log is as good as any, or of no more use. The caller writes the promises.
