@@ -13,7 +13,7 @@ A victim was accused of one cycle in each sweep. A server was disbelieved only i
 A sweep now first looks only at claims that have stood for 500 ms, which a lie that is renewed never has (`deadlock/untangling.rs`). A server that has old lies in stock gains one sweep by them: if it denies a check of that look, or takes 300 ms
 over one, it is left out of the look for 3 s. Accusations of that look have precedence over the others, and places of their own. Confirmation is as it was, so no victim can be false.
 
-[Several such servers together](bug-many-liars-can-shield-a-cycle.md) can still do it.
+[Several such servers together](bug-many-liars-can-shield-a-cycle.md) needed more.
 
 ## What it costs
 A sweep that is shown such claims builds its graph twice, and they take a byte more each. The peers' protocol has changed.

@@ -10,7 +10,9 @@ It came with [the limit on a sweep](bug-knots-have-no-limit.md). A host with a r
 
 ## The fix
 Each wait that is turned away is the newest of the server that then has the most. A server with less than an even share of its host's ration loses none.
-The shares are those of servers and not of users, whom the core does not know.
 
 ## Tests
 `servers_that_fill_a_sweep_have_no_waits_of_other_servers_turned_away`.
+
+## An independent check
+A user who split its waits among many servers still had a bystander aborted, which [is fixed](bug-small-servers-turned-bystanders-away.md). Hosts that answered late [got past the rations](bug-stragglers-overfilled-a-sweep.md), which is fixed too.

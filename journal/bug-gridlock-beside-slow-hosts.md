@@ -1,18 +1,16 @@
-# In a gridlock beside hosts that are 400 ms slower than the rest, a cycle can stand for 3 s
+# In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-Among some 27,000 waits on eight hosts, two of which answer 400 ms later than the others, a cycle may not be broken within 3 s. It is broken in the end, as a deadlock.
-
-The test of this case ran one seed, which passes. The second seed does not.
+Among some 27,000 waits on eight hosts, two of which answered 400 ms later than the others, a cycle stood for 3 s or more with seven seeds of twenty.
 
 ## The cause
-It was not traced. A sweep and a confirmation take several round trips each, and [earlier measurements](sweeps.md#amid-faults) of this case already reached 2.3 to 3.0 s.
+A slow host is asked for its waits only once it has named its neighbours. By then it had often begun a sweep of its own, of the same round. If that had drawn the shorter delay, the host showed nothing to the quick one.
+So a trace had few sweeps with the waits of all hosts, and the slow host's own took over twice as long.
 
 ## The fix
-None was tried. The place to start is how many sweeps the late cycle outlived, and whether its accusations were refuted.
+A sweep's rank is now its delay plus its host's usual round trip, so a slow host's sweep gives way to a quick one's.
 
 ## Tests
-`nor_beside_slow_hosts_whatever_the_seed` is expected to fail. `nor_amid_faults` keeps its first seed of this case, and runs three of each other fault.
-`nor_when_messages_are_both_lost_and_slow` runs six seeds in place of one.
+`nor_beside_slow_hosts_whatever_the_seed`. Over twenty seeds the longest cycle stands for 2.0 to 2.6 s, against 2.3 to 3.7 s.

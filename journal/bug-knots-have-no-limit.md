@@ -27,4 +27,4 @@ Beyond the first limit, members of real cycles end as `overload` and not as `dea
 
 ## An independent check
 Two attacks in memory succeeded, and are fixed: a server could have [the callers of others turned away](bug-full-sweep-turned-bystanders-away.md), and tiny knots [the members of a ring](bug-tiny-knots-turned-a-ring-away.md).
-By reading, a host that answers after the rations were shared is given room of its own, so stragglers can take a sweep beyond its limit. The first reproducer was not run again.
+By reading, a host that answers after the rations were shared is given room of its own, so stragglers could take a sweep beyond its limit, which [is fixed](bug-stragglers-overfilled-a-sweep.md). The first reproducer was not run again.

@@ -1,20 +1,24 @@
-# Many servers that lie about the same callers can keep their cycle standing
+# Many servers of one user could keep a cycle of their callers standing
 
-S5. Open.
+S5. Fixed.
 
 ## How it showed
-If the members of a cycle have all called several hostile servers, which have invented waits for them half a second beforehand, the cycle may end late or as `timeout`. One such server is enough while
-an honest server of the cycle has itself just been late with a check of old waits, or has had to deny one.
+If the members of a cycle had all called a dozen hostile servers, which had invented waits for them half a second beforehand, the cycle ended late or as `timeout`.
 
 ## The cause
-A sweep accuses a victim of one cycle in each [look](bug-a-called-server-can-shield-a-cycle.md), and so may expose only one liar. Each is left out for 3 s, and they take turns. The second case is reasoned: the honest server is left out along with the liar.
+A sweep accuses a victim of one cycle in each [look](bug-a-called-server-can-shield-a-cycle.md), and so may expose only one liar. Each was left out for 3 s, and they took turns.
 
 ## The fix
-None was built. To leave a server out for longer only takes more liars, and makes the second case likelier. To ask every server about a sample of its waits is no cure, since a liar can say yes to those.
-Left to try: to doubt all the servers of one user together, which the core cannot tell yet.
-Or to ask each server about all its lasting waits at a steady pace, and answer confirmations from those checks alone. A liar could then not tell which check to deny. That changes what servers are asked.
+The daemon tells the detector whose server each is, and a host shows a sweep the users of its doubted servers. Once a user has two of those on a host, none of its servers there counts in the look at lasting waits.
+If it has two anywhere in the sweep, one more look comes first, without any server of that user. That is a look of its own because one number need not be the same person on two hosts.
 
-The liars gain little. Any one of them could abort the same transactions by a veto, or hold them until their deadlines by never replying.
+Leaving such users out in every other sweep was tried first. Slow liars then kept accusations pending from one such sweep to the next, which held up the true one.
+The looks only choose what is accused. Confirmation is as it was, so no victim can be false.
+
+[Liars of many users](bug-liars-of-many-users-can-shield-a-cycle.md) can still do it.
+
+## What it costs
+Where the servers of a sweep have several users, and two of one user are doubted, it builds its graph once more. The peers' protocol has changed.
 
 ## Tests
-`nor_do_many_that_take_turns` is expected to fail.
+`nor_do_many_that_take_turns`, and `nor_do_those_of_one_user_beside_the_honest_servers_or_on_many_hosts`, in which they also deny late or never answer.

@@ -3,9 +3,9 @@
 H21. Open.
 
 ## How it showed
-If some hosts take over half a second longer than the rest to be heard, a cycle through them may be broken after more than 3 s. In a gridlock 400 ms is enough.
+If some hosts take over half a second longer than the rest to be heard, a cycle through them may be broken after more than 3 s.
 
-In the detectors' simulator, with two such hosts of eight, the worst of 210 cycles stood for 2.3 s at 400 ms, 3.1 s at 600 ms and 6.0 s at 800 ms. In four gridlocks the worst was 2.4 to 3.0 s at 400 ms, and 9 s at 800 ms.
+In the detectors' simulator, with two such hosts of eight, the worst of 210 cycles stood for 2.3 s at 400 ms, 3.1 s at 600 ms and 6.0 s at 800 ms. In gridlocks the worst [is 2.6 s at 400 ms](bug-gridlock-beside-slow-hosts.md), and was 9 s at 800 ms.
 
 ## The cause
 A cycle waits for a slow host up to five times: twice in the sweep, once for the accusation, and twice in the confirmation. A sweep also gives up on a host after 750 ms, and then only the slow hosts' own sweeps see it.

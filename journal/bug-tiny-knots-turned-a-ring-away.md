@@ -16,3 +16,6 @@ Five crowds of small knots, each of about 524,288 queues and claims, took a swee
 
 ## Tests
 `a_ring_beside_a_crowd_of_smaller_knots_loses_one_victim_and_nobody_as_overload`.
+
+## An independent check
+Knots just too large to be tiny still had [a cycle through a long queue turned away](bug-crowd-of-knots-turned-a-queue-away.md), which is fixed.

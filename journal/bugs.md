@@ -35,7 +35,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | S4 | [A host that reaches only the keys of several removed hosts believes them until it meets a true one](bug-stale-host-believes-removed-keys.md) | **open** |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](bug-a-called-server-can-shield-a-cycle.md) | fixed |
 | S5 | [A client could abort others' transactions, or keep their cycles standing, with invented waits](bug-invented-waits.md) | fixed |
-| S5 | [Many servers that lie about the same callers can keep their cycle standing](bug-many-liars-can-shield-a-cycle.md) | **open** |
+| S5 | [Servers of many users that lie about the same callers can keep their cycle standing](bug-liars-of-many-users-can-shield-a-cycle.md) | **open** |
+| S5 | [Many servers of one user could keep a cycle of their callers standing](bug-many-liars-can-shield-a-cycle.md) | fixed |
 | S6 | [A local user who could write the map's files could become the cluster's authority](bug-map-open-to-others.md) | fixed |
 | S7 | [Any user of a database could keep its service from starting, with one `PREPARE`](bug-postgres-strangers-entry.md) | fixed |
 | S8 | [One user could fill a host with checkpoints, despite `user.transactions`](bug-checkpoints-fill-host.md) | fixed |
@@ -100,8 +101,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H8 | [One transaction with very many calls stopped its callee's daemon](bug-wide-calls.md) | fixed |
 | H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](bug-wide-waits.md) | fixed |
 | H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](bug-knots-have-no-limit.md) | fixed |
-| H9 | [On hosts that are short of processor time, a knot within the limit can outlast 3 s](bug-knots-on-starved-hosts.md) | **open** |
+| H9 | [On hosts that are short of processor time, a knot within the limit is not all broken as deadlocks in 3 s](bug-knots-on-starved-hosts.md) | **open** |
 | H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](bug-large-knots.md) | fixed |
+| H9 | [A sweep that was short of processor time went on choosing victims for as long as that took](bug-starved-sweep-had-no-time-limit.md) | fixed |
+| H9 | [Several sweeps worked on one large knot at once, and refuted each other's accusations](bug-sweeps-of-one-knot-refuted-each-other.md) | fixed |
 | H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
 | H10 | [A cycle through a row's second sharer was not seen](bug-postgres-second-sharer.md) | fixed |
@@ -156,6 +159,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
 |  | [The last copies of a commit were dropped in silence after a reopening from a ward that had been set back](bug-commit-written-over-before-a-reopening.md) | fixed |
 |  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
+|  | [Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it](bug-crowd-of-knots-turned-a-queue-away.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
 |  | [A restart of a daemon kept the followers from completing a handover whose leader was lost](bug-daemon-restart-in-an-unannounced-handover.md) | fixed |
@@ -176,7 +180,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
 |  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
-|  | [In a gridlock beside hosts that are 400 ms slower than the rest, a cycle can stand for 3 s](bug-gridlock-beside-slow-hosts.md) | **open** |
+|  | [In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s](bug-gridlock-beside-slow-hosts.md) | fixed |
 |  | [Past the limit of a few keys, every owner without tries to spare waited for seconds](bug-holds-fed-the-thrashing.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
@@ -279,11 +283,13 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Round trips that were long only at times kept a host of a wide fleet at a fraction of its load](bug-slow-start-under-changing-round-trips.md) | fixed |
 |  | [With one replica, a lightly loaded wide fleet took its idle time for a full network](bug-slow-start-without-guardians.md) | fixed |
 |  | [A network so full that polls took a second started no slow start](bug-slowest-polls-were-no-sign.md) | fixed |
+|  | [One user with many small servers could have the callers of another's larger server aborted](bug-small-servers-turned-bystanders-away.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](bug-spares-taken-during-a-readback.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
+|  | [Hosts that answered late could take a sweep far beyond its limit](bug-stragglers-overfilled-a-sweep.md) | fixed |
 |  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
 |  | [A request that was streamed while its sender made other calls could show a handler a mix](bug-streamed-request-shows-a-mix.md) | fixed |
 |  | [A reopening lost a commit if a survivor went back in time after the command had begun](bug-survivor-restored-during-a-reopening.md) | fixed |

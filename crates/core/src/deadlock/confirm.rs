@@ -162,7 +162,7 @@ impl Confirmations {
         post: &mut Post,
         out: &mut Outbox,
     ) {
-        let is_lasting = look == i32::from(Look::Lasting);
+        let is_lasting = look <= i32::from(Look::Lasting);
         let Some(session) = session.filter(|&it| out.reserve(Recipient::Session(it), 0)) else {
             if is_lasting {
                 queues.witnesses.doubt(now, queue.reporter);

@@ -131,7 +131,7 @@ impl Builder {
     fn claims<'q>(&self, queue: &'q Queue) -> impl Iterator<Item = (u32, &'q Claim)> + use<'q> {
         let look = self.look;
         (0..).zip(&queue.claims).filter(move |&(at, _)| match look {
-            Look::Lasting => queue.is_lasting.get(at as usize) == Some(&true),
+            Look::Blameless | Look::Lasting => queue.is_lasting.get(at as usize) == Some(&true),
             Look::Usual => !queue.is_overdue(),
             Look::Overdue => true,
         })
@@ -248,18 +248,20 @@ pub(super) struct Knots {
 }
 
 impl Knots {
+    /// How many waits count against the limits.
+    pub fn waits(&self) -> usize {
+        self.large().flatten().filter(|&&node| self.is_wait(node)).count()
+    }
+
     /// The members without which they have no more waits and nodes than this: the youngest of the largest knots.
     pub fn surplus(&self, waits_max: usize, nodes_max: usize) -> Vec<TxnId> {
-        let is_wait =
-            |node: &&NodeIndex| matches!(self.graph[**node].role, Role::Wait | Role::PoolWait);
-        let large = &self.parts[..self.parts.partition_point(|it| it.len() > SMALL_KNOT_NODES_MAX)];
-        let waits = large.iter().flatten().filter(is_wait).count();
-        let nodes: usize = large.iter().map(Vec::len).sum();
+        let is_wait = |node: &&NodeIndex| self.is_wait(**node);
+        let (waits, nodes) = (self.waits(), self.large().map(Vec::len).sum::<usize>());
         // Nodes are not lost in step with waits, so it aims low, or it would have to come back many times.
         let share = if nodes > nodes_max { waits * (nodes_max / 2) / nodes } else { waits };
         let mut excess = waits - share.min(waits_max);
         let mut surplus = Vec::new();
-        for part in large {
+        for part in self.large() {
             if excess == 0 {
                 break;
             }
@@ -272,6 +274,21 @@ impl Knots {
         }
         surplus.dedup();
         surplus
+    }
+
+    /// Drops the knots with more nodes than this, unless no large one would be left. Says whether it did.
+    pub fn keep_up_to(&mut self, nodes_max: usize) -> bool {
+        let is_any_left = self.large().any(|part| part.len() <= nodes_max);
+        self.parts.retain(|part| !is_any_left || part.len() <= nodes_max);
+        is_any_left
+    }
+
+    fn large(&self) -> impl Iterator<Item = &Vec<NodeIndex>> {
+        self.parts.iter().take_while(|part| part.len() > SMALL_KNOT_NODES_MAX)
+    }
+
+    fn is_wait(&self, node: NodeIndex) -> bool {
+        matches!(self.graph[node].role, Role::Wait | Role::PoolWait)
     }
 }
 

@@ -90,6 +90,11 @@ impl Culling {
         self.sieve.is_none() && self.suspects.is_empty()
     }
 
+    /// Leaves unjudged the suspects that it has picked, and returns them. Without them the knot has no cycle.
+    pub fn give_up(&mut self) -> impl Iterator<Item = TxnId> {
+        self.suspects.drain(..).map(|suspect| suspect.id)
+    }
+
     /// The next victims: as many as one turn has time for.
     pub fn advance(&mut self) -> Vec<Accusation> {
         let (members, outline) = (&self.knot.members, &self.finder.outline);
@@ -172,23 +177,33 @@ impl Knot {
 
     /// The victims, and for a large knot a way to find the rest of them.
     pub fn choose(self, now: Time) -> (Vec<Accusation>, Option<Culling>) {
-        let mut finder = CycleFinder::new(&self.graph);
+        let mut finder = self.finder();
+        if let Some(accusations) = self.choose_one(now, &mut finder) {
+            return (accusations, None);
+        }
+        let mut culling = Culling::new(self, finder);
+        (culling.advance(), Some(culling).filter(|culling| !culling.is_done()))
+    }
+
+    pub fn finder(&self) -> CycleFinder {
+        CycleFinder::new(&self.graph)
+    }
+
+    /// The victims, unless it needs more than one.
+    pub fn choose_one(&self, now: Time, finder: &mut CycleFinder) -> Option<Vec<Accusation>> {
         let stuck = self.stuck(&vec![true; self.graph.node_count()]);
-        let mut accuse = |member, youngest| self.accuse(member, &stuck, youngest, &mut finder);
+        let mut accuse = |member, youngest| self.accuse(member, &stuck, youngest, finder);
         let oldest = self.members.iter().find(|member| stuck[member.node.index()]);
         let example = oldest.and_then(|&oldest| {
             accuse(oldest, true).or_else(|| accuse(self.member_of_a_cycle(oldest, &stuck)?, true))
         });
         let Some(example) = example else {
-            return (Vec::new(), None);
+            return Some(Vec::new());
         };
         let suspects: FxHashSet<_> = example.steps.iter().map(|step| step.waiter).collect();
         let suspects = self.members.iter().rev().filter(|member| suspects.contains(&member.id));
-        if let Some(victim) = self.sole_victim(now, suspects) {
-            return (Vec::from_iter(accuse(victim, self.members.last() == Some(&victim))), None);
-        }
-        let mut culling = Culling::new(self, finder);
-        (culling.advance(), Some(culling).filter(|culling| !culling.is_done()))
+        let victim = self.sole_victim(now, suspects)?;
+        Some(Vec::from_iter(accuse(victim, self.members.last() == Some(&victim))))
     }
 
     /// Every stuck node leads to another, so a walk from one comes round. Pools can leave it outside that cycle.

@@ -157,6 +157,11 @@ impl Detector {
         self.queues.allow(more);
     }
 
+    /// The session is this local user's. Servers of one user are doubted and rationed together.
+    pub fn note_user(&mut self, session: SessionId, user: u32) {
+        self.queues.witnesses.note_user(self.reporter(session), user);
+    }
+
     /// Takes a message from another detector.
     pub fn handle_message(
         &mut self,
@@ -293,7 +298,7 @@ impl Detector {
             }
             Kind::Sighting(it) => searches.handle_sighting(now, topic, (from.host, it), post, out),
             Kind::AskNeighbours(ask) => {
-                sweeps.make_way(now, ask.rank, post);
+                sweeps.make_way_in_a_lull(now, ask.rank, post);
                 post.send(from, topic, sweeps.neighbours(now, ask, queues, txns));
             }
             Kind::Neighbours(it) => sweeps.handle_neighbours(now, topic, from, it, post),
@@ -313,6 +318,7 @@ impl Detector {
                 }
             }
             Kind::Waits(waits) => sweeps.handle_waits(now, topic, from.host, waits),
+            Kind::Choosing(it) => sweeps.handle_choosing(now, it.rank, post),
             Kind::TurnAway(it) => {
                 self.turned_away.extend(it.txns.into_iter().filter(|&txn| txns.is_active(txn)));
             }

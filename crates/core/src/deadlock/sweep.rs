@@ -49,6 +49,8 @@ const DEPTH_MAX: u32 = 8;
 const ENTRIES_MAX: usize = 1 << 22;
 /// Twice so many queues and claims take a sweep about a second.
 const ROOM: u32 = 1 << 18;
+/// An honest server is doubted now and then, so it takes this many for their user to be.
+const DOUBTED_SERVERS_MIN: usize = 2;
 
 pub(super) struct Sweep {
     id: u64,
@@ -62,6 +64,8 @@ pub(super) struct Sweep {
     entries: usize,
     /// For the hosts that are not put off.
     room_left: u32,
+    /// For those that are.
+    rations_left: u32,
     /// With the milliseconds that each has left.
     active: FxHashMap<TxnId, u32>,
     heard_at: Time,
@@ -87,6 +91,7 @@ struct Visit {
     /// The queues and claims that it has taken room for.
     entries: u32,
     ration: Option<u32>,
+    doubted_users: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -135,6 +140,7 @@ impl Sweep {
             queues,
             entries,
             room_left: ROOM,
+            rations_left: ROOM,
             active,
             heard_at,
             tick_at,
@@ -204,6 +210,9 @@ impl Sweep {
     pub fn handle_waits(&mut self, now: Time, from: HostId, waits: Waits) {
         let Some(visit) = self.visits.get_mut(&from) else { return };
         visit.asked_at = now;
+        if waits.part == 0 {
+            visit.doubted_users = waits.doubted_users;
+        }
         if visit.progress == Progress::Showing(waits.tries)
             && visit.parts.insert(waits.part)
             && visit.parts.len() >= waits.parts as usize
@@ -256,13 +265,42 @@ impl Sweep {
         now.since(self.heard_at) >= (2 * post.round_trip.first_silence()).max(HOPE_MIN)
     }
 
+    /// The hosts that have shown all their waits.
+    pub fn shown(&self) -> impl Iterator<Item = HostId> {
+        let shown = self.visits.iter().filter(|(_, it)| !it.is_awaited() && !it.parts.is_empty());
+        shown.map(|(&host, _)| host)
+    }
+
     /// What it has gathered, if that has changed.
     pub fn take_graph(&mut self) -> Option<Untangling> {
-        let shown = self.visits.iter().filter(|(_, it)| !it.is_awaited() && !it.parts.is_empty());
-        self.stale.get_or_insert_with(|| shown.map(|(&host, _)| host).collect());
-        let graph =
-            || Untangling::new(self.queues.values().cloned().collect(), self.active.clone());
-        std::mem::take(&mut self.has_news).then(graph)
+        if self.stale.is_none() {
+            self.stale = Some(self.shown().collect());
+        }
+        std::mem::take(&mut self.has_news).then(|| {
+            let is_doubted = self.doubts(|host, user| (host, user));
+            for queue in self.queues.values_mut().filter(|it| is_doubted(it)) {
+                Arc::make_mut(queue).is_lasting.clear();
+            }
+            // One number need not be the same person on two hosts, so that doubt only costs a place in the first look.
+            let is_doubted = self.doubts(|_, user| (0, user));
+            Untangling::new(self.queues.values().cloned().collect(), self.active.clone())
+                .first_without(is_doubted)
+        })
+    }
+
+    /// Tells the lasting queues of those persons who have several servers that are doubted.
+    fn doubts(&self, person: fn(HostId, u32) -> (HostId, u32)) -> impl Fn(&Queue) -> bool + use<> {
+        let mut servers = BTreeMap::<_, usize>::new();
+        for (&host, visit) in &self.visits {
+            visit
+                .doubted_users
+                .iter()
+                .for_each(|&it| *servers.entry(person(host, it)).or_default() += 1);
+        }
+        move |queue| {
+            !queue.is_lasting.is_empty()
+                && servers.get(&person(queue.id.host, queue.user())) >= Some(&DOUBTED_SERVERS_MIN)
+        }
     }
 
     /// Once the last straggler has answered, it asks again those whose waits it has already gone through.
@@ -288,17 +326,20 @@ impl Sweep {
         };
         let mut needs: Vec<_> = self.visits.iter().filter_map(need).collect();
         let is_expected = |it: &Visit| it.is_awaited() && !it.is_put_off();
-        if needs.is_empty()
-            || (self.visits.values().any(is_expected) && !self.is_stalled(now, post))
-        {
+        let stragglers = || self.visits.values().filter(|it| is_expected(it)).count() as u32;
+        if needs.is_empty() || (stragglers() > 0 && !self.is_stalled(now, post)) {
             return;
         }
         needs.sort_unstable();
-        let mut room = ROOM + std::mem::take(&mut self.room_left);
+        // Every host may show an even share, so that much is kept for each straggler.
+        let (even_share, stragglers) = (ROOM / post.hosts, stragglers());
+        self.rations_left += std::mem::take(&mut self.room_left);
         for (sharers, &(entries, host)) in (1..=needs.len() as u32).rev().zip(&needs) {
-            let visit = self.visits.entry(host).or_default();
-            visit.ration = Some(room / sharers);
-            room -= entries.min(room / sharers);
+            let room = self.rations_left.saturating_sub(stragglers * even_share);
+            let (ration, visit) =
+                (even_share.max(room / sharers), self.visits.entry(host).or_default());
+            visit.ration = Some(ration);
+            self.rations_left = self.rations_left.saturating_sub(entries.min(ration));
             post.send(self.routes.to(host), self.id, visit.ask_waits(now, self.rank));
         }
         self.heard_at = now;

@@ -7,12 +7,17 @@
 //!
 //! Sweeps that begin together are of the same *round*, and a host shows nothing to one that is outranked
 //! by another which it has just answered. So the first of a round sees every cycle that it touches.
+//!
+//! Two sweeps of one large knot choose different victims, and each victim refutes accusations of the other
+//! sweep. So one that needs long to choose says so, and the others wait for it, though not for long.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{Active, AskNeighbours, AskWaits, Neighbours, Nested, Rank, Route, TurnAway, Waits},
+    deadlock::{
+        Active, AskNeighbours, AskWaits, Choosing, Neighbours, Nested, Rank, Route, TurnAway, Waits,
+    },
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -30,6 +35,11 @@ const DELAY_MAX: Duration = Duration::from_millis(300);
 /// A large graph takes turns with the host's other work.
 const UNTANGLING_PAUSE: Duration = Duration::from_micros(100);
 
+/// While a sweep chooses victims it says so this often, which is well within a pause.
+const CHOOSING_INTERVAL: Duration = Duration::from_millis(100);
+/// After so long it lets the others begin, since its host may be slower than they, and its waits are stale.
+const CHOOSING_TIME_MAX: Duration = Duration::from_secs(1);
+
 /// A letter has about this many claims or transactions, unless one queue is longer.
 const PART_ENTRIES: usize = 1024;
 
@@ -45,9 +55,37 @@ pub(super) struct Sweeps {
     /// The best of the latest round that it has shown its waits to, and when.
     shown: Option<(Rank, Time)>,
     gathering: Option<Sweep>,
-    untangling: Option<(Untangling, Routes, Trees)>,
+    untangling: Option<Gathered>,
     untangle_at: Time,
     dear_answer: Option<(Time, Neighbours)>,
+}
+
+/// A sweep that is choosing its victims.
+struct Gathered {
+    untangling: Untangling,
+    rank: Rank,
+    routes: Routes,
+    trees: Trees,
+    /// The hosts whose waits it has.
+    hosts: Vec<HostId>,
+    since: Time,
+    told_at: Time,
+}
+
+impl Gathered {
+    fn advance(&mut self, now: Time, post: &mut Post, out: &mut Outbox) {
+        let mut accusations = self.untangling.advance(now);
+        accusations.iter_mut().for_each(|it| it.links = self.trees.links(&it.steps));
+        post.accuse(accusations, &self.routes, "sweep_accusations", out);
+        turn_away(self.untangling.take_turned_away(), &self.routes, post);
+        if now.since(self.told_at) >= CHOOSING_INTERVAL && now.since(self.since) < CHOOSING_TIME_MAX
+        {
+            self.told_at = now;
+            for &host in &self.hosts {
+                post.send(self.routes.to(host), 0, Choosing { rank: self.rank });
+            }
+        }
+    }
 }
 
 impl Sweeps {
@@ -65,12 +103,22 @@ impl Sweeps {
 
     /// Another sweep asks. Where answers are slow, all hosts begin one before they are asked for their
     /// waits, and that keeps the answers slow. So during a lull this host leaves the work to the other.
-    pub fn make_way(&mut self, now: Time, rank: Rank, post: &Post) {
+    pub fn make_way_in_a_lull(&mut self, now: Time, rank: Rank, post: &Post) {
         if !post.lull.is_zero() && rank.host != post.host() {
-            self.gathering.take_if(|own| rank < own.rank());
-            if self.next.is_some() {
-                self.plan(now + pause(post), post);
-            }
+            self.make_way(now, rank, post);
+        }
+    }
+
+    /// That sweep has this host's waits and those of its neighbours, and so all that one from here would find.
+    pub fn handle_choosing(&mut self, now: Time, rank: Rank, post: &Post) {
+        self.untangling.take_if(|own| rank < own.rank);
+        self.make_way(now, rank, post);
+    }
+
+    fn make_way(&mut self, now: Time, rank: Rank, post: &Post) {
+        self.gathering.take_if(|own| rank < own.rank());
+        if self.next.is_some() {
+            self.plan(now + pause(post), post);
         }
     }
 
@@ -88,7 +136,8 @@ impl Sweeps {
         if let Some((_, answer)) = &self.dear_answer {
             return Neighbours { tries, ..answer.clone() };
         }
-        let (mut hosts, mut has_waits, mut looks) = (BTreeSet::new(), !queues.is_empty(), 0);
+        let mut has_waits = !queues.is_empty() || queues.witnesses.doubted_users().next().is_some();
+        let (mut hosts, mut looks) = (BTreeSet::new(), 0);
         for txn in lasting(now, txns) {
             looks += 1;
             hosts.extend(txns.callees(txn).into_iter().chain(txns.superior(txn)));
@@ -127,6 +176,7 @@ impl Sweeps {
                 Some(Active { txn, left_ms })
             });
             let nested = lasting(now, txns).filter_map(|txn| nested(txn, txns));
+            parts[0].doubted_users = queues.witnesses.doubted_users().collect();
             parts.extend(split(queues, active.collect(), nested.collect()));
         }
         let count = parts.len() as u32;
@@ -161,6 +211,8 @@ impl Sweeps {
             if !is_busy && queues.has_older_than(now, SWEEP_AGE) {
                 out.count("sweeps");
                 let round = self.shown.map_or(0, |(rank, _)| rank.round.wrapping_add(1));
+                // A slow host would otherwise hide its waits from a quick one's sweep for the sake of its own.
+                let delay = delay + post.round_trip.usual();
                 let rank = Rank { round, delay_us: delay.as_micros() as u32, host: post.host() };
                 self.gathering = Some(Sweep::begin(now, self.random.random(), rank, post));
             }
@@ -170,13 +222,10 @@ impl Sweeps {
         }
         self.gather(now, post);
         if self.untangle_at <= now
-            && let Some((untangling, routes, trees)) = &mut self.untangling
+            && let Some(gathered) = &mut self.untangling
         {
-            let mut accusations = untangling.advance(now);
-            accusations.iter_mut().for_each(|it| it.links = trees.links(&it.steps));
-            post.accuse(accusations, routes, "sweep_accusations", out);
-            turn_away(untangling.take_turned_away(), routes, post);
-            self.untangling.take_if(|(untangling, ..)| untangling.is_done());
+            gathered.advance(now, post, out);
+            self.untangling.take_if(|it| it.untangling.is_done());
             self.untangle_at = now + UNTANGLING_PAUSE;
         }
     }
@@ -192,9 +241,16 @@ impl Sweeps {
         sweep.handle_time(now, post);
         let is_complete = sweep.is_complete();
         if is_complete || (self.untangling.is_none() && sweep.is_stalled(now, post)) {
-            if let Some(graph) = sweep.take_graph() {
-                let (routes, trees) = (sweep.routes().clone(), sweep.trees().clone());
-                self.untangling = Some((graph, routes, trees));
+            if let Some(untangling) = sweep.take_graph() {
+                self.untangling = Some(Gathered {
+                    untangling,
+                    rank: sweep.rank(),
+                    routes: sweep.routes().clone(),
+                    trees: sweep.trees().clone(),
+                    hosts: sweep.shown().collect(),
+                    since: now,
+                    told_at: now,
+                });
             }
             self.gathering.take_if(|sweep| is_complete || sweep.is_hopeless(now, post));
         }

@@ -1,12 +1,17 @@
 //! What one host's detector spends on reports and questions, whatever their number and their ids.
 
-use std::{cell::Cell, hash::BuildHasher, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, hash::BuildHasher, time::Duration};
 
-use amalgam_wire::deadlock::{AskNeighbours, Change, Close, Open, Rank, Standing, change};
+use amalgam_wire::{
+    deadlock::{
+        AskNeighbours, AskWaits, Change, Close, Neighbours, Open, Rank, Standing, Waits, change,
+    },
+    peer::Message,
+};
 use rustc_hash::FxBuildHasher;
 
 use super::*;
-use crate::Placement;
+use crate::{Output, Placement};
 
 const START: Time = Time(1 << 40);
 
@@ -165,4 +170,32 @@ fn suspects_do_not_pile_up_behind_a_server_that_reports_faster_than_they_are_loo
         turns += 1;
     }
     assert!(turns <= 300, "the next cycle's search would wait for {turns} turns");
+}
+
+/// Each of 32 hosts is full, and answers only once the sweep has stopped waiting for it.
+#[test]
+fn stragglers_do_not_take_a_sweep_beyond_its_limit() {
+    let (mut post, mut out, mut now) = (Post::new(0, 33), Outbox::default(), START);
+    let mut sweep = sweep::Sweep::begin(now, 1, Rank::default(), &mut post);
+    let all = Neighbours { hosts: (1..33).collect(), ..Neighbours::default() };
+    sweep.handle_neighbours(now, routes::direct(0), all, &mut post);
+    let full = Neighbours { tries: 1, has_waits: true, entries: 1 << 17, ..Neighbours::default() };
+    let mut rations = BTreeMap::new();
+    for host in 1..33 {
+        sweep.handle_neighbours(now, routes::direct(host), full.clone(), &mut post);
+        now = now + Duration::from_millis(200);
+        post.handle_time(now);
+        sweep.handle_time(now, &mut post);
+        post.flush(now, &mut out);
+        while let Some(Output::Message(to, Message::Deadlock(message))) = out.poll() {
+            for letter in message.letters {
+                if let Some(Kind::AskWaits(AskWaits { tries, entries_max, .. })) = letter.kind {
+                    rations.insert(to, full.entries.min(entries_max.unwrap_or(u32::MAX)));
+                    sweep.handle_waits(now, to, Waits { tries, parts: 1, ..Waits::default() });
+                }
+            }
+        }
+    }
+    assert!(rations.len() == 32 && rations.values().all(|&it| it >= (1 << 18) / 33), "{rations:?}");
+    assert!(rations.values().sum::<u32>() <= 1 << 19, "{rations:?}");
 }

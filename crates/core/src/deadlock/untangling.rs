@@ -1,12 +1,14 @@
 //! Takes what a sweep has gathered to its victims, a little in each turn of the event loop.
 //!
 //! A victim is accused of one cycle. If that cannot be confirmed, it must not keep the victim's other cycles
-//! standing. So a sweep takes up to three *looks*, from the claims that are surest to be confirmed to the least
+//! standing. So a sweep takes up to four *looks*, from the claims that are surest to be confirmed to the least
 //! sure, and each leaves out the victims of those before. An earlier look's accusations also have precedence.
+
+use std::time::Duration;
 
 use amalgam_wire::{
     TxnId,
-    deadlock::{Accusation, Look},
+    deadlock::{Accusation, Look, Queue},
 };
 use rustc_hash::FxHashMap;
 
@@ -24,9 +26,20 @@ const VISITS_PER_NODE: usize = 16;
 const KNOT_WAITS_MAX: usize = 1 << 16;
 /// Only waits for many holders each come to so many nodes.
 const KNOT_NODES_MAX: usize = 4 * KNOT_WAITS_MAX;
+/// A knot of up to so many nodes never loses more than one member for the sake of those limits, if one is enough.
+const THINNED_NODES_MAX: usize = 1 << 15;
+
+/// Those limits assume a core. A host that is short of one stops judging after so long, and turns away the
+/// suspects that are left. It never does so for knots with fewer waits than this.
+const JUDGING_TIME_MAX: Duration = Duration::from_millis(1500);
+const JUDGED_WAITS_MIN: usize = KNOT_WAITS_MAX / 2;
+/// A longer turn was a pause. Others have swept meanwhile, so it is no reason to turn anybody away.
+const TURN_MAX: Duration = Duration::from_millis(100);
 
 pub(super) struct Untangling {
     queues: Queues,
+    /// Those of the first look, if it takes that one.
+    blameless: Queues,
     /// With the milliseconds that each has left. Victims are taken out.
     active: FxHashMap<TxnId, u32>,
     /// Those that are not finished, the present one last.
@@ -34,10 +47,18 @@ pub(super) struct Untangling {
     /// None between two looks.
     stage: Option<Stage>,
     turned_away: Vec<TxnId>,
+    last_turn: Option<Time>,
+    spent: Duration,
+    /// The waits in the large knots of all looks so far.
+    judged_waits: usize,
+    /// The last look whose knots were thinned.
+    thinned: Option<Look>,
 }
 
 enum Stage {
     Building(Box<Builder>),
+    /// The knots are too many, so those that one victim undoes are taken out first.
+    Thinning(Knots),
     Choosing(Knots, Option<Work>),
 }
 
@@ -52,7 +73,30 @@ impl Untangling {
         let overdue = queues.iter().any(|it| it.is_overdue()).then_some(Look::Overdue);
         let lasting = queues.iter().any(|it| !it.is_lasting.is_empty()).then_some(Look::Lasting);
         let looks = [overdue, Some(Look::Usual), lasting].into_iter().flatten().collect();
-        Self { queues, active, looks, stage: None, turned_away: Vec::new() }
+        let (blameless, stage, turned_away, last_turn, spent, judged_waits, thinned) =
+            Default::default();
+        Self {
+            queues,
+            blameless,
+            active,
+            looks,
+            stage,
+            turned_away,
+            last_turn,
+            spent,
+            judged_waits,
+            thinned,
+        }
+    }
+
+    /// Puts before the others a look without some of the lasting queues, unless those are none or all.
+    pub fn first_without(mut self, is_doubted: impl Fn(&Queue) -> bool) -> Self {
+        if self.queues.iter().any(|it| is_doubted(it)) {
+            let lasting = self.queues.iter().filter(|it| !it.is_lasting.is_empty());
+            self.blameless = lasting.filter(|it| !is_doubted(it)).cloned().collect();
+            self.looks.extend((!self.blameless.is_empty()).then_some(Look::Blameless));
+        }
+        self
     }
 
     pub fn is_done(&self) -> bool {
@@ -65,7 +109,10 @@ impl Untangling {
 
     pub fn advance(&mut self, now: Time) -> Vec<Accusation> {
         let Some(&look) = self.looks.last() else { return Vec::new() };
-        let builder = || Builder::new(self.queues.clone(), self.active.clone(), look);
+        let turn = self.last_turn.replace(now).map_or(Duration::ZERO, |last| now.since(last));
+        self.spent += turn.min(TURN_MAX);
+        let queues = if look == Look::Blameless { &self.blameless } else { &self.queues };
+        let builder = || Builder::new(queues.clone(), self.active.clone(), look);
         match self.stage.get_or_insert_with(|| Stage::Building(builder().into())) {
             Stage::Building(builder) => {
                 if builder.advance() {
@@ -74,9 +121,25 @@ impl Untangling {
                 }
                 Vec::new()
             }
+            Stage::Thinning(knots) => {
+                let (accusations, is_done) = thin(now, knots);
+                accusations.iter().for_each(|it| _ = self.active.remove(&it.precedence.victim));
+                self.stage.take_if(|_| is_done);
+                accusations
+            }
             Stage::Choosing(knots, work) => {
                 let (accusations, is_done) = choose(now, knots, work);
                 accusations.iter().for_each(|it| _ = self.active.remove(&it.precedence.victim));
+                if let Some(Work::Culling(culling)) = work
+                    && look != Look::Overdue
+                    && self.judged_waits >= JUDGED_WAITS_MIN
+                    && self.spent >= JUDGING_TIME_MAX
+                {
+                    for txn in culling.give_up() {
+                        self.active.remove(&txn);
+                        self.turned_away.push(txn);
+                    }
+                }
                 if is_done {
                     self.stage = None;
                     self.looks.pop();
@@ -87,15 +150,35 @@ impl Untangling {
     }
 
     /// If the knots are too large, the look begins again without their surplus.
-    fn begin_choosing(&mut self, knots: Knots, look: Look) {
+    fn begin_choosing(&mut self, mut knots: Knots, look: Look) {
         let surplus = knots.surplus(KNOT_WAITS_MAX, KNOT_NODES_MAX);
-        self.stage = surplus.is_empty().then_some(Stage::Choosing(knots, None));
+        if surplus.is_empty() {
+            self.judged_waits += knots.waits();
+            self.stage = Some(Stage::Choosing(knots, None));
+            return;
+        }
+        if self.thinned.replace(look) != Some(look) && knots.keep_up_to(THINNED_NODES_MAX) {
+            self.stage = Some(Stage::Thinning(knots));
+            return;
+        }
+        self.stage = None;
         surplus.iter().for_each(|txn| _ = self.active.remove(txn));
         // The waits of a server that does not answer may be long gone.
         if look != Look::Overdue {
             self.turned_away.extend(surplus);
         }
     }
+}
+
+/// As many sole victims as one turn has time for, and whether those were the last.
+fn thin(now: Time, knots: &mut Knots) -> (Vec<Accusation>, bool) {
+    let (mut accusations, mut visits) = (Vec::new(), 0);
+    while visits < VISITS_PER_TURN {
+        let Some(knot) = knots.next() else { return (accusations, true) };
+        visits += VISITS_PER_NODE * knot.size();
+        accusations.extend(knot.choose_one(now, &mut knot.finder()).into_iter().flatten());
+    }
+    (accusations, false)
 }
 
 /// As many victims as one turn has time for, and whether those were the last.
@@ -229,6 +312,38 @@ mod tests {
         assert!(turns < 300, "{turns} turns");
     }
 
+    /// Who is aborted by a sweep whose nth turn takes so many milliseconds, how many as overload, and when it ends.
+    fn timed_sweep(members: u64, turn_ms: impl Fn(u64) -> u64) -> (BTreeSet<u64>, usize, Duration) {
+        let queues = random_knot(members, 2).into_iter().map(Arc::new).collect();
+        let active = (0..members).map(|it| (txn(it), 20_000)).collect();
+        let (mut untangling, mut now, mut turns) = (Untangling::new(queues, active), Time(0), 0);
+        let mut aborted = Vec::new();
+        while !untangling.is_done() {
+            aborted.extend(untangling.advance(now).iter().map(|it| it.precedence.victim));
+            (now, turns) = (now + Duration::from_millis(turn_ms(turns)), turns + 1);
+        }
+        let turned_away = untangling.take_turned_away();
+        let aborted = aborted.iter().chain(&turned_away).map(|it| it.sequence).collect();
+        (aborted, turned_away.len(), now.since(Time(0)))
+    }
+
+    #[test]
+    fn a_sweep_with_a_part_of_a_core_leaves_no_cycle_and_ends_in_time() {
+        for turn_ms in [9, 30] {
+            let (aborted, _, took) = timed_sweep(32_000, |_| turn_ms);
+            assert!(took < Duration::from_secs(2), "{took:?}");
+            assert!(aborted.len() < 32_000 / 3, "{} were aborted", aborted.len());
+            let left = (0..32_000).filter(|it| !aborted.contains(it)).collect();
+            assert_eq!(sweep(&random_knot(32_000, 2), &left).0.len(), 0, "cycles are left");
+        }
+    }
+
+    #[test]
+    fn it_turns_nobody_away_for_a_pause_or_from_20_000_waits() {
+        assert_eq!(timed_sweep(32_000, |turn| if turn == 50 { 10_000 } else { 3 }).1, 0);
+        assert_eq!(timed_sweep(10_000, |_| 100).1, 0);
+    }
+
     /// Each of the others waits four times for a pool of which it is the only holder.
     #[test]
     fn a_ring_beside_a_crowd_of_smaller_knots_loses_one_victim_and_nobody_as_overload() {
@@ -242,6 +357,26 @@ mod tests {
         }
         assert!(untangling.take_turned_away().iter().all(|it| it.sequence >= 8));
         assert_eq!(victims.iter().filter(|it| it.sequence < 8).count(), 1);
+    }
+
+    /// The cycle passes 1,000 bystanders in a queue. Each of 200 others waits 600 times for pools that only it holds.
+    #[test]
+    fn nor_does_one_through_a_long_queue_beside_a_crowd_of_knots_that_count() {
+        let waiters = Vec::from_iter(2..1002).into_iter().chain([1]).collect::<Vec<_>>();
+        let cycle =
+            [queue(0, &[0], Standing::Queued, &waiters), queue(1, &[1], Standing::Queued, &[0])];
+        let member = |id| [2000 + id % 200];
+        let pool =
+            |id| Queue { pool: true, ..queue(id, &member(id), Standing::Queued, &member(id)) };
+        let queues = cycle.into_iter().chain((2..120_002).map(pool)).map(Arc::new).collect();
+        let mut untangling = Untangling::new(queues, (0..2200).map(|it| (txn(it), 0)).collect());
+        let mut victims = Vec::new();
+        while !untangling.is_done() {
+            victims.extend(untangling.advance(Time(0)).iter().map(|it| it.precedence.victim));
+        }
+        let turned_away = untangling.take_turned_away();
+        assert_eq!(turned_away.iter().filter(|it| it.sequence < 2000).count(), 0);
+        assert_eq!(victims.iter().filter(|it| it.sequence < 2000).count(), 1);
     }
 
     /// Each of many victims is stuck only because all the holders of a pool are, so each accusation has them all.

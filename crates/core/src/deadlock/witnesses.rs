@@ -7,6 +7,7 @@
 //! That does not stop a server which ends each invented wait as it denies it, since an honest one does the same.
 //! But such waits never last, so a sweep [looks first](super::untangling) at those that do. A server that fails
 //! a check of those too, by denying it or by being late, is *doubted*, and left out of that look.
+//! One user could start many servers that take turns, so a [sweep](super::sweep) also doubts users.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,6 +32,7 @@ const DOUBT: Duration = Duration::from_secs(3);
 pub(super) struct Witnesses {
     pub now: Time,
     by_reporter: BTreeMap<u64, Witness>,
+    users: BTreeMap<u64, u32>,
 }
 
 #[derive(Default)]
@@ -57,6 +59,19 @@ impl Witness {
 }
 
 impl Witnesses {
+    pub fn note_user(&mut self, reporter: u64, user: u32) {
+        self.users.insert(reporter, user);
+    }
+
+    pub fn user(&self, reporter: u64) -> u32 {
+        self.users.get(&reporter).copied().unwrap_or_default()
+    }
+
+    /// The user of each server that is doubted.
+    pub fn doubted_users(&self) -> impl Iterator<Item = u32> {
+        self.by_reporter.keys().filter(|&&it| self.is_doubted(it)).map(|&it| self.user(it))
+    }
+
     pub fn note_report(&mut self, now: Time, reporter: u64) {
         self.by_reporter.entry(reporter).or_insert(Witness { asked_at: now, ..Witness::default() });
     }
@@ -102,6 +117,7 @@ impl Witnesses {
 
     pub fn forget(&mut self, reporter: u64) {
         self.by_reporter.remove(&reporter);
+        self.users.remove(&reporter);
     }
 
     /// Those that have not been asked anything for long.

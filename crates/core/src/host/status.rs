@@ -83,6 +83,11 @@ impl Host {
         self.detector.allow_entries(more);
     }
 
+    /// A session that reports waits is this local user's.
+    pub fn note_user(&mut self, session: SessionId, user: u32) {
+        self.detector.note_user(session, user);
+    }
+
     /// The replicas that this host keeps.
     pub fn replicas(&self) -> &Replicas {
         &self.cx.replicas

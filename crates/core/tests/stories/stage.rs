@@ -45,7 +45,7 @@ const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
     pub host: HostId,
-    session: SessionId,
+    pub session: SessionId,
     name: &'static str,
 }
 

@@ -359,13 +359,21 @@ enum Trick {
 
 /// Each liar has invented so many waits for each member of a ring, long enough ago for them to count as lasting.
 fn outlasts_liars(liars: usize, stock: u64, trick: Trick, phase_ms: u64) -> bool {
+    outlasts_liars_at(&vec![(7, 0); liars], stock, trick, phase_ms)
+}
+
+/// The same, given the host and the user of each. The honest servers are those of user 0.
+fn outlasts_liars_at(places: &[(u32, u32)], stock: u64, trick: Trick, phase_ms: u64) -> bool {
     const NAMES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
     let mut stage = Stage::new(8);
     let members = parties::<3>(&mut stage);
     let invent =
         |id: u64| queue(id, true, &[members[id as usize % 3].1], &[members[id as usize % 3].1]);
-    let liars =
-        Vec::from_iter(NAMES[..liars].iter().map(|&it| called_by(&mut stage, (7, it), &members)));
+    let liars = Vec::from_iter(places.iter().zip(NAMES).map(|(&(host, user), name)| {
+        let liar = called_by(&mut stage, (host, name), &members);
+        stage.host(host).note_user(liar.session, user);
+        liar
+    }));
     for &liar in &liars {
         report(&mut stage, liar, (0..3 * stock).flat_map(invent).collect());
     }
@@ -412,11 +420,33 @@ fn nor_does_one_that_answers_slowly_or_has_old_lies_in_stock() {
     }
 }
 
-// Known issue: journal/bug-many-liars-can-shield-a-cycle.md
 #[test]
-#[should_panic(expected = "the liars have kept the cycle standing")]
 fn nor_do_many_that_take_turns() {
     assert!(outlasts_liars(12, 40, Trick::Deny(0), 0), "the liars have kept the cycle standing");
+}
+
+#[test]
+fn nor_do_those_of_one_user_beside_the_honest_servers_or_on_many_hosts() {
+    let tricks = [Trick::Deny(0), Trick::Deny(280), Trick::Deny(1400), Trick::Ignore];
+    let mut late = Vec::new();
+    for (hosts, trick) in [1, 8].into_iter().flat_map(|it| tricks.map(|trick| (it, trick))) {
+        let places = Vec::from_iter((0..12).map(|at| ((4 + at % hosts) % 8, 1000)));
+        let phases_ms = (0..4).map(|it| it * 1130);
+        let phases_ms = phases_ms.filter(|&it| !outlasts_liars_at(&places, 40, trick, it));
+        late.extend(phases_ms.map(|it| (hosts, trick, it)));
+    }
+    assert!(late.is_empty(), "{late:?}");
+}
+
+// Known issue: journal/bug-liars-of-many-users-can-shield-a-cycle.md
+#[test]
+#[should_panic(expected = "the liars have kept the cycle standing")]
+fn nor_do_those_of_many_users() {
+    let places = Vec::from_iter((1000..1012).map(|user| (7, user)));
+    assert!(
+        outlasts_liars_at(&places, 40, Trick::Deny(0), 0),
+        "the liars have kept the cycle standing"
+    );
 }
 
 #[test]
@@ -514,6 +544,26 @@ fn servers_that_fill_a_sweep_have_no_waits_of_other_servers_turned_away() {
     }
     stage.pass_ms(1);
     servers.extend((0..6).map(|at| block(&mut stage, (at, "s"), honest, &[holder])));
+    assert_eq!(SlowServers::new(&servers, 0).pass_ms(&mut stage, 1000, &[honest]), None);
+    assert_eq!(stage.returned(hog.0), Err(Reason::Overload));
+}
+
+/// On each of six hosts one user has ten servers with 8,000 claims each, and another has one with 20,000.
+#[test]
+fn nor_do_many_small_servers_of_one_user() {
+    let mut stage = Stage::new(8);
+    let [holder, hog, honest] = parties(&mut stage);
+    let mut servers = Vec::new();
+    for host in 0..6 {
+        let hogs = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"].map(|it| (it, 1000, hog, 8));
+        for (name, user, waiter, queues) in hogs.into_iter().chain([("s", 0, honest, 20)]) {
+            let server = called_by(&mut stage, (host, name), &[waiter]);
+            stage.host(host).note_user(server.session, user);
+            let queues = (0..queues).flat_map(|id| queue(id, false, &[holder.1; 998], &[waiter.1]));
+            report(&mut stage, server, queues.collect());
+            servers.push(server);
+        }
+    }
     assert_eq!(SlowServers::new(&servers, 0).pass_ms(&mut stage, 1000, &[honest]), None);
     assert_eq!(stage.returned(hog.0), Err(Reason::Overload));
 }

@@ -143,6 +143,7 @@ impl Sessions {
         }
         if let (Request::Deadlock(_), Some(session)) = (&request, self.open.get(&id)) {
             host.allow_waits(self.guard.room_for_waits(&session.client));
+            host.note_user(id, session.client.identity.uid);
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
         let waits = host.reported_waits();

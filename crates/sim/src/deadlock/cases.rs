@@ -191,3 +191,10 @@ pub fn knot(seed: u64, waits: usize, degree: usize) -> Measured {
     stage.knot(waits / degree, degree);
     Measured::after_the_last_cycle(stage)
 }
+
+/// The same on 8 hosts, each of which takes so long over a turn.
+pub fn knot_on_starved_hosts(seed: u64, waits: usize, degree: usize, turn: Duration) -> Measured {
+    let mut stage = Stagehand::new(8, Weather { turn, ..Weather::calm(NEAR_US) }, seed);
+    stage.knot(waits / degree, degree);
+    Measured::after_the_last_cycle(stage)
+}

@@ -143,6 +143,16 @@ fn so_is_one_that_takes_many_turns() {
 }
 
 #[test]
+fn other_hosts_do_not_sweep_a_knot_while_one_is_choosing_its_victims() {
+    for seed in 1..=3 {
+        let measured = cases::knot_on_starved_hosts(seed, 16_000, 4, Duration::from_millis(25));
+        assert_all_broken(&measured, PROMISED);
+        let (accusations, victims) = (measured.cost.accusations, measured.victims as u64);
+        assert!(10 * accusations < 11 * victims, "{accusations} for {victims} victims");
+    }
+}
+
+#[test]
 fn no_cycle_lasts_in_a_gridlock_that_keeps_growing() {
     let gridlock = gridlock(1, 8, 2_400, Duration::from_millis(50), 5);
     assert!(gridlock.waits > 10_000 && gridlock.victims > 500, "too tame: {gridlock:?}");
@@ -175,9 +185,7 @@ fn nor_amid_faults() {
     assert_no_cycle_lasts(1, SLOW_HOSTS);
 }
 
-// Known issue: journal/bug-gridlock-beside-slow-hosts.md
 #[test]
-#[should_panic(expected = "a cycle stood")]
 fn nor_beside_slow_hosts_whatever_the_seed() {
     (2..=20).for_each(|seed| assert_no_cycle_lasts(seed, SLOW_HOSTS));
 }

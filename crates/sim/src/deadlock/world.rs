@@ -48,6 +48,8 @@ pub(super) struct Weather {
     pub forged: bool,
     /// All hosts keep to this lull, and none knows that a link is cut.
     pub lull: Option<Duration>,
+    /// The hosts are short of processor time, and end a turn only this often.
+    pub turn: Duration,
 }
 
 impl Weather {
@@ -66,6 +68,7 @@ impl Weather {
             slow: (0..0, Duration::ZERO),
             forged: false,
             lull: None,
+            turn: Duration::ZERO,
         }
     }
 }
@@ -81,6 +84,8 @@ pub struct Cost {
     pub bytes: u64,
     /// How many were begun.
     pub sweeps: u64,
+    /// Those that sweeps have made.
+    pub accusations: u64,
     /// Real time, which nothing in the simulation depends on.
     pub busy: Duration,
     /// The longest that one would have kept its host's event loop.
@@ -103,6 +108,7 @@ pub(super) struct Host {
     detector: Detector,
     out: Outbox,
     wake_at: Option<Time>,
+    busy_until: Time,
     servers: [Attached; SERVERS.len()],
     pub branches: Branches,
     /// Counts restarts.
@@ -147,6 +153,7 @@ impl World {
             detector: Detector::new(&Config::new(host, placement.clone()), random.random()),
             out: Outbox::default(),
             wake_at: None,
+            busy_until: Time(0),
             servers: Default::default(),
             branches: Branches::default(),
             run: 0,
@@ -191,6 +198,7 @@ impl World {
             letters: self.count("detector_letters"),
             bytes: self.hosts.iter().map(|host| host.bytes).sum(),
             sweeps: self.count("sweeps"),
+            accusations: self.count("sweep_accusations"),
             busy: self.hosts.iter().map(|host| host.busy).sum(),
             longest_turn: self.hosts.iter().map(|host| host.longest_turn).max().unwrap_or_default(),
         }
@@ -261,6 +269,13 @@ impl World {
         let host = &mut self.hosts[id as usize];
         let started = Instant::now();
         input(host, clock);
+        if self.now < host.busy_until {
+            if let Some(due) = sooner(&mut host.wake_at, Some(host.busy_until), self.now) {
+                self.schedule(due, Event::WakeHost(id));
+            }
+            return;
+        }
+        host.busy_until = self.now + self.weather.turn;
         if let Some(lull) = self.weather.lull {
             host.detector.set_lull(lull);
             (0..self.placement.hosts()).for_each(|peer| host.detector.note_link(peer, true));

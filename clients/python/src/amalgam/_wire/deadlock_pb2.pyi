@@ -16,12 +16,14 @@ class Standing(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
 
 class Look(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
+    LOOK_BLAMELESS: _ClassVar[Look]
     LOOK_LASTING: _ClassVar[Look]
     LOOK_USUAL: _ClassVar[Look]
     LOOK_OVERDUE: _ClassVar[Look]
 STANDING_HOLDING: Standing
 STANDING_UPGRADING: Standing
 STANDING_QUEUED: Standing
+LOOK_BLAMELESS: Look
 LOOK_LASTING: Look
 LOOK_USUAL: Look
 LOOK_OVERDUE: Look
@@ -135,7 +137,7 @@ class QueueId(_message.Message):
     def __init__(self, host: _Optional[int] = ..., reporter: _Optional[int] = ..., table: _Optional[int] = ..., queue: _Optional[int] = ...) -> None: ...
 
 class Queue(_message.Message):
-    __slots__ = ("id", "server", "key", "pool", "claims", "is_lasting", "is_overdue")
+    __slots__ = ("id", "server", "key", "pool", "claims", "is_lasting", "is_overdue", "user")
     ID_FIELD_NUMBER: _ClassVar[int]
     SERVER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -143,6 +145,7 @@ class Queue(_message.Message):
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
     IS_LASTING_FIELD_NUMBER: _ClassVar[int]
     IS_OVERDUE_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
     id: QueueId
     server: str
     key: bytes
@@ -150,7 +153,8 @@ class Queue(_message.Message):
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
     is_lasting: _containers.RepeatedScalarFieldContainer[bool]
     is_overdue: bool
-    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., is_lasting: _Optional[_Iterable[bool]] = ..., is_overdue: _Optional[bool] = ...) -> None: ...
+    user: int
+    def __init__(self, id: _Optional[_Union[QueueId, _Mapping]] = ..., server: _Optional[str] = ..., key: _Optional[bytes] = ..., pool: _Optional[bool] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., is_lasting: _Optional[_Iterable[bool]] = ..., is_overdue: _Optional[bool] = ..., user: _Optional[int] = ...) -> None: ...
 
 class DetectorMessage(_message.Message):
     __slots__ = ("letters", "sent_us", "echo_us")
@@ -163,7 +167,7 @@ class DetectorMessage(_message.Message):
     def __init__(self, letters: _Optional[_Iterable[_Union[Letter, _Mapping]]] = ..., sent_us: _Optional[int] = ..., echo_us: _Optional[int] = ...) -> None: ...
 
 class Letter(_message.Message):
-    __slots__ = ("topic", "seek", "sighting", "ask_neighbours", "neighbours", "ask_waits", "waits", "turn_away", "accusation", "ask_active", "ask_stands", "testimony", "ahead", "behind")
+    __slots__ = ("topic", "seek", "sighting", "ask_neighbours", "neighbours", "ask_waits", "waits", "turn_away", "choosing", "accusation", "ask_active", "ask_stands", "testimony", "ahead", "behind")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     SEEK_FIELD_NUMBER: _ClassVar[int]
     SIGHTING_FIELD_NUMBER: _ClassVar[int]
@@ -172,6 +176,7 @@ class Letter(_message.Message):
     ASK_WAITS_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
     TURN_AWAY_FIELD_NUMBER: _ClassVar[int]
+    CHOOSING_FIELD_NUMBER: _ClassVar[int]
     ACCUSATION_FIELD_NUMBER: _ClassVar[int]
     ASK_ACTIVE_FIELD_NUMBER: _ClassVar[int]
     ASK_STANDS_FIELD_NUMBER: _ClassVar[int]
@@ -186,13 +191,14 @@ class Letter(_message.Message):
     ask_waits: AskWaits
     waits: Waits
     turn_away: TurnAway
+    choosing: Choosing
     accusation: Accusation
     ask_active: AskActive
     ask_stands: AskStands
     testimony: Testimony
     ahead: _containers.RepeatedScalarFieldContainer[int]
     behind: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., ask_neighbours: _Optional[_Union[AskNeighbours, _Mapping]] = ..., neighbours: _Optional[_Union[Neighbours, _Mapping]] = ..., ask_waits: _Optional[_Union[AskWaits, _Mapping]] = ..., waits: _Optional[_Union[Waits, _Mapping]] = ..., turn_away: _Optional[_Union[TurnAway, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., ahead: _Optional[_Iterable[int]] = ..., behind: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, topic: _Optional[int] = ..., seek: _Optional[_Union[Seek, _Mapping]] = ..., sighting: _Optional[_Union[Sighting, _Mapping]] = ..., ask_neighbours: _Optional[_Union[AskNeighbours, _Mapping]] = ..., neighbours: _Optional[_Union[Neighbours, _Mapping]] = ..., ask_waits: _Optional[_Union[AskWaits, _Mapping]] = ..., waits: _Optional[_Union[Waits, _Mapping]] = ..., turn_away: _Optional[_Union[TurnAway, _Mapping]] = ..., choosing: _Optional[_Union[Choosing, _Mapping]] = ..., accusation: _Optional[_Union[Accusation, _Mapping]] = ..., ask_active: _Optional[_Union[AskActive, _Mapping]] = ..., ask_stands: _Optional[_Union[AskStands, _Mapping]] = ..., testimony: _Optional[_Union[Testimony, _Mapping]] = ..., ahead: _Optional[_Iterable[int]] = ..., behind: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("host", "via")
@@ -265,20 +271,22 @@ class AskWaits(_message.Message):
     def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., tries: _Optional[int] = ..., entries_max: _Optional[int] = ...) -> None: ...
 
 class Waits(_message.Message):
-    __slots__ = ("queues", "active", "tries", "part", "parts", "nested")
+    __slots__ = ("queues", "active", "tries", "part", "parts", "nested", "doubted_users")
     QUEUES_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_FIELD_NUMBER: _ClassVar[int]
     TRIES_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     NESTED_FIELD_NUMBER: _ClassVar[int]
+    DOUBTED_USERS_FIELD_NUMBER: _ClassVar[int]
     queues: _containers.RepeatedCompositeFieldContainer[Queue]
     active: _containers.RepeatedCompositeFieldContainer[Active]
     tries: int
     part: int
     parts: int
     nested: _containers.RepeatedCompositeFieldContainer[Nested]
-    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., nested: _Optional[_Iterable[_Union[Nested, _Mapping]]] = ...) -> None: ...
+    doubted_users: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, queues: _Optional[_Iterable[_Union[Queue, _Mapping]]] = ..., active: _Optional[_Iterable[_Union[Active, _Mapping]]] = ..., tries: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., nested: _Optional[_Iterable[_Union[Nested, _Mapping]]] = ..., doubted_users: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Nested(_message.Message):
     __slots__ = ("txn", "superior")
@@ -295,6 +303,12 @@ class Active(_message.Message):
     txn: _txn_pb2.TxnId
     left_ms: int
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
+
+class Choosing(_message.Message):
+    __slots__ = ("rank",)
+    RANK_FIELD_NUMBER: _ClassVar[int]
+    rank: Rank
+    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ...) -> None: ...
 
 class TurnAway(_message.Message):
     __slots__ = ("txns",)

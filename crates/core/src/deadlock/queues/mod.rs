@@ -157,7 +157,7 @@ impl Queues {
     }
 
     /// Drops waits until it shows no more entries than this, and returns their transactions. Each is the newest
-    /// of the server that then has the most, so that one server cannot have the callers of another turned away.
+    /// at the fullest server of the user that then has the most, so that nobody can have the callers of another turned away.
     pub fn shrink_to(&mut self, entries_max: usize) -> Vec<TxnId> {
         if self.entries <= entries_max {
             return Vec::new();
@@ -170,10 +170,18 @@ impl Queues {
             let since = self.copies[&wait.queue].places[&wait.place.2].1;
             servers.entry(wait.queue.reporter).or_default().1.push((since, txn, wait));
         }
-        let mut fullest = BinaryHeap::from_iter(servers.iter().map(|(&id, it)| (it.0, id)));
+        let mut users = BTreeMap::<u32, (usize, BinaryHeap<_>)>::new();
+        for (&reporter, &(size, _)) in &servers {
+            let (of_user, fullest) = users.entry(self.witnesses.user(reporter)).or_default();
+            *of_user += size;
+            fullest.push((size, reporter));
+        }
+        let mut fullest = BinaryHeap::from_iter(users.iter().map(|(&user, it)| (it.0, user)));
         let (mut shown, mut turned_away) = (fullest.iter().map(|it| it.0).sum::<usize>(), vec![]);
         while shown > entries_max
-            && let Some((size, reporter)) = fullest.pop()
+            && let Some((of_user, user)) = fullest.pop()
+            && let Some((_, own_servers)) = users.get_mut(&user)
+            && let Some((size, reporter)) = own_servers.pop()
             && let Some((_, txn, ClaimId { queue, place: (.., id) })) =
                 servers.get_mut(&reporter).and_then(|(_, waits)| waits.pop())
         {
@@ -182,7 +190,8 @@ impl Queues {
             self.remove(queue, id);
             let freed = before - self.copies[&queue].shown_size();
             shown -= freed;
-            fullest.push((size - freed, reporter));
+            own_servers.push((size - freed, reporter));
+            fullest.push((of_user - freed, user));
             turned_away.push(txn);
         }
         turned_away
@@ -234,6 +243,7 @@ impl Queues {
                 queue.is_overdue = Some(true);
             } else if !self.witnesses.is_doubted(id.reporter) {
                 queue.is_lasting = copy.lasting(self.witnesses.now);
+                queue.user = queue.is_lasting.first().map(|_| self.witnesses.user(id.reporter));
             }
             queue
         })
