@@ -12,7 +12,9 @@ A cycle waits for a slow host up to five times: twice in the sweep, once for the
 
 ## The fix
 A sweep that waited for 2.5 s was tried. At 800 ms it gave 3.9 s, and 3.6 to 4.5 s in the gridlocks, and below that it changed nothing. It was not kept: those cycles were still late, and beside a dead host it would keep its host from the next sweep for as long.
-Left to try: to send a host's waits with its neighbours, and to confirm from a quick host. Three delays would remain, so nothing helps from 1 s on.
+Then a host that had been silent was also asked to send its waits with its neighbours, and a sweep waited for 1.2 s. Over four seeds the worst was 2.1 to 2.6 s at 600 ms, 2.4 to 2.9 s at 700 ms and 2.7 to 3.1 s at 800 ms.
+That was not kept either. The test below passed only by its seed, and the longer wait would cost time beside a dead host, which the promise covers, for the sake of round trips that it does not.
+Left to try: the same, and to confirm from a quick host. Three delays would remain, so nothing helps from 1 s on.
 
 ## Tests
 `cycles_are_broken_in_time_although_two_hosts_are_800_ms_slower` is expected to fail. `so_do_two_that_are_400_ms_slower_than_the_rest` passes.

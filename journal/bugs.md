@@ -199,6 +199,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
+|  | [One client whose work waits for locks can have its host refuse the work of others](bug-one-client-throttles-its-host.md) | **open** |
 |  | [One handler that could not be validated kept everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | fixed |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
@@ -246,6 +247,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
+|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](bug-rare-slow-round-trips-cost-commits.md) | **open** |
 |  | [A transaction that only reads forces the log, unless machines are never set back](bug-readers-force-by-default.md) | **open** |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
 |  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
@@ -302,6 +304,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
 |  | [Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload](bug-tiny-knots-turned-a-ring-away.md) | fixed |
+|  | [A host forgot that its round trips were long at times, and held its work back again every three minutes](bug-tolerated-polls-were-forgotten.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
 |  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |

@@ -82,6 +82,8 @@ pub(super) struct SlowStart {
     queued_since: Option<Time>,
     /// Polls may take this long without counting as queued. It follows them slowly.
     tolerated: Option<Duration>,
+    /// When one last took nearly that long. It falls only long after that, since such polls may be a minority.
+    needed_at: Time,
 }
 
 #[derive(Default)]
@@ -225,9 +227,12 @@ impl SlowStart {
         if let Some(ramp) = self.ramp.as_mut().filter(|_| took <= TOLERATED_MAX) {
             ramp.slowest_poll = ramp.slowest_poll.max(took);
         }
-        let follow = |old: Duration| {
-            took.clamp(old.saturating_sub(AGEING), (old + AGEING).min(TOLERATED_MAX))
-        };
+        if took - usual > QUEUE_TIME && self.tolerated.is_some_and(|it| took + QUEUE_TIME >= it) {
+            self.needed_at = now;
+        }
+        let fall = if now.since(self.needed_at) < USUAL_AFTER { Duration::ZERO } else { AGEING };
+        let follow =
+            |old: Duration| took.clamp(old.saturating_sub(fall), (old + AGEING).min(TOLERATED_MAX));
         self.tolerated = self.tolerated.map(follow).filter(|&it| it > usual);
         took.saturating_sub(self.tolerated.unwrap_or(usual))
     }
@@ -392,5 +397,18 @@ mod tests {
             begun(&mut slow_start, 1, CALM);
         }
         assert!(!slow_start.is_on());
+    }
+
+    #[test]
+    fn slow_polls_stay_tolerated_for_as_long_as_they_recur() {
+        let tolerated = Some(Duration::from_millis(100));
+        let mut slow_start = SlowStart { tolerated, ..SlowStart::default() };
+        for round in 1..3000 {
+            let is_slow = round < 2000 && round % 12 >= 8;
+            slow_start.note_poll(Duration::from_millis(if is_slow { 100 } else { 10 }));
+            slow_start.tick(Time(0) + ROUND * round, CALM, true);
+            assert!(!slow_start.is_on(), "it has begun again in round {round}");
+        }
+        assert_eq!(slow_start.tolerated, None);
     }
 }

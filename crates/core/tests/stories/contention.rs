@@ -608,6 +608,34 @@ impl Bystander {
 /// Every so often two blockers of host 0 stand for a moment behind somebody who waits too.
 #[test]
 fn a_few_stuck_chains_do_not_throttle_a_host_whose_other_work_needs_no_lock() {
+    assert_bystander_is_not_throttled(0);
+}
+
+// Known issue: journal/bug-one-client-throttles-its-host.md
+#[test]
+#[should_panic(expected = "the hosts are too busy")]
+fn nor_does_one_client_whose_own_work_waits_for_locks() {
+    assert_bystander_is_not_throttled(100);
+}
+
+/// So many transactions of one client wait for a moment, at a server that nobody else calls.
+fn wait_briefly(stage: &mut Stage, [owner, server]: [Process; 2], txns: usize) {
+    let mut lock = Lock { server, claims: 0, is_busy: false };
+    for _ in 0..txns {
+        stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: Some(true) });
+        while let Some(notice) = stage.next(owner) {
+            if let Notice::Begun(it) = notice {
+                stage.send_call(owner, None, it.txn, server);
+                lock.report(stage, Open::default());
+                lock.claim(stage, it.txn, Standing::Queued);
+                stage.ask(owner, Cancel { txn: it.txn });
+            }
+        }
+    }
+    while stage.next(server).is_some() {}
+}
+
+fn assert_bystander_is_not_throttled(waiters: usize) {
     for period_ms in [400, 1000] {
         let mut stage = Stage::new(8);
         let (owner, (asked_at, under_way, waits)) = (stage.owner(0), Default::default());
@@ -617,7 +645,9 @@ fn a_few_stuck_chains_do_not_throttle_a_host_whose_other_work_needs_no_lock() {
         let mut lock = Lock::held_by(&mut stage, 5, holder);
         let mut last = Lock::held_by(&mut stage, 6, idler);
         last.block(&mut stage, idler.1, holder);
+        let hog = [stage.owner(0), stage.server(0, "own")];
         for pair in stuck.chunks(2) {
+            wait_briefly(&mut stage, hog, waiters);
             lock.confirm(&mut stage);
             pair.iter().for_each(|&party| lock.block(&mut stage, holder.1, party));
             for _ in 0..5 {

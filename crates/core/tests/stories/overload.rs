@@ -498,6 +498,20 @@ fn and_to_one_that_is_long_only_at_times() {
     }
 }
 
+// Known issue: journal/bug-rare-slow-round-trips-cost-commits.md
+#[test]
+#[should_panic(expected = "of 200 commit")]
+fn and_to_one_that_is_long_for_one_second_in_five() {
+    let mut stage = Stage::new(64);
+    let pair = [stage.owner(0), stage.server(0, "s")];
+    commits_over(&mut stage, pair, 2000, 5);
+    let mut period =
+        |_| commits_over(&mut stage, pair, 1000, 50) + commits_over(&mut stage, pair, 4000, 5);
+    (0..6).for_each(|it| _ = period(it));
+    let commits: u64 = (0..2).map(period).sum();
+    assert!(commits >= 190, "{commits} of 200 commit");
+}
+
 /// Host 0 has no guardians, and calls a far server in three of four transactions and a near one in the other.
 #[test]
 fn a_host_without_guardians_does_not_take_a_far_peer_for_a_queue() {

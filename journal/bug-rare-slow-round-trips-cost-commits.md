@@ -1,0 +1,15 @@
+# Round trips that are long only now and then cost a host of a wide fleet a part of its load
+
+New. Open.
+
+## How it showed
+If a host of a wide fleet has round trips of 100 ms for one second in five, and quick ones otherwise, it holds new work back each time. A fifth of its transactions with a deadline of 2 s then never commit.
+
+## The cause
+Slow polls are the sign of a full network. They [are tolerated](bug-slow-start-under-changing-round-trips.md) only once the slow start has been short of the demand for longer than not, and here it recovers in between.
+
+## The fix
+None was built. Left to try: to let the time in between count for less. Rushes that recur could then make their own queues usual, so that needs the tests of a collapse with such rushes first.
+
+## Tests
+`and_to_one_that_is_long_for_one_second_in_five` is expected to fail.
