@@ -60,6 +60,7 @@ somebody's word. We gave up the gate's timeout, the lease and yielding, each of 
 | [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |
 | [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
+| [Two histories](two-histories.md) | What could a machine that is set back contradict? | Each message is pledged or harmless, except a request with a token |
 | [Who rests](thrift.md) | Which guardians get a force late? | The slowest on average, and as many as a majority can spare. So six replicas cost two packets more than four |
 | [Reopening](reopening.md) | Can two replicas of four go on without loss? | Yes: they meet every majority, so both together can hold an election and commit a handover |
 | [The ledger and cleaning](ledger-and-cleaning.md) | What is Raft's state machine, with 1 GB of state? | A small ledger of which records matter. They stay where they are |

@@ -20,7 +20,7 @@ The coordinator log could not be kept. A branch that is prepared from its return
 commits on hearing that its id did, although the ledger's one bit cannot say that the decision counted this branch. A chain of polls in the guardians' memory would save
 the fsyncs, but is lost when they restart.
 
-Like the checksums, this takes [an even number of replicas](bug-set-back-with-an-odd-number-of-replicas.md). It also takes the default on every host. A host without a majority still frees its own locks, and those of all branches that have not voted. [What the machine's own processes do](bug-processes-that-are-set-back.md) took further pledges, which the table does not count.
+Like the checksums, this does not hold with [three replicas or one](bug-set-back-with-an-odd-number-of-replicas.md). It also takes the default on every host. A host without a majority still frees its own locks, and those of all branches that have not voted. [What the machine's own processes do](bug-processes-that-are-set-back.md) took further pledges, which the table does not count.
 
 ## What it costs
 | with four replicas, in the simulator | with the setting | the defaults |

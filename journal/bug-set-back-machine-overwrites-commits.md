@@ -17,7 +17,7 @@ Each entry carries a checksum of the log up to there, and a replica's messages s
 - A snapshot used to keep the records of the entries that it replaced, by term and number, which a fork makes ambiguous. Unless a checksum proves them, they
   are now fetched again, and used only if two guardians lack them (`store/spares.rs`).
 
-With three or five replicas two majorities may share only the reverted machine, so it and a laggard can still commit a second branch. What a host promises without
+With [three replicas](bug-set-back-with-an-odd-number-of-replicas.md) two majorities may share only the reverted machine, so it and a laggard can still commit a second branch. What a host promises without
 logging it was [another bug](bug-set-back-forgets-what-was-not-logged.md).
 
 ## What it costs

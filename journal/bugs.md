@@ -276,7 +276,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
 |  | [A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | fixed |
 |  | [A machine that is set back can forget a local read that it has sent on with a token, and the bearer is then shown a mix](bug-set-back-issuer-forgets-what-it-sent.md) | **open** |
-|  | [With an odd number of replicas, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
+|  | [With three replicas or one, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
+|  | [With five or seven replicas, a machine that was set back could replace a commit](bug-set-back-with-five-replicas.md) | fixed |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
@@ -303,6 +304,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
 |  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
 |  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
+|  | [With the defaults, a group of five decides nothing while two of its hosts are down](bug-three-of-five-replicas-wait.md) | **open** |
 |  | [Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload](bug-tiny-knots-turned-a-ring-away.md) | fixed |
 |  | [A host forgot that its round trips were long at times, and held its work back again every three minutes](bug-tolerated-polls-were-forgotten.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |

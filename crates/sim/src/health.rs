@@ -220,7 +220,8 @@ impl World {
             let chosen = (0..).zip(&group).filter(move |(bit, _)| bits >> bit & 1 == 1);
             BTreeSet::from_iter(chosen.map(|(_, &host)| host))
         });
-        let majorities = subsets.filter(|some| some.len() == group.len() / 2 + 1 && counts(some));
+        let majorities =
+            subsets.filter(|some| some.len() == self.quorum(group.len()) && counts(some));
         let well_since = majorities.map(|mut some| {
             let voting = some.iter().map(votes_since).max().unwrap_or_default();
             some.insert(asker);

@@ -217,6 +217,16 @@ impl World {
             && known.is_none_or(|known| self.reaches_majority_of(host, ward, &known.members))
     }
 
+    /// How many of a group's replicas are owed a decision. Five take four, unless no machine is ever set back:
+    /// journal/bug-three-of-five-replicas-wait.md.
+    pub fn quorum(&self, replicas: usize) -> usize {
+        if replicas == 5 && !self.mix.config.machines_are_never_set_back {
+            4
+        } else {
+            replicas / 2 + 1
+        }
+    }
+
     /// Whether `host` is in touch with a majority of these replicas, and they with each other.
     fn reaches_majority_of(&self, host: HostId, ward: HostId, group: &[HostId]) -> bool {
         // With an odd number of replicas, the gate needs the word of more than a majority.
@@ -238,7 +248,7 @@ impl World {
         };
         (0..1_u32 << near.len()).any(|subset| {
             let some = || (0..).zip(&near).filter(move |(bit, _)| subset >> bit & 1 == 1);
-            some().count() > group.len() / 2
+            some().count() >= self.quorum(group.len())
                 && some().all(|(_, &one)| some().all(|(_, &other)| self.are_in_touch(one, other)))
         })
     }

@@ -119,9 +119,10 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
 }
 
 impl World {
-    /// With an odd number of replicas, two majorities may share only the machine that was set back.
+    /// Two quorums of a group must share more than the machine that is set back.
     fn prologue(&mut self, mut twin: Self) {
-        if self.members(0).len() < 4 || self.members(0).len() % 2 == 1 {
+        let replicas = self.members(0).len();
+        if replicas < 4 || 2 * self.quorum(replicas) < replicas + 2 {
             return;
         }
         self.announce("set back");

@@ -79,7 +79,7 @@ impl Group {
         };
         let members: Vec<_> = best.members.iter().map(member).collect();
         let sound = members.iter().filter(|member| member.trouble.is_none()).count();
-        let spare = sound as i64 - (members.len() / 2 + 1) as i64;
+        let spare = sound as i64 - best.quorum.map_or(members.len() as i64 / 2 + 1, i64::from);
         let leader = best.leads.then_some(host);
         let answering = Vec::from_iter(best.members.iter().filter_map(|host| replicas.get(host)));
         let can_reopen = spare < 0
@@ -102,7 +102,7 @@ impl Group {
     }
 
     pub fn majority(&self) -> usize {
-        self.members.len() / 2 + 1
+        (self.sound() as i64 - self.spare) as usize
     }
 
     pub fn sound(&self) -> usize {

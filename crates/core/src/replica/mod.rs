@@ -50,6 +50,7 @@ use self::{
     writer::Writer,
 };
 pub use self::{
+    consensus::quorum,
     event::{Event, Standing, Ticket},
     inspect::Examined,
     operator::Report,
@@ -144,7 +145,10 @@ impl Replicas {
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
             indexer,
-            groups: stores.into_iter().map(|store| Group::recovered(store, &disk, now)).collect(),
+            groups: stores
+                .into_iter()
+                .map(|store| Group::recovered(store, &disk, &directory, now))
+                .collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             stalled_reads: Vec::new(),
             cleaner: Cleaner::new(config),

@@ -110,7 +110,9 @@ impl Reopening {
         match (at_gate, unsure) {
             _ if sound < needed => Err(Refusal::TooFew { sound, needed }),
             _ if answering > needed => Err(Refusal::NotNeeded),
-            (None, _) if sound > roster.members.len() / 2 => Err(Refusal::NotNeeded),
+            (None, _) if sound >= super::quorum(roster.members.len(), unsure.is_none()) => {
+                Err(Refusal::NotNeeded)
+            }
             (Some(&host), _) if !no_disk_is_old => Err(Refusal::MayBeOld(host)),
             (_, Some(&host)) if !no_disk_is_old => Err(Refusal::MayBeSetBack(host)),
             _ => Ok(Self { roster, survivors, first_look: states.clone() }),

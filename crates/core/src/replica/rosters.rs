@@ -183,7 +183,12 @@ impl Replicas {
             let promises = self.groups[at].store.promises.clone();
             self.drop_replica(at);
             let disk = &mut self.shared.disk;
-            self.groups.push(Group::new(Store::create(promises, disk), disk, now));
+            self.groups.push(Group::new(
+                Store::create(promises, disk),
+                disk,
+                &self.shared.directory,
+                now,
+            ));
             out.count("apprentices_dismissed");
         }
     }
@@ -289,7 +294,8 @@ impl Replicas {
         let ticket = if is_member { 0 } else { turn.rng.random_range(1..u64::MAX) };
         let promises =
             Promises { rebuilding: is_member, ticket, ..Store::first_promises(host, roster) };
-        let mut group = Group::new(Store::create(promises, turn.disk), turn.disk, now);
+        let mut group =
+            Group::new(Store::create(promises, turn.disk), turn.disk, turn.directory, now);
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
             group.begin_with(incarnation, turn);
         }

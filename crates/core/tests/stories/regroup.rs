@@ -398,7 +398,25 @@ fn a_handover_that_only_one_of_those_who_stay_has_stored_is_completed_too() {
 /// from the three others, of which host 3 then copies the handover.
 #[test]
 fn followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its_disk() {
+    let mut stage = Stage::implicit_with(8, |config| config.placement = Placement::ring(8, 5));
+    split_after_a_leaving_leader_has_lost_its_disk(&mut stage);
+    assert!(stage.status(0).open);
+    assert_eq!(stage.host(2).replicas().epoch(0), 0, "the epoch has ended, and goes on");
+}
+
+/// There three of five are no quorum, so both sides wait for the cut to heal.
+#[test]
+fn nor_do_they_with_the_defaults() {
     let mut stage = Stage::with(8, |config| config.placement = Placement::ring(8, 5));
+    split_after_a_leaving_leader_has_lost_its_disk(&mut stage);
+    assert!(!stage.status(0).open);
+    assert_eq!(stage.host(2).replicas().epoch(0), 0, "the epoch has ended, and goes on");
+    stage.heal();
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open);
+}
+
+fn split_after_a_leaving_leader_has_lost_its_disk(stage: &mut Stage) {
     let (owner, server) = (stage.owner(0), stage.server(5, "stock"));
     let txn = stage.begin(owner);
     stage.call(txn, &[owner, server]);
@@ -413,7 +431,7 @@ fn followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its
     stage.host(1).move_guardian(now, 0, 1, Some(6)).unwrap();
     stage.pass_ms(10);
     let holds = |stage: &mut Stage, it| stage.host(it).replicas().state(0).unwrap().handover;
-    assert_eq!([2, 3, 4].map(|it| holds(&mut stage, it).is_some()), [true, false, false]);
+    assert_eq!([2, 3, 4].map(|it| holds(stage, it).is_some()), [true, false, false]);
 
     stage.crash(1);
     stage.lose(move |from, to, it| match it {
@@ -427,8 +445,6 @@ fn followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its
     let side = |host| [0, 1, 4].contains(&host);
     stage.lose(move |from, to, _| side(from) != side(to));
     stage.pass_ms(5000);
-    assert!(stage.status(0).open);
-    assert_eq!(stage.host(2).replicas().epoch(0), 0, "the epoch has ended, and goes on");
 }
 
 #[test]

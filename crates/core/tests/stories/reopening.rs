@@ -1,6 +1,7 @@
 //! The group of host 0, with the members 0 to 3, is reopened from two of them.
 
 use amalgam_core::{
+    Placement,
     log::{MemoryStorage, Storage},
     replica::{
         Replicas,
@@ -113,6 +114,29 @@ fn the_best_log_counts_and_a_ward_that_was_missing_starts_from_nothing() {
     assert!(stage.status(0).open && stage.host(3).replicas().ledger(0).is_none());
     assert_eq!([0, 1, 2].map(|host| stage.counter(host, "rebuilds")), [1, 0, 0]);
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+/// With the defaults three of five are too few to go on by themselves.
+#[test]
+fn a_group_of_five_is_reopened_from_three() {
+    for dead in [[0, 3], [2, 3]] {
+        let mut stage = Stage::with(8, |config| config.placement = Placement::ring(8, 5));
+        let txn = commit(&mut stage);
+        dead.into_iter().for_each(|host| stage.crash(host));
+        stage.outcome(5, TxnId { sequence: txn.sequence + 1, ..txn });
+        let survivors = Vec::from_iter((0..5).filter(|host| !dead.contains(host)));
+        let reopening = Reopening::begin(&states(&mut stage, &survivors), true).unwrap();
+        let members = reopening.members(|stayers| (6..8).find(|it| !stayers.contains(it))).unwrap();
+        let roster = agree_on(&mut stage, &reopening, &members, &survivors, 10);
+        stage.publish(roster.unwrap(), &[&survivors[..], &[5, 6, 7]].concat());
+        stage.pass_ms(3000);
+        if !stage.is_up(0) {
+            stage.restart(0);
+            stage.pass_ms(3000);
+        }
+        assert!(stage.status(0).open, "{dead:?}: {}", stage.status(0).standing);
+        assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+    }
 }
 
 #[test]

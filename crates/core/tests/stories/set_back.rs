@@ -633,6 +633,139 @@ fn a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard() {
     assert!(!is_forced, "a second record is forced in the place of the first");
 }
 
+/// A group of so many, and a snapshot.
+fn twins_of(replicas: u32) -> (Stage, Stage, Process) {
+    let [(stage, server), (snapshot, _)] = [(); 2].map(|()| {
+        let mut stage = Stage::with(10, |config| config.placement = Placement::ring(10, replicas));
+        let server = stage.server(0, "s");
+        stage.pass_ms(1000);
+        (stage, server)
+    });
+    (stage, snapshot, server)
+}
+
+/// Each history reaches some of the guardians, in every way.
+#[test]
+fn a_ward_of_five_replicas_that_is_set_back_replaces_no_commit() {
+    for (first, second) in (0..16).flat_map(|first| (0..16).map(move |second| (first, second))) {
+        let (mut stage, snapshot, server) = twins_of(5);
+        let is_forced = |stage: &mut Stage, reached: u32, byte| {
+            let is_cut = move |it: HostId| (1..5).contains(&it) && reached >> (it - 1) & 1 == 0;
+            stage.lose(move |from, to, _| is_cut(from) || is_cut(to));
+            write(stage, server, 0..1, byte);
+            stage.pass_ms(100);
+            matches!(stage.next(server), Some(Notice::Forced(_)))
+        };
+        if is_forced(&mut stage, first, TRUE) {
+            stage.set_back(0, snapshot);
+            assert!(!is_forced(&mut stage, second, FALSE), "{first:b}, {second:b}");
+            stage.heal();
+            stage.pass_ms(3000);
+            stage.kill(server);
+            let server = stage.server(0, "s");
+            assert_eq!(stage.records(server), [vec![TRUE; 100]], "{first:b}, {second:b}");
+        } else {
+            assert!(first.count_ones() < 3, "one dead host is borne");
+        }
+    }
+}
+
+/// Host 5 holds a lock that is in demand, and so hears from the replicas.
+#[test]
+fn a_learner_takes_three_replicas_of_five_for_no_commit() {
+    let mut stage = Stage::with(10, |config| config.placement = Placement::ring(10, 5));
+    let (owner, server, local) = (stage.owner(0), stage.server(5, "s"), stage.server(0, "s"));
+    stage.contended.push(server);
+    let txn = stage.work(owner, &[server], Vote::Recoverable);
+    stage.call(txn, &[owner, local]);
+    stage.commit(owner, txn);
+    cut_off(&mut stage, &[3, 4]);
+    stage.vote(local, Vote::Recoverable);
+    stage.pass_ms(100);
+    assert_eq!((stage.next(server), stage.next(owner)), (None, None));
+    stage.heal();
+    stage.pass_ms(1000);
+    assert!(stage.ended(server));
+}
+
+/// The ward and a guardian are dead, or two guardians.
+fn decides_beside_two_dead_hosts_of_five(machines_are_never_set_back: bool) {
+    for dead in [[0, 1], [1, 2]] {
+        let mut stage = Stage::with(10, |config| {
+            config.placement = Placement::ring(10, 5);
+            config.machines_are_never_set_back = machines_are_never_set_back;
+        });
+        let (owner, server) = (stage.owner(0), stage.server(5, "s"));
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, server]);
+        stage.commit(owner, txn);
+        dead.into_iter().for_each(|host| stage.crash(host));
+        stage.vote(server, Vote::Recoverable);
+        stage.pass_ms(5000);
+        assert!(stage.next(server).is_some(), "three of five run, and nothing is decided");
+    }
+}
+
+// Known issue: journal/bug-three-of-five-replicas-wait.md
+#[test]
+#[should_panic(expected = "three of five run, and nothing is decided")]
+fn three_replicas_of_five_decide() {
+    decides_beside_two_dead_hosts_of_five(false);
+}
+
+#[test]
+fn they_do_where_machines_are_never_set_back() {
+    decides_beside_two_dead_hosts_of_five(true);
+}
+
+/// Each guardian has one of two branches, and may or may not have heard that it is committed.
+#[test]
+fn a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported() {
+    assert_both_branches_are_kept(&[(1, 1), (5, 1)]);
+}
+
+// Known issue: journal/bug-set-back-with-an-odd-number-of-replicas.md
+#[test]
+#[should_panic(expected = "a branch is dropped in silence")]
+fn so_is_one_that_gives_way_to_a_snapshot() {
+    assert_both_branches_are_kept(&[(60, 70)]);
+}
+
+fn assert_both_branches_are_kept(lengths: &[(u64, u64)]) {
+    let ends =
+        |stage: &mut Stage| [1, 2].map(|it| stage.host(it).replicas().state(0).unwrap().last);
+    for &(commits, false_writes) in lengths {
+        for (pause_ms, is_killed) in [(0, false), (0, true), (2000, false)] {
+            let (mut stage, snapshot, server) = twins_of(3);
+            cut_off(&mut stage, &[2]);
+            write_for_good(&mut stage, server, commits);
+            stage.pass_ms(pause_ms);
+            cut_off(&mut stage, &[1]);
+            stage.set_back(0, snapshot);
+            write(&mut stage, server, 0..false_writes, FALSE);
+            stage.pass_ms(100);
+            let branches = ends(&mut stage);
+            if is_killed {
+                stage.restart(0);
+            }
+            stage.heal();
+            stage.pass_ms(10_000);
+            let story = format!("{commits}, {false_writes}, {pause_ms}, {is_killed}");
+            // A ward that has restarted has no guardian to break the tie, and waits beside both branches.
+            if is_killed && !stage.status(0).open {
+                assert_eq!(ends(&mut stage), branches, "{story}");
+                continue;
+            }
+            stage.kill(server);
+            let server = stage.server(0, "s");
+            let loser = if stage.records(server)[0][0] == TRUE { 2 } else { 1 };
+            let copies = stage.host(loser).replicas().copies_aside();
+            let is_kept = copies.iter().any(|it| it.group == 0 && it.excess.is_some());
+            assert!(is_kept, "a branch is dropped in silence: {story}");
+        }
+    }
+}
+
 /// So it is while the setting is being changed, one host at a time.
 #[test]
 fn calls_that_wait_for_their_pledges_abort_nothing_on_a_host_that_makes_none() {

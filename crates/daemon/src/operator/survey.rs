@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use amalgam_core::replica::reopening::Reopening;
+use amalgam_core::replica::{quorum, reopening::Reopening};
 use amalgam_wire::{
     HostId,
     fleet::{Replica, State},
@@ -73,11 +73,14 @@ pub struct GroupView {
     pub sound: Vec<HostId>,
     /// If one of those leads.
     pub leader: Option<HostId>,
+    /// How many it takes to go on.
+    #[serde(skip)]
+    quorum: usize,
 }
 
 impl GroupView {
     pub(super) fn has_majority(&self) -> bool {
-        2 * self.sound.len() > self.members.len()
+        self.sound.len() >= self.quorum
     }
 }
 
@@ -184,7 +187,9 @@ impl Fleet {
                     .filter(move |&host| current(host).is_some_and(|it| wanted(it.1)))
             };
             let (sound, leader) = (those(|it| it.caught_up).collect(), those(|it| it.leads).next());
-            Some(GroupView { ward, epoch, members, sound, leader })
+            let mut states = reports.iter().filter_map(|(_, it)| it.state.as_ref());
+            let quorum = quorum(members.len(), states.all(|it| it.is_never_set_back()));
+            Some(GroupView { ward, epoch, members, sound, leader, quorum })
         };
         (0..placement.hosts()).filter_map(view).collect()
     }

@@ -41,7 +41,7 @@ impl World {
         let hosts = Vec::from_iter(self.hosts());
         let ward = self.dice.pick(&hosts);
         let mut spared = self.members(ward);
-        for _ in 0..(spared.len() - 1) / 2 {
+        for _ in 0..spared.len() - self.quorum(spared.len()) {
             // The ward comes first, and is the one whose loss matters most.
             let any = self.dice.below(spared.len() as u32) as usize;
             spared.swap_remove(self.dice.pick(&[0, any]));

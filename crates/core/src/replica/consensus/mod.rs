@@ -32,6 +32,9 @@ const APPENDS_IN_FLIGHT_MAX: usize = 64;
 /// A vote that went to nobody whom we could name.
 const SPENT: u64 = u64::MAX;
 
+/// See [`quorum`].
+const VACANT: u64 = u64::MAX - 1;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role {
     Follower,
@@ -51,15 +54,28 @@ fn id(seat: Seat) -> u64 {
     seat as u64 + 1
 }
 
+/// How many replicas it takes to elect, commit or confirm.
+///
+/// Two majorities of an odd number may share only a machine that was set back, and so knows nothing of the
+/// first. Such a group counts as if it had one more seat, which stays vacant. Three cannot afford that, since
+/// they would bear no dead host.
+pub fn quorum(seats: usize, machines_are_never_set_back: bool) -> usize {
+    let has_vacancy = seats >= 5 && seats % 2 == 1 && !machines_are_never_set_back;
+    (seats + usize::from(has_vacancy)) / 2 + 1
+}
+
 impl Node {
     pub fn new(
         seat: Seat,
         seats: usize,
+        quorum: usize,
         applied: Point,
         unapplied: impl Iterator<Item = Entry>,
         append_bytes_max: usize,
     ) -> Self {
-        let mut window = Window::new((0..seats).map(id).collect(), applied);
+        // The library knows only majorities. To it a vacant seat is a voter that never answers.
+        let vacancy = (quorum > seats / 2 + 1).then_some(VACANT);
+        let mut window = Window::new((0..seats).map(id).chain(vacancy).collect(), applied);
         for (index, entry) in (applied.position.index + 1..).zip(unapplied) {
             window.put(index, entry);
         }
@@ -157,7 +173,8 @@ impl Node {
     }
 
     fn gather_messages(&mut self) {
-        for message in std::mem::take(&mut self.raft.msgs) {
+        for message in std::mem::take(&mut self.raft.msgs).into_iter().filter(|it| it.to != VACANT)
+        {
             let to = message.to as Seat - 1;
             self.messages.extend(codec::encode(message, self.raft.store()).map(|body| (to, body)));
         }
@@ -169,7 +186,9 @@ impl Node {
         self.gather_messages();
         let committed = self.committed();
         let everywhere = (self.raft.prs().iter())
-            .filter(|&(&id, _)| self.role() == Role::Leader && id != self.raft.id)
+            .filter(|&(&id, _)| {
+                self.role() == Role::Leader && ![self.raft.id, VACANT].contains(&id)
+            })
             .map(|(_, progress)| progress.matched)
             .min();
         self.raft.raft_log.applied = committed;

@@ -2,8 +2,8 @@
 //! started, and so passes no gate. The others' messages give it away, and it then counts as a lost disk.
 //!
 //! - **A leader** finds a follower's log ahead of its own in its own term, or forked from it. No follower
-//!   takes a second entry for one place from one leader. With an even number of replicas, every majority
-//!   has a follower that holds each commit, so that leader gets nothing committed or confirmed.
+//!   takes a second entry for one place from one leader. Unless there are one or three replicas, every
+//!   [quorum](crate::replica::quorum) has a follower that holds each commit, so that leader gets nothing committed or confirmed.
 //! - **A follower** is told that entries are committed which it had acknowledged, and lacks.
 //!
 //! The leader may have written to its own disk and a laggard's before it was found out, or killed. Of the
@@ -41,6 +41,9 @@ impl Group {
     pub fn note_set_back(&mut self, turn: &mut Turn) {
         let group = self.store.group;
         tracing::error!(group, "this machine has been set back, and has forgotten what it stored");
+        if self.seats() == 3 {
+            tracing::error!(group, "COMMITS MAY BE LOST, since this log has only three replicas");
+        }
         self.is_set_back = true;
         turn.out.count("set_backs");
     }
@@ -68,13 +71,20 @@ impl Group {
     }
 
     /// Makes way for the leader's entries. False if the leader itself wrote both branches.
-    pub(super) fn yields_to_leader(&mut self, append: &Append) -> bool {
+    pub(super) fn yields_to_leader(&mut self, append: &Append, turn: &mut Turn) -> bool {
         match self.node.fork_in(append) {
             Some(fork) if fork.term == self.node.term() => return false,
+            Some(_) if self.would_lose_its_branch_to(append) => self.note_overruled(turn),
             Some(fork) if fork.index > self.node.committed() => self.node.truncate(fork.index),
             _ => {}
         }
         true
+    }
+
+    /// With three replicas both branches may have commits, although no guardian has heard so. One that must
+    /// make way therefore keeps its own branch aside, and says so.
+    pub(super) fn would_lose_its_branch_to(&self, append: &Append) -> bool {
+        self.seats() == 3 && self.seat != WARD && self.node.fork_in(append).is_some()
     }
 
     /// Whether a pulled log is to replace this one.

@@ -56,12 +56,12 @@ struct Follower {
 }
 
 impl Leader {
-    pub fn new(seats: usize) -> Self {
+    pub fn new(seats: usize, quorum: usize) -> Self {
         Self {
             round: 0,
             followers: vec![Follower::default(); seats],
             answers: Answers::default(),
-            thrift: Thrift::new(seats),
+            thrift: Thrift::new(seats, quorum),
             moving: None,
             checked: Progress::default(),
         }
@@ -118,7 +118,7 @@ impl Group {
         let rounds =
             || self.others().map(|seat| leader.followers[seat].round).chain([leader.round]);
         let is_confirmed =
-            |&round: &u64| rounds().filter(|&other| other >= round).count() >= self.majority();
+            |&round: &u64| rounds().filter(|&other| other >= round).count() >= self.quorum;
         rounds().filter(is_confirmed).max().unwrap_or(0)
     }
 
@@ -151,7 +151,7 @@ impl Group {
     /// It leads and waits for something, and too few followers answer.
     pub(super) fn has_lost_majority(&self) -> bool {
         let answering = self.others().filter(|&seat| !self.is_silent(seat));
-        answering.count() + 1 < self.majority() && self.reached_by_majority() != self.asked()
+        answering.count() + 1 < self.quorum && self.reached_by_majority() != self.asked()
     }
 
     /// Time is counted in retries, so that a pause of the leader adds nothing.
@@ -160,7 +160,7 @@ impl Group {
             let mut waits = (0..self.silences(seat)).map(backoff);
             waits.try_fold(span, Duration::checked_sub).is_some()
         };
-        self.others().filter(is_heard).count() + 1 >= self.majority()
+        self.others().filter(is_heard).count() + 1 >= self.quorum
     }
 
     pub(super) fn tick_leader(&mut self, turn: &mut Turn) {

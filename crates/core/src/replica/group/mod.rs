@@ -52,6 +52,7 @@ use self::{
 use super::{
     Event, Seat, Standing, Turn, WARD,
     consensus::{Node, Role},
+    directory::Directory,
     directory::is_sensible,
     disk::Disk,
     store::{Store, handover},
@@ -69,6 +70,8 @@ fn backoff(repeats: u32) -> Duration {
 pub struct Group {
     pub store: Store,
     seat: Seat,
+    /// A majority, or [one more](super::quorum).
+    quorum: usize,
     node: Node,
     post: Post,
     /// Until it has passed.
@@ -131,18 +134,26 @@ pub struct Group {
 
 impl Group {
     /// Starts at the gate, unless it has no seat.
-    pub fn new(store: Store, disk: &Disk, now: Time) -> Self {
+    pub fn new(store: Store, disk: &Disk, directory: &Directory, now: Time) -> Self {
         let members = &store.promises.roster.members;
         let seat = members.iter().position(|&host| host == store.promises.host);
         let seat = seat.filter(|_| store.promises.aside.is_none()).unwrap_or(members.len());
         let batch_bytes = disk.limits.batch_bytes;
-        let mut node =
-            Node::new(seat, members.len(), store.applied_point(), store.unapplied(), batch_bytes);
+        let quorum = super::quorum(members.len(), directory.machines_are_never_set_back);
+        let mut node = Node::new(
+            seat,
+            members.len(),
+            quorum,
+            store.applied_point(),
+            store.unapplied(),
+            batch_bytes,
+        );
         node.stand_down(store.promises.term);
         // Votes are not written down, and an earlier run may have cast this one.
         node.spend_vote();
         Self {
             seat,
+            quorum,
             node,
             post: Post::default(),
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
@@ -180,8 +191,8 @@ impl Group {
         }
     }
 
-    pub fn recovered(store: Store, disk: &Disk, now: Time) -> Self {
-        Self { is_recovered: true, ..Self::new(store, disk, now) }
+    pub fn recovered(store: Store, disk: &Disk, directory: &Directory, now: Time) -> Self {
+        Self { is_recovered: true, ..Self::new(store, disk, directory, now) }
     }
 
     /// The term in which this replica leads and has applied an entry of its own.
@@ -316,6 +327,7 @@ impl Group {
         self.roster().members.len()
     }
 
+    /// The gate goes by this, and not by the quorum, since an earlier leader may have had other settings.
     fn majority(&self) -> usize {
         self.seats() / 2 + 1
     }
@@ -361,7 +373,7 @@ impl Group {
         if self.node.role() != Role::Leader {
             self.leader = None;
         } else if self.leader.is_none() {
-            self.leader = Some(Leader::new(self.seats()));
+            self.leader = Some(Leader::new(self.seats(), self.quorum));
             self.led_in = Some(self.node.term());
             self.wrote_in = self.led_in;
             self.election.note_won(self.seat, self.node.term());

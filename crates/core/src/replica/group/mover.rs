@@ -372,7 +372,7 @@ impl Group {
         let last = self.node.last();
         self.mover.holders.retain(|&(position, _)| position == last);
         let own = usize::from(turn.disk.is_durable(self.store.written));
-        if 1 + own + self.mover.holders.len() >= self.majority() {
+        if 1 + own + self.mover.holders.len() >= self.quorum {
             self.node.commit_through(last);
             turn.out.count("handovers_completed_by_followers");
         }

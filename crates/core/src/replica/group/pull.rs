@@ -116,6 +116,9 @@ impl Group {
         let makes_sense = fits && consensus::is_plausible(tail, self.node.term());
         if makes_sense && self.yields_to_copy(holder, tail, turn) && !self.node.has_overruled(tail)
         {
+            if self.would_lose_its_branch_to(tail) {
+                return self.note_overruled(turn);
+            }
             self.adopt(copy, turn);
             if self.is_overruled {
                 return;

@@ -105,14 +105,16 @@ impl Group {
         if !fits || turn.disk.is_overloaded() {
             return turn.out.count("appends_shed");
         }
-        if !self.yields_to_leader(&append) {
+        if !self.yields_to_leader(&append, turn) {
             turn.out.count("forks_refused");
             return self.send(from, Outdated {}, turn);
         }
         if self.node.is_overruled_by(&append, u64::MAX) {
             return self.note_overruled(turn);
         }
-        self.node.receive(from, append.into());
+        if !self.is_overruled {
+            self.node.receive(from, append.into());
+        }
     }
 
     fn handle_poll(&mut self, from: Seat, poll: Poll, turn: &mut Turn) {

@@ -134,7 +134,7 @@ impl Group {
             is_superseded: self.is_superseded,
             led_in: self.led_in,
             outbid_in: self.outbid_in,
-            ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.now)
+            ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.directory, turn.now)
         };
         (self.post.term_frame, self.post.promises_frame) = (self.store.written, self.store.written);
         if established.is_some() {

@@ -58,6 +58,8 @@ impl Progress {
 pub struct Thrift {
     /// By seat. The ward's own disk is timed too: while that is among the slowest, one fewer rests.
     replicas: Vec<Replica>,
+    /// How many a quorum can do without.
+    spare: usize,
     majority: Stopwatch,
     hedge: Hedge,
     /// How often a majority has answered.
@@ -91,8 +93,9 @@ struct Stopwatch {
 }
 
 impl Thrift {
-    pub fn new(seats: usize) -> Self {
+    pub fn new(seats: usize, quorum: usize) -> Self {
         Self {
+            spare: seats - quorum,
             replicas: (0..seats).map(|_| Replica::default()).collect(),
             majority: Stopwatch::default(),
             hedge: Hedge::default(),
@@ -179,11 +182,10 @@ impl Thrift {
 
     fn rest_the_slowest(&mut self, now: Time, asked: Progress) {
         let seats = self.replicas.len();
-        let spare = seats - (seats / 2 + 1);
         let mut slowest_first = Vec::from_iter(0..seats);
         slowest_first.sort_by_key(|&seat| Reverse(self.slowness(now, seat)));
         for (rank, seat) in slowest_first.into_iter().enumerate() {
-            if rank < spare && seat != WARD {
+            if rank < self.spare && seat != WARD {
                 self.replicas[seat].batch.get_or_insert_with(|| Batch::after(asked));
             } else {
                 self.wake(seat, asked);

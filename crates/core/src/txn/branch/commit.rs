@@ -361,7 +361,7 @@ impl Branch {
 
     /// A replica of the birth host's log has the decision.
     pub fn handle_stored(&mut self, cx: &mut Context, from: HostId, stored: Stored) {
-        if self.is_prepared() && self.tally.add(from, stored) {
+        if self.is_prepared() && self.tally.add(&cx.config, from, stored) {
             cx.out.count("commits_learned_from_replicas");
             self.commit(cx, false);
         }
