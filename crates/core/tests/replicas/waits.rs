@@ -169,20 +169,26 @@ fn a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted() {
     assert!(matches!(took, Ok(None)), "the group has opened without the commit");
 }
 
-/// Host 3 hears the others knock after a reboot, and is cut off before it gets any entry.
+/// Host 3 hears the others knock after a reboot, and is cut off before it gets any entry. They make a commit,
+/// and go down. Returns their backups from before that reboot.
+fn commit_after_a_reboot_that_host_3_has_met(world: &mut World) -> Vec<MemoryStorage> {
+    world.pass(ms(2000));
+    let backups = Vec::from_iter((0..3).map(|host| world.process(host).storage.clone()));
+    world.weather.withholds =
+        Some(|_, to, body| to == 3 && matches!(body, Body::Append(_) | Body::Pulled(_)));
+    (0..3).for_each(|host| world.kill(world.runs[host]));
+    (0..3).for_each(|host| world.start(host));
+    world.reopen().unwrap();
+    commit_without_host_3(world);
+    world.weather.withholds = None;
+    backups
+}
+
 #[test]
 fn a_group_does_not_open_on_three_old_disks_whose_later_runs_the_fourth_has_met() {
     for seed in 0..8 {
         let mut world = open(seed, 4);
-        world.pass(ms(2000));
-        let backups = Vec::from_iter((0..3).map(|host| world.process(host).storage.clone()));
-        world.weather.withholds =
-            Some(|_, to, body| to == 3 && matches!(body, Body::Append(_) | Body::Pulled(_)));
-        (0..3).for_each(|host| world.kill(world.runs[host]));
-        (0..3).for_each(|host| world.start(host));
-        world.reopen().unwrap();
-        commit_without_host_3(&mut world);
-        world.weather.withholds = None;
+        let backups = commit_after_a_reboot_that_host_3_has_met(&mut world);
         if seed % 2 == 1 {
             world.cut_off(3);
         }
@@ -191,6 +197,21 @@ fn a_group_does_not_open_on_three_old_disks_whose_later_runs_the_fourth_has_met(
         world.weather.cuts.clear();
         (0..3).for_each(|host| world.assert_waits(host, &["waits for an operator", "refound"]));
     }
+}
+
+// Known issue: journal/bug-three-bad-disks-across-reboots.md
+#[test]
+#[should_panic(expected = "lost (0, ")]
+fn nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth() {
+    let mut world = open(0, 4);
+    let backups = commit_after_a_reboot_that_host_3_has_met(&mut world);
+    world.cut_off(3);
+    (0..3).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    world.pass(ms(100));
+    (0..3).for_each(|host| world.kill(world.runs[host]));
+    (0..3).for_each(|host| world.start(host));
+    world.weather.cuts.clear();
+    world.assert_waits(0, &["waits for an operator"]);
 }
 
 #[test]
