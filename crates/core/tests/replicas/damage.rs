@@ -1,6 +1,7 @@
 //! Damage on every disk of a group at once.
 
 use amalgam_core::{
+    Placement,
     log::{Location, MemoryStorage, SharedLog, Start, Storage},
     replica::Replicas,
 };
@@ -48,8 +49,8 @@ fn after_power_loss(records: Lsn, idle_ms: u64) -> World {
 /// The file and offset of each copy of a record.
 fn places(disk: &mut MemoryStorage, lsn: Lsn) -> Vec<(u64, u64)> {
     let (mut found, value) = (Vec::new(), value(lsn));
-    for (file, _) in disk.list().unwrap() {
-        let mut bytes = vec![0; SEGMENT_BYTES as usize];
+    for (file, len) in disk.list().unwrap() {
+        let mut bytes = vec![0; len.max(SEGMENT_BYTES.into()) as usize];
         // A sector that cannot be read stays zeros.
         for (sector, offset) in bytes.chunks_mut(512).zip((0..).step_by(512)) {
             _ = disk.read(file, offset, sector);
@@ -188,6 +189,27 @@ fn damaged_logs_are_pieced_together_through_any_number_of_crashes() {
             world.start(host);
         }
         assert_recovers(&mut world, 40);
+    }
+}
+
+/// No label names the save that a salvage makes until a little later, so the next start meets the same hole.
+#[test]
+fn logs_that_were_mended_a_moment_before_a_power_loss_stay_whole() {
+    for records in 5..12 {
+        // A new segment would bring a label.
+        let mut world = World::with_segments(0, Placement::ring(4, 4), false, 1 << 20);
+        world.pass(ms(500));
+        (0..records).for_each(|lsn| force_value(&mut world, lsn));
+        (0..4).for_each(|host| world.kill(world.runs[host]));
+        harm_each_disk(&mut world, [0, 1, 2, 3], FLIP);
+        (0..4).for_each(|host| world.start(host));
+        let all_have_caught_up =
+            |it: &World| (0..4).all(|host| it.process(host).replicas.is_caught_up());
+        world.pass_until(ms(5000), all_have_caught_up).unwrap();
+        let mendings = world.count("replicas_mended");
+        (0..4).for_each(|host| world.kill(world.runs[host]));
+        assert_recovers(&mut world, records);
+        assert_eq!(["replicas_mended", "rebuilds"].map(|it| world.count(it)), [mendings, 0]);
     }
 }
 

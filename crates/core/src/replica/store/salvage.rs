@@ -90,7 +90,13 @@ impl Salvager {
             it.has_promises.then_some((it.store.promises.roster.epoch, it.store.promises.made_at))
         };
         let before = replays.get(&group).and_then(identity).filter(|_| self.last_hole.is_some());
+        // The end of an earlier salvage drops its loose entries. Here those include the log that it has
+        // mended, if it met the same hole and no label has named a save since.
+        let is_promises = matches!(frame.content, Some(Content::Promises(_)));
+        let loose = replays.get_mut(&group).filter(|_| is_promises && self.last_hole.is_some());
+        let mut loose = loose.map(|it| std::mem::take(&mut it.store.loose)).unwrap_or_default();
         dispatch(replays, directory, location, frame)?;
+        replays.entry(group).and_modify(|it| it.store.loose.append(&mut loose));
         if !replays.contains_key(&group) {
             // It was dropped or set aside.
             self.named.remove(&group);
