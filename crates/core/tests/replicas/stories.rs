@@ -408,6 +408,29 @@ fn a_flood_of_incarnations_leaves_a_slow_disk_only_seconds_behind() {
     assert!(world.finish_force().is_some(), "host 1 is too far behind to make a majority");
 }
 
+/// Host 1 alone answers them, so none can pass. Each bid costs that host a force.
+#[test]
+fn copies_of_a_host_that_meet_at_the_gate_do_not_keep_the_other_disks_busy() {
+    let mut world = open(0, 4);
+    [0, 2, 3].into_iter().for_each(|host| world.kill(world.runs[host]));
+    (0..3).for_each(|_| world.start_from(3, MemoryStorage::new()));
+    let forces = |world: &World| {
+        let mut counters = world.process(1).out.counters();
+        counters.find(|&(name, _)| name == "fsyncs").map_or(0, |(_, count)| count)
+    };
+    world.pass(ms(5000));
+    let before = forces(&world);
+    world.pass(ms(10_000));
+    let count = forces(&world) - before;
+    assert!(count < 200, "{count} forces in 10 s");
+
+    // The copy that is left outbids the others after all.
+    world.kill(world.runs[3] - 1);
+    world.kill(world.runs[3] - 2);
+    [0, 2].into_iter().for_each(|host| world.start(host));
+    assert!(world.pass_until(ms(2000), |it| it.process(3).replicas.is_caught_up()).is_some());
+}
+
 #[test]
 fn the_cleaner_keeps_up_on_a_disk_that_is_always_far_behind() {
     let most = swamp_a_disk(&mut open(0, 4));

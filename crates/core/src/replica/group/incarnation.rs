@@ -32,7 +32,7 @@ use std::time::Duration;
 use amalgam_wire::replica::{Body, Outdated};
 use rand::Rng;
 
-use super::{Gate, Group, RETRY, gate::SILENCE_TIMEOUT, post::Word};
+use super::{Gate, Group, RETRY, backoff, gate::SILENCE_TIMEOUT, post::Word};
 use crate::{
     Fatal, Time,
     replica::{
@@ -51,6 +51,9 @@ const RESUMPTION_STEP_MAX: u64 = 255;
 
 /// A later clock counts as this one, in the year 2109, so that there is always a higher incarnation.
 const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
+
+/// So often a run may find at the gate that it is outbid, before it begins to pause between bids.
+const PROMPT_BIDS: u32 = 3;
 
 /// An incarnation without its random bits.
 fn count_of(incarnation: u64) -> u64 {
@@ -75,6 +78,13 @@ pub struct Rival {
     waited: Duration,
     /// When that is next added to, unless it has waited long enough.
     tick_at: Option<Time>,
+}
+
+/// How often a run has been outbid before it passed the gate.
+#[derive(Default)]
+pub struct Bids {
+    count: u32,
+    next_at: Time,
 }
 
 impl Rival {
@@ -114,7 +124,7 @@ impl Group {
         if told[self.seat] > own {
             let (higher, count) = (told[self.seat], start_above(told[self.seat], turn.now));
             match self.established_incarnation() {
-                None => self.start_over(count, turn),
+                None => self.raise_bid(count, turn),
                 Some(_) if self.is_outbid_by_forerunner(higher, term) => {
                     turn.out.count("bids_answered");
                     self.return_to_gate(count, turn);
@@ -224,6 +234,20 @@ impl Group {
     fn is_successor(&self, in_service: u64, term: u64) -> bool {
         let own = self.store.promises.incarnations[self.seat];
         term > self.node.term() && count_of(in_service) > count_of(own)
+    }
+
+    /// Copies that meet at the gate would outbid each other as fast as the other disks can note it, and
+    /// leave those no time for anything else. A refusal that it ignores is as good as lost, and comes again.
+    fn raise_bid(&mut self, count: u64, turn: &mut Turn) {
+        if turn.now < self.bids.next_at {
+            return turn.out.count("bids_put_off");
+        }
+        self.bids.count = self.bids.count.saturating_add(1);
+        if let Some(repeats) = self.bids.count.checked_sub(PROMPT_BIDS) {
+            let pause = backoff(repeats).mul_f32(turn.rng.random_range(1.0..2.0));
+            self.bids.next_at = turn.now + pause;
+        }
+        self.start_over(count, turn);
     }
 
     /// A run that it does not know of has held its seat, and may have made promises there.

@@ -46,8 +46,16 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use self::{
-    backfill::Backfill, census::Census, election::Election, gate::Gate, holder::KeptCopy,
-    incarnation::Rival, leader::Leader, mover::Mover, post::Post, pull::Pull,
+    backfill::Backfill,
+    census::Census,
+    election::Election,
+    gate::Gate,
+    holder::KeptCopy,
+    incarnation::{Bids, Rival},
+    leader::Leader,
+    mover::Mover,
+    post::Post,
+    pull::Pull,
 };
 use super::{
     Event, Seat, Standing, Turn, WARD,
@@ -105,6 +113,7 @@ pub struct Group {
     /// It stops since a newer copy holds its seat in a later term.
     is_superseded: bool,
     rival: Option<Rival>,
+    bids: Bids,
     /// The last term in which this run led.
     led_in: Option<u64>,
     /// The same, within this epoch. A term's number may come up again in the next.
@@ -172,6 +181,7 @@ impl Group {
             is_alone: false,
             is_superseded: false,
             rival: None,
+            bids: Bids::default(),
             led_in: None,
             wrote_in: None,
             outbid_in: None,
