@@ -60,7 +60,9 @@ impl World {
         let is_outranked = may_meet_rival
             && report.as_ref().is_some_and(|it| it.has_rival)
             && replicas.is_some_and(|it| it.standing() != Standing::Open);
-        let has_bad_disk = |&it: &HostId| self.machine_of(it).soundness != Soundness::Sound;
+        // By removing a host, the operator has declared its disk lost.
+        let has_bad_disk =
+            |&it: &HostId| self.machine_of(it).soundness != Soundness::Sound || self.is_removed(it);
         let is_behind = report.as_ref().is_some_and(|it| it.is_behind)
             && !is_intact
             && (may_be_new || self.members(ward).iter().any(has_bad_disk));

@@ -135,6 +135,7 @@ impl World {
             return;
         }
         self.health.note_illness(machine.host, now);
+        self.censuses.note_start(&self.mix.config.placement);
         if self.mix.weather.wild_clocks {
             let origin = Time(self.dice.any() >> self.dice.between(13, 63));
             let origin = if self.dice.chance(500) { origin } else { EPOCH };

@@ -1,6 +1,7 @@
 //! Machines, the network between them and the processes on them, moved by one agenda.
 
 mod agenda;
+mod censuses;
 mod clock;
 mod daemon;
 mod machine;
@@ -15,6 +16,7 @@ use amalgam_wire::{HostId, peer::Message};
 
 use self::{agenda::Agenda, network::Network, process::Stimulus};
 pub use self::{
+    censuses::Censuses,
     machine::{Machine, Soundness},
     network::{Censor, Cut, Manner, Noise},
     process::Process,
@@ -92,6 +94,7 @@ pub struct World {
     pub tracer: Option<Tracer>,
     /// How many events may be scheduled in all. A run that needs more is taken for one that never ends.
     pub steps_max: u64,
+    censuses: Censuses,
     counters: Counters,
     /// Runs, sessions and disk requests are numbered from here.
     last_id: u64,
@@ -121,6 +124,7 @@ impl World {
             is_judged: true,
             tracer,
             steps_max: u64::MAX,
+            censuses: Censuses::default(),
             counters: Counters::new(),
             last_id: 0,
             deeds: Vec::new(),
@@ -144,7 +148,8 @@ impl World {
                 self.judge_the_well();
             }
             let (steps, pending) = (self.agenda.scheduled(), self.agenda.pending());
-            let is_bounded = steps <= self.steps_max && pending <= self.steps_max / PENDING_SHARE;
+            let is_bounded = steps <= self.steps_max.saturating_add(self.censuses.steps())
+                && pending <= self.steps_max / PENDING_SHARE + self.censuses.pending_max();
             require!(self.truth, is_bounded, Ends, "after {steps} steps, {pending} are pending");
         }
     }
