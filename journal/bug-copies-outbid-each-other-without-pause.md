@@ -17,3 +17,4 @@ When its rivals are gone, the copy that is left may take up to 1.2 s longer to p
 
 ## Tests
 `copies_of_a_host_that_meet_at_the_gate_do_not_keep_the_other_disks_busy`.
+That storm also delayed every read of a readback by 234 ms, so its logs still grow long. The judge `Rest` now allows for the time that a disk takes to read them, after such storms only.

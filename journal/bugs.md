@@ -158,6 +158,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A whole machine that is cloned or set back can lose a commit beside another bad disk](bug-cloned-machine-beside-a-bad-disk.md) | **open** |
 |  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
 |  | [The last copies of a commit were dropped in silence after a reopening from a ward that had been set back](bug-commit-written-over-before-a-reopening.md) | fixed |
+|  | [Copies of a host that met at the gate kept all disks of its groups busy](bug-copies-outbid-each-other-without-pause.md) | fixed |
 |  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
 |  | [Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it](bug-crowd-of-knots-turned-a-queue-away.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
@@ -266,6 +267,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
+|  | [A log that had just been mended was thrown away by the next start](bug-second-salvage-drops-the-mended-log.md) | fixed |
 |  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](bug-set-back-host-drops-a-call-that-had-left.md) | fixed |
 |  | [A machine that was set back could forget what its bearer relied on, and that handler was then shown a mix](bug-set-back-host-forgets-a-brief.md) | fixed |
 |  | [A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix](bug-set-back-host-forgets-a-first-call.md) | fixed |

@@ -28,7 +28,7 @@ impl World {
     }
 
     fn await_rest(&mut self, within: Duration) {
-        let (halfway, limit) = (self.now() + within / 2, self.now() + within);
+        let (halfway, mut limit) = (self.now() + within / 2, self.now() + within);
         loop {
             // Otherwise bad luck with its own transport could keep an errand from ever committing.
             self.truth.spares_tokens = self.now() >= halfway;
@@ -36,6 +36,9 @@ impl World {
             self.run_until(self.now() + LOOK_INTERVAL);
             self.judge_timeliness();
             self.vouch_if_asked();
+            if self.makes_up_for_slow_readbacks() {
+                limit = limit + LOOK_INTERVAL;
+            }
             let cleans =
                 (self.cleanings() != cleanings).then(|| "a log is still being cleaned".into());
             let Some(unrest) = self.unrest().or(cleans) else { return };
@@ -46,6 +49,13 @@ impl World {
                 return require!(self.truth, false, Rest, "after {within:?}, {unrest}");
             }
         }
+    }
+
+    /// A storm that delays each read of a readback may leave logs of any length, since nothing is cleaned
+    /// before it is read. So the time that a disk then takes to read such a log is not the host's.
+    fn makes_up_for_slow_readbacks(&self) -> bool {
+        let mut daemons = self.machines.iter().filter_map(|machine| machine.daemon.as_ref());
+        !self.mix.weather.fetch_delay.is_zero() && daemons.any(|it| it.awaits_readback())
     }
 
     /// Runs until no replica of a living host's group holds redo for another.

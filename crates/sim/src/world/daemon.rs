@@ -55,6 +55,11 @@ impl Daemon {
             idle_turns: 0,
         }
     }
+
+    /// Whether its disk is reading a segment back.
+    pub fn awaits_readback(&self) -> bool {
+        self.disk_work.values().any(DiskRequest::is_readback)
+    }
 }
 
 impl World {
