@@ -16,3 +16,6 @@ With one replica, a busy host sends up to eight more pings a second.
 
 ## Tests
 `a_host_without_guardians_does_not_take_a_far_peer_for_a_queue`, which also has a fleet of four with a peer 250 ms away.
+
+## An independent check
+The bug came back as soon as [the near peer missed a ping](bug-silent-near-peer-passed-for-a-queue.md), which is fixed.

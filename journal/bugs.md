@@ -280,6 +280,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine that is set back can forget a local read that it has sent on with a token, and the bearer is then shown a mix](bug-set-back-issuer-forgets-what-it-sent.md) | **open** |
 |  | [With three replicas or one, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
 |  | [With five or seven replicas, a machine that was set back could replace a commit](bug-set-back-with-five-replicas.md) | fixed |
+|  | [A host without guardians took a far peer for a full network once its near peer missed a ping](bug-silent-near-peer-passed-for-a-queue.md) | fixed |
 |  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
 |  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
 |  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |

@@ -60,6 +60,8 @@ pub(crate) struct Admission {
     ping_at: Time,
     /// The peer that was the first to answer the latest pings, and when those were sent.
     nearest: Option<(HostId, Time)>,
+    /// The quickest answer of each peer that has been pinged while the network had room.
+    distances: BTreeMap<HostId, Duration>,
     wake_at: Option<Time>,
 }
 
@@ -84,6 +86,7 @@ impl Admission {
             backlog_begun: 0,
             ping_at: Time::default(),
             nearest: None,
+            distances: BTreeMap::new(),
             wake_at: None,
         }
     }
@@ -134,12 +137,18 @@ impl Admission {
         }
     }
 
+    /// The near peer may fail to answer. What is timed instead must not include how much further the other is.
     pub fn handle_pong(&mut self, now: Time, from: HostId, pong: Pong) {
-        if let Some(sent) = pong.sent_us.map(Time).filter(|&sent| sent <= now)
-            && self.nearest.is_none_or(|(_, latest)| latest < sent)
-        {
+        let Some(sent) = pong.sent_us.map(Time).filter(|&sent| sent <= now) else { return };
+        let took = now.since(sent);
+        if self.slow_start.is_calm() || self.distances.contains_key(&from) {
+            self.distances.entry(from).and_modify(|it| *it = took.min(*it)).or_insert(took);
+        }
+        if self.nearest.is_none_or(|(_, latest)| latest < sent) {
             self.nearest = Some((from, sent));
-            self.slow_start.note_poll(now.since(sent));
+            let distances = self.distances.get(&from).zip(self.distances.values().min());
+            let further = distances.map_or(Duration::ZERO, |(&own, &least)| own - least);
+            self.slow_start.note_poll(took - further);
         }
     }
 

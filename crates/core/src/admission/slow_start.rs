@@ -121,6 +121,11 @@ impl SlowStart {
         self.ramp.is_some()
     }
 
+    /// Whether nothing has lately hinted at a full network.
+    pub fn is_calm(&self) -> bool {
+        !self.is_on() && self.signs == 0
+    }
+
     /// Somebody is ready to begin, and may unless this says no.
     pub fn lets_in(&mut self, now: Time) -> bool {
         let Some(ramp) = &mut self.ramp else { return true };

@@ -544,3 +544,43 @@ fn a_host_without_guardians_does_not_take_a_far_peer_for_a_queue() {
         }
     }
 }
+
+/// After 2 s host 0 calls only the far server, and the near host stops or loses a few messages.
+#[test]
+fn nor_does_it_when_the_near_peer_fails_to_answer() {
+    for ((hosts, far_ms), silent) in
+        [(64, 80), (4, 250)].into_iter().flat_map(|it| [(it, 200..220), (it, 200..1000)])
+    {
+        let mut stage = Stage::with(hosts, |it| it.placement = Placement::ring(hosts, 1));
+        let (owner, servers) = (stage.owner(0), [1, 2].map(|host| stage.server(host, "s")));
+        let mut under_way = VecDeque::new();
+        for step in 0..1000 {
+            let is_silent = silent.contains(&step);
+            stage.lose(move |from, _, _| from == 2 || is_silent && from == 1);
+            if step % 7 == 0 {
+                let txn = stage.begin(owner);
+                stage.send_call(owner, None, txn, servers[usize::from(step >= 100)]);
+            }
+            for server in servers {
+                while let Some(notice) = stage.next(server) {
+                    if let Notice::Invoke(it) = notice {
+                        stage.reply(server, it.call);
+                    }
+                }
+            }
+            under_way.push_back(Vec::from_iter(stage.lost.drain(..).filter(|it| it.0 == 2)));
+            stage.pass_ms(10);
+            if step >= far_ms / 10 {
+                for (from, to, it) in under_way.pop_front().unwrap() {
+                    stage.input(to, Input::Message(from, it));
+                }
+            }
+            while stage.next(owner).is_some() {}
+            assert_eq!(
+                stage.counter(0, "slow_start_rounds"),
+                0,
+                "{hosts} hosts, {silent:?}, step {step}"
+            );
+        }
+    }
+}
