@@ -208,7 +208,7 @@ fn a_group_that_may_have_three_old_disks_waits_for_a_word_about_one_or_the_last_
         paused.into_iter().for_each(|it| cluster.heal(it).unwrap());
         cluster.heal(cluster.apply(Fault::Rollback(backups), restored).unwrap()).unwrap();
         laggard.into_iter().for_each(|it| cluster.heal(it).unwrap());
-        wait_until_it_says(&cluster, 0, "on host 0 and host 1 and host 2 did");
+        wait_until_it_says(&cluster, 0, "on host 0 and host 1 and host 2 were");
         refused(directory, "show", "waits for an operator");
         match restored.len() {
             2 => _ = fleet(directory, "vouch --no-disk-was-restored --on 2"),
