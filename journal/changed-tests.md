@@ -14,6 +14,7 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 | `nobody_is_shown_a_mix_by_two_calls_at_once` | With a token, the bearer must be stopped before the writer commits | With the fix for [streamed requests](bug-streamed-request-shows-a-mix.md) | Yes, with the same last assertion. It no longer catches `token-skips-validation`, at which `nor_if_the_writer_has_called_by_a_token` is aimed |
 | `a_confirmation_finds_an_old_copy…` | It also runs without pledges | No | Stricter |
 | `the_cluster_reaches_the_rarer_paths` | Its body is the same, but in the fuzzers' cluster [stores now die alone too](bug-fuzzers-met-no-objection.md) | **Yes**, the cluster's workload and dice | Yes, with one more kind of fault |
+| `cancel_the_wait_for_a_standby`, for PostgreSQL | It waits until synchronous replication is on, in place of repeating its transaction until then | It seems | Yes. It must still cancel the `PREPARE`, and then see an abort. A later check ran it too: without the fix for [warnings that are off](bug-postgres-silent-standby.md), it fails |
 
 The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
 

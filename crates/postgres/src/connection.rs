@@ -11,7 +11,8 @@ use std::{
 use amalgam::Reason;
 use tokio::sync::watch;
 use tokio_postgres::{
-    AsyncMessage, Client, Config, NoTls, Row, Statement, error::SqlState, types::ToSql,
+    AsyncMessage, Client, Config, NoTls, Row, SimpleQueryMessage, Statement, error::SqlState,
+    types::ToSql,
 };
 
 use crate::{
@@ -278,6 +279,15 @@ impl Connection {
 
     pub async fn query(&self, text: &str, parameters: Parameters<'_>) -> Result<Vec<Row>, Trouble> {
         Ok(self.client.query(&self.statement(text).await?, parameters).await?)
+    }
+
+    /// Runs statements that take no parameters, for as long as they take, and gives their rows as text.
+    pub async fn texts(&self, text: &str) -> Result<Vec<Vec<String>>, Trouble> {
+        let rows = self.client.simple_query(text).await?.into_iter().filter_map(|message| {
+            let SimpleQueryMessage::Row(row) = message else { return None };
+            Some((0..row.len()).map(|it| row.get(it).unwrap_or_default().to_owned()).collect())
+        });
+        Ok(rows.collect())
     }
 
     /// Runs statements that take no parameters and are not worth keeping.

@@ -10,13 +10,14 @@
 //! statement waits for all that has been voted for, and runs once more.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     pin::pin,
     sync::Mutex,
 };
 
 use amalgam::{Caller, Reason, locks::Mode};
 use futures::TryStreamExt;
+use tokio::sync::watch;
 use tokio_postgres::{Row, error::SqlState, types::Type};
 
 use crate::{
@@ -27,6 +28,7 @@ use crate::{
     part::Part,
     reasons::reason,
     scans::{self, Scans},
+    sharers::Target,
     sql::first_word,
     tables::Tables,
     tokens::{self, Token},
@@ -37,6 +39,9 @@ const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
 /// A handler cannot roll back to a savepoint, so its own would have one effect: an error would free the
 /// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
 const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
+
+/// These may change rows.
+const WRITERS: [&str; 7] = ["call", "delete", "do", "insert", "merge", "update", "with"];
 
 /// These may read a row by its address: its name, a name with escapes, and functions that run a query.
 const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
@@ -73,13 +78,20 @@ pub struct Done {
     pub may_hide_code: bool,
 }
 
-/// A part's rows, as far as keys name them. PostgreSQL does not say who shares a row.
+/// What the adapter knows of a part's locks. PostgreSQL does not say who shares a row.
 #[derive(Default)]
 pub struct Rows {
+    /// Its rows, as far as keys name them.
     held: Mutex<HashMap<String, Mode>>,
     wanted: Mutex<Option<Wanted>>,
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
+    /// Its transaction's id, and those of the savepoints that it has released.
+    pub ids: Mutex<HashSet<i64>>,
+    /// Changes when the running statement has long waited for this id, for a row that nothing shows.
+    pub asked_about: watch::Sender<i64>,
+    /// That row, while the part waits for it in the statement's place.
+    pub target: Mutex<Option<Target>>,
 }
 
 /// The row that the running statement locks.
@@ -98,6 +110,7 @@ impl Rows {
 
     pub fn let_go(&self) {
         lock(&self.held).clear();
+        lock(&self.ids).clear();
     }
 
     pub fn wanted(&self) -> Option<Wanted> {
@@ -150,10 +163,12 @@ enum Way<'a> {
     Scanning,
     /// It takes them by itself.
     Own,
+    /// It needs none but its own, and has waited for all votes. The first that it takes may be a row's.
+    Unlocked(Option<(&'a Shape, &'a Key)>),
 }
 
 /// A statement's result, and the tables that it should have locked first.
-type Trial = (Result<Done, Trouble>, Tables);
+pub type Trial = (Result<Done, Trouble>, Tables);
 
 impl Locking<'_> {
     pub async fn run(&self, query: Query<'_>) -> Result<Done, Trouble> {
@@ -184,12 +199,31 @@ impl Locking<'_> {
     /// Adds no lock to those that the statement takes by itself.
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
         let (tokens, _) = tokens::split(query.text).unwrap_or_default();
-        if let Some(shape) = Shape::of_first_lock(&tokens)
-            && let Some(key) = shape.find_key(self.connection).await?
-        {
-            return self.run_on_row(query, &shape, &key).await;
+        let shape = Shape::of_first_lock(&tokens);
+        let key = match &shape {
+            Some(shape) => shape.find_key(self.connection).await?,
+            None => None,
+        };
+        let row = shape.as_ref().zip(key.as_ref());
+        // One that may want a row which its part shares needs a savepoint: see `sharers`.
+        let verb = first_word(query.text).to_ascii_lowercase();
+        let may_lock = WRITERS.contains(&&*verb)
+            || verb == "select" && (query.mentions("for") || query.mentions("("));
+        match may_lock && self.part.activity().statements > 1 {
+            true => self.persist(query, Way::Unlocked(row)).await,
+            false => self.run_as_it_is(query, row).await,
         }
-        query.run(self.connection).await
+    }
+
+    async fn run_as_it_is(
+        &self,
+        query: Query<'_>,
+        row: Option<(&Shape, &Key)>,
+    ) -> Result<Done, Trouble> {
+        match row {
+            Some((shape, key)) => self.run_on_row(query, shape, key).await,
+            None => query.run(self.connection).await,
+        }
     }
 
     /// Nothing if no check can have been deferred. True if that may be a trigger of the user's.
@@ -237,32 +271,41 @@ impl Locking<'_> {
         Ok(())
     }
 
-    /// Each round but one locks another table, so they come to an end.
+    /// Each round but one locks another table or outwaits a row's holder, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
-        let mut is_caught_up = self.adapter.promises.is_caught_up();
+        let mut is_caught_up =
+            matches!(way, Way::Unlocked(_)) || self.adapter.promises.is_caught_up();
+        let (mut asked, is_fetch) = (Vec::new(), query.mentions("fetch") || query.mentions("move"));
         loop {
             self.command("SAVEPOINT amalgam").await?;
-            let (done, unlocked) = match way {
-                Way::Keyed(shape, key, text) => {
-                    self.try_keyed(Query { text, ..query }, shape, key).await
-                }
-                Way::Scanning => self.try_scanning(query).await?,
-                Way::Own => (query.run(self.connection).await, BTreeMap::new()),
+            let trial = async {
+                Ok(match way {
+                    Way::Keyed(shape, key, text) => {
+                        self.try_keyed(Query { text, ..query }, shape, key).await
+                    }
+                    Way::Scanning => self.try_scanning(query).await?,
+                    Way::Own => (query.run(self.connection).await, BTreeMap::new()),
+                    Way::Unlocked(row) => (self.run_as_it_is(query, row).await, BTreeMap::new()),
+                })
+            };
+            // An error would be the end of a cursor.
+            let tried = match is_fetch && self.may_move_cursor(query).await? {
+                true => Some(trial.await?),
+                false => self.unless_asked(&mut asked, trial).await?,
+            };
+            let Some((done, unlocked)) = tried else {
+                self.check_cursors(query, &way, &Tables::new()).await?;
+                continue;
             };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
                 let done = done?;
-                return self.command("RELEASE amalgam").await.map(|()| done);
+                return self.release().await.map(|()| done);
             }
-            self.undo_and_lock(&unlocked).await?;
-            if !matches!(way, Way::Keyed(..)) && self.may_move_cursor(query).await? {
-                let why = format!(
-                    "it would have to run again, and may have moved a cursor, which does not go back. \
-                     Lock its tables first: {:?}",
-                    unlocked.keys()
-                );
-                return Err(Trouble::Refused(Reason::Vetoed, why));
-            }
+            // The two share a round trip, since others may be waiting for those tables.
+            let check = self.check_cursors(query, &way, &unlocked);
+            let (locked, checked) = tokio::join!(biased; self.undo_and_lock(&unlocked), check);
+            locked.and(checked)?;
             if unlocked.is_empty() {
                 self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
@@ -272,7 +315,24 @@ impl Locking<'_> {
         }
     }
 
-    /// If so, a second run would skip rows.
+    /// For a statement that has been undone. A second run would skip rows.
+    async fn check_cursors(
+        &self,
+        query: Query<'_>,
+        way: &Way<'_>,
+        unlocked: &Tables,
+    ) -> Result<(), Trouble> {
+        if matches!(way, Way::Keyed(..)) || !self.may_move_cursor(query).await? {
+            return Ok(());
+        }
+        let why = format!(
+            "it would have to run again, and may have moved a cursor, which does not go back. Lock \
+             its tables first: {:?}",
+            unlocked.keys()
+        );
+        Err(Trouble::Refused(Reason::Vetoed, why))
+    }
+
     async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {
         Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
     }

@@ -401,11 +401,90 @@ async fn so_is_one_among_unlocked_statements_that_lock_a_row_by_its_key() {
     }
 }
 
-// Known issue: journal/bug-postgres-sharer-without-a-key.md
 #[tokio::test]
-#[should_panic(expected = "Some(Timeout) after")]
 async fn a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken() {
     break_cycle_through_second_sharer(&get(0), "UPDATE cells SET n = 1 WHERE id < 1").await;
+}
+
+#[tokio::test]
+async fn so_it_is_if_that_writer_is_unlocked() {
+    break_cycle_through_second_sharer(&get(0), "unlocked UPDATE cells SET n = 1 WHERE id < 1")
+        .await;
+}
+
+/// The block has a savepoint of its own, whose id is gone from PostgreSQL's locks before the statement ends.
+// Known issue: journal/bug-postgres-sharer-in-a-block.md
+#[tokio::test]
+#[should_panic(expected = "Some(Timeout) after")]
+async fn and_if_the_row_was_shared_in_a_block_that_catches_errors() {
+    let share = "unlocked DO 'BEGIN PERFORM FROM cells WHERE id = 0 FOR SHARE; \
+                 EXCEPTION WHEN division_by_zero THEN END'";
+    break_cycle_through_second_sharer(share, &bump(0)).await;
+}
+
+const CARGO: &str = "CREATE TABLE cargo (cell int REFERENCES cells ON DELETE CASCADE)";
+const LOAD: &str = "INSERT INTO cargo VALUES (0)";
+
+/// A foreign key shares its row, and only against those who may delete it or change its key.
+#[tokio::test]
+async fn so_is_one_through_any_kind_of_sharer_and_writer() {
+    let fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(CARGO).await.unwrap();
+    let (take, scan) = (&*format!("{} FOR UPDATE", get(0)), "UPDATE cells SET n = 1 WHERE id < 1");
+    let unlocked = "unlocked SELECT FROM cells WHERE id < 2 FOR SHARE";
+    for (share, first, write) in [
+        (LOAD, "SELECT", take),
+        (LOAD, LOAD, take),
+        (LOAD, &bump(0), take),
+        (&get(0), "SELECT", scan),
+        (unlocked, unlocked, &bump(0)),
+        (unlocked, "SELECT", &format!("unlocked {scan}")),
+        (&get(0), &get(0), &format!("DO 'BEGIN {scan}; EXCEPTION WHEN OTHERS THEN END'")),
+    ] {
+        let (bystander, sharer, writer) =
+            (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
+        for (txn, lines) in [(&bystander, share), (&sharer, share), (&writer, first)] {
+            sql(txn, 1, lines).await.unwrap();
+        }
+        tea(&writer).await.unwrap();
+        let row = async { sql(&writer, 1, write).await.map(drop) };
+        assert_broken(&format!("{share}, {first}, {write}"), first_abort(tea(&sharer), row).await);
+    }
+}
+
+/// The writer waits for a bystander alone. The one that waits for the writer has another row, a lock that is too
+/// weak to be in its way, or a row that is not what the writer is waiting for.
+#[tokio::test]
+async fn but_a_sharer_that_is_not_in_the_way_makes_no_victim() {
+    let fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(CARGO).await.unwrap();
+    let (both, add) = (&*format!("{}\n{}", get(0), get(1)), "INSERT INTO cells VALUES (10, 0)");
+    let scan = "UPDATE cells SET n = n + 1 WHERE id < 1";
+    for (held, share, first, write) in [
+        (both, &*get(1), both, scan),
+        (both, LOAD, both, &bump(0)),
+        (both, LOAD, "SELECT", &bump(0)),
+        (&format!("{both}\n{add}"), both, both, add),
+    ] {
+        let (bystander, sharer, writer) =
+            (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+        for (txn, lines) in [(&bystander, held), (&sharer, share), (&writer, first)] {
+            sql(txn, 1, lines).await.unwrap();
+        }
+        tea(&writer).await.unwrap();
+        let write = async {
+            sql(&writer, 1, write).await?;
+            writer.commit().await
+        };
+        let leave = async {
+            fleet.wait_until_blocked(1, 1).await;
+            sleep(Duration::from_millis(1200)).await;
+            bystander.abort();
+            Ok(())
+        };
+        tokio::try_join!(write, leave, tea(&sharer)).expect(share);
+    }
+    assert_eq!(fleet.read(1, 0).await, 3, "each statement took effect once");
 }
 
 /// Its backend is stopped, so it still seems to wait when PostgreSQL looks.
