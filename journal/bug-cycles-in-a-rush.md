@@ -4,10 +4,8 @@ H1. Open.
 
 ## How it showed
 When 240 hosts share two cores and are offered ten times what they can commit, a cycle may stand for up to 9 s. Decisions stay in time, and most late cycles close in the first seconds of the rush.
-On a full network, 48 hosts also had cycles of up to 3.8 s, and a lost owner's lock that stayed for over 5 s.
 
-An independent check also met it on a full network, with 48 real daemons limited to 10,000 packets a second. In two of the three first reproducers of a collapse a cycle stood for 3.1 to 3.8 s, or a lost owner's lock for over 5 s,
-with `machines_are_never_set_back` too. All three pass at 094eee6, so a later fix has caused this. Which one is not known, and no test here shows this part yet.
+What 48 real daemons met on a full network had other causes: [an outage taken for a round trip](bug-outage-taken-for-a-round-trip.md), [a slow start that came too late](bug-slow-start-came-too-late.md), and [a herd](bug-herd-jams-a-narrow-network.md).
 
 ## The cause
 A cycle takes about ten round trips to find and confirm, and they then take hundreds of milliseconds each, or seconds. In the simulator, a host had let in 11 transactions before its limit or its slow start held one back,
@@ -27,7 +25,19 @@ Earlier limits were then tried in the simulator, on ten cycles among 96 hosts wi
 | none while one was 10 ms late, and a lull follows from that at once | 20 | 13 | 9 | 4 |
 
 None was kept. Even the harshest leave cycles late, and they would hold back a fleet that is merely busy. So admission alone is not enough.
-Left to try: let a daemon answer the detectors' letters in the middle of a long turn, together with the last row.
+
+Short turns were tried next, in the simulator's daemon, which then took all the detectors' letters and only four other inputs. These are the cycles in time, of 30:
+
+| | 6 ms | 12 ms |
+| --- | --- | --- |
+| a quick search goes on when its answer comes late | 0 | 0 |
+| that, and short turns, with or without the replicas' messages and pings going first too | 0 | 0 |
+| that search, and none begins for 500 ms after a timer was 10 ms late | 19 | 0 |
+| all of these | 19 | 3 |
+| that search and that hold, and a slow start from the first poll that is 20 ms late | 21 | 10 |
+
+None was kept. With short turns fewer searches even began, so the members' own calls seem to wait among the rest, and the cycles to close late.
+Left to try: a daemon that serves its input by the age of the transaction, so that what began before a rush is not behind it.
 
 ## Tests
 `cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` and `cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast` are expected to fail. `without_the_rush_those_processors_are_quick_enough` is their control.

@@ -23,7 +23,7 @@ const LULL_MAX: Duration = Duration::from_secs(1);
 const NETWORK_LULL: Duration = Duration::from_millis(500);
 const NETWORK_ANSWER_TIME: Duration = Duration::from_millis(200);
 /// So many hosts can keep each other far behind with their sweeps, or with two transactions each.
-pub(crate) const WIDE_FLEET_HOSTS: u32 = 64;
+const WIDE_FLEET_HOSTS: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Strain {

@@ -254,6 +254,21 @@ fn full_small_networks(play: Play) {
     }
 }
 
+// Known issue: journal/bug-herd-jams-a-narrow-network.md
+#[test]
+#[should_panic(expected = "a decision was late")]
+fn decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network() {
+    for seed in 1..=40 {
+        let (hottest_rate, faults) = (5.0, vec!["cut@3s+10s:0-2".parse().unwrap()]);
+        let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 23.0, seed) };
+        let drain = Duration::from_secs(2);
+        let conditions = Conditions { machines_never_freeze: true, drain, ..wide(Some(4000)) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, seed);
+        let is_in_time = stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5));
+        assert!(is_in_time, "a decision was late with seed {seed}");
+    }
+}
+
 /// For 20 s the six hosts are offered ten times their load, and polls take seconds.
 #[test]
 fn a_small_fleet_gets_back_to_its_load_after_a_long_rush() {
@@ -439,6 +454,39 @@ mod with_the_defaults {
     #[test]
     fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
         full_small_networks(wider);
+    }
+
+    /// From the first moment, 48 hosts are offered a little more than their network carries.
+    #[test]
+    fn a_wide_fleet_holds_back_before_its_network_is_jammed() {
+        for seed in 1..=2 {
+            let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 150.0, 6.0, seed) };
+            let conditions = Conditions { drain: Duration::ZERO, ..wide(Some(12_000)) };
+            let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
+            let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done))));
+            let commits = commits.count();
+            assert!(commits >= 300, "seed {seed}: {commits} commits in 6 s");
+            assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(2)));
+        }
+    }
+
+    /// The mix for 48 hosts at this rate, on a network that carries about 120 a second.
+    fn narrow_rush(rate: f64) -> (Trace, Conditions) {
+        let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, rate, 1.5, 1) };
+        let conditions = Conditions { machines_are_never_set_back: false, ..wide(Some(12_000)) };
+        (workload.trace().collect(), conditions)
+    }
+
+    #[test]
+    fn cycles_are_broken_in_time_when_the_load_outgrows_the_network() {
+        assert_cycles_are_broken(narrow_rush(150.0), 1);
+    }
+
+    // Known issue: journal/bug-herd-jams-a-narrow-network.md
+    #[test]
+    #[should_panic(expected = "a cycle stood")]
+    fn and_when_many_times_what_it_carries_comes_at_once() {
+        assert_cycles_are_broken(narrow_rush(2000.0), 1);
     }
 
     /// The load takes three quarters of this network, so the backlog of the cut lasts to the end.

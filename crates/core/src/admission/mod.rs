@@ -30,11 +30,10 @@ use amalgam_wire::{
 use self::{
     limit::{EPOCH, FEW, Limit},
     retries::{PAUSE_MAX, Pause, Retries},
-    slow_start::{ROUND, SlowStart},
+    slow_start::{ROUND, SlowStart, WIDE_FLEET_HOSTS},
 };
 use crate::{
-    SessionId, Time, contention::Thrashing, context::Context, replica::Standing,
-    strain::WIDE_FLEET_HOSTS, txn::Manager,
+    SessionId, Time, contention::Thrashing, context::Context, replica::Standing, txn::Manager,
 };
 
 /// Whoever has been due for this long is backlog.
@@ -224,17 +223,20 @@ impl Admission {
         if let Some(took) = cx.replicas.take_poll_time() {
             self.slow_start.note_poll(took);
         }
+        let is_wide = cx.config.placement.hosts() >= WIDE_FLEET_HOSTS;
+        if is_wide {
+            self.slow_start.start_if_jammed(cx.now, cx.replicas.timed_poll_sent_at());
+        }
         if self.slow_start.is_due(cx.now) {
             if self.queue.first_key_value().is_some_and(|(&place, _)| is_backlog(cx.now, place)) {
                 self.slow_start.note_backlog();
             }
-            let is_wide = cx.config.placement.hosts() >= WIDE_FLEET_HOSTS;
             self.slow_start.tick(cx.now, cx.peers.take_answers(cx.now), is_wide);
-            cx.strain.is_network_full = self.slow_start.is_on();
             if self.slow_start.is_on() {
                 cx.out.count("slow_start_rounds");
             }
         }
+        cx.strain.is_network_full = self.slow_start.is_on();
         // A stall of a moment leaves only a few waiting.
         let is_crowded = self.queue.range(..=(cx.now, u64::MAX)).nth(FEW).is_some();
         if self.limit.tick(cx.now, cx.strain.is_high(), cx.peers.lull(), is_crowded) {

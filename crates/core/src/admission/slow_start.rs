@@ -9,6 +9,9 @@
 //! a stream of answers from each, and meets no silence however late they are. So it is the sign too when the
 //! polls of the guardians stand in long queues.
 //!
+//! In a wide fleet two slow polls in a row are enough, and nobody waits for the end of a round, or of the second poll.
+//! What all its hosts begin in one more second would keep the network full for many, and make cycles late.
+//!
 //! While the sign lasts, fewer begin than commit. Then the rate grows as in TCP's slow start: quickly until it
 //! covers the demand, and with care beyond that, or the backlog would fill the network again. It falls whenever
 //! polls stand in queues at all, which they do before anything is lost. It falls from what really begins, since
@@ -40,6 +43,8 @@ const CAREFUL_GROWTH: f64 = 1.015;
 const CAREFUL_ROUNDS: u32 = 40;
 /// Polls stand in queues if they all take this much longer than usual.
 const QUEUE_TIME: Duration = Duration::from_millis(10);
+/// So many hosts fill a network with a few transactions each.
+pub(super) const WIDE_FLEET_HOSTS: u32 = 32;
 /// In a wide fleet this much longer is the sign too, since its hosts can swamp shared processors as well.
 const JAM_TIME: Duration = Duration::from_millis(50);
 /// In any other it takes this much, which a machine that is merely busy seldom adds to every poll.
@@ -77,6 +82,8 @@ pub(super) struct SlowStart {
     awaited_until: Time,
     /// The quickest of this round.
     poll_time: Option<Duration>,
+    /// The latest first.
+    last_polls: [Duration; 2],
     usual_poll_time: Option<Duration>,
     /// Since then every poll that was timed has stood in a queue.
     queued_since: Option<Time>,
@@ -160,6 +167,20 @@ impl SlowStart {
 
     pub fn note_poll(&mut self, took: Duration) {
         self.poll_time = Some(self.poll_time.map_or(took, |quickest| quickest.min(took)));
+        self.last_polls = [took, self.last_polls[0]];
+    }
+
+    /// For a wide fleet. One slow poll may be a stall or an outage, so the one before must have met a queue too.
+    pub fn start_if_jammed(&mut self, now: Time, awaited_since: Option<Time>) {
+        let Some(usual) = self.tolerated.or(self.usual_poll_time) else { return };
+        let awaited = awaited_since.map_or(Duration::ZERO, |at| now.since(at));
+        let [last, before] = self.last_polls;
+        let is_jam = |first, next| first > usual + 2 * QUEUE_TIME && next > usual + JAM_TIME;
+        if is_jam(before, last) || is_jam(last, awaited) {
+            self.last_polls = Default::default();
+            let (rate, old_demand) = (RATE_MIN.max(self.commits.rate * CUT), self.demand.rate);
+            self.ramp.get_or_insert(Ramp { rate, old_demand, began_at: now, ..Ramp::default() });
+        }
     }
 
     pub fn is_due(&self, now: Time) -> bool {
@@ -327,6 +348,27 @@ mod tests {
                 slow_start.tick(Time(0) + ROUND * round, CALM, is_wide);
             }
             assert_eq!(slow_start.is_on(), is_on);
+        }
+    }
+
+    #[test]
+    fn a_wide_fleet_is_held_back_at_once_by_a_queue_that_grows_but_not_by_one_stall() {
+        let cases = [
+            ([30, 80], 0, true),
+            ([1, 30], 80, true),
+            ([30, 30], 30, false),
+            ([1, 4000], 0, false),
+            ([4000, 1], 4000, false),
+        ];
+        for (polls_ms, awaited_ms, is_held) in cases {
+            let mut slow_start = SlowStart::default();
+            slow_start.note_poll(Duration::from_millis(1));
+            begun(&mut slow_start, 40, CALM);
+            polls_ms.into_iter().for_each(|ms| slow_start.note_poll(Duration::from_millis(ms)));
+            let sent_at = slow_start.round_began;
+            let now = sent_at + Duration::from_millis(awaited_ms);
+            slow_start.start_if_jammed(now, Some(sent_at));
+            assert_eq!(!slow_start.lets_in(now), is_held, "{polls_ms:?} and {awaited_ms}");
         }
     }
 

@@ -69,6 +69,11 @@ impl Replicas {
         self.groups[OWN].take_poll_time()
     }
 
+    /// When the poll that is being timed was sent.
+    pub fn timed_poll_sent_at(&self) -> Option<Time> {
+        self.groups[OWN].timed_poll_sent_at()
+    }
+
     /// Whether its own log has other replicas.
     pub fn has_guardians(&self) -> bool {
         self.groups[OWN].has_guardians()

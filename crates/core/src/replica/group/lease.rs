@@ -61,6 +61,11 @@ impl Group {
         self.leader.as_mut()?.answers.poll_time.take().filter(|_| self.has_guardians())
     }
 
+    pub fn timed_poll_sent_at(&self) -> Option<Time> {
+        let sent = self.leader.as_ref()?.answers.round.as_ref()?;
+        self.has_guardians().then_some(sent.at)
+    }
+
     pub fn has_guardians(&self) -> bool {
         self.seats() > 1
     }
