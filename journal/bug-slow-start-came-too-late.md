@@ -22,3 +22,6 @@ A host of such a fleet whose polls are slow twice in a row for another reason, s
 
 With the defaults, the first seconds of the first reproducer had a late cycle in each of the three runs before the fix, and in none of five after it. Its slowest cycle then stood for 1.3 s, and its slowest decision took 0.8 s.
 It still exits with 1, since it asks for 90% of a load of which this network [carries about 60%](bug-defaults-carry-less-load.md). With `machines_are_never_set_back` it passes.
+
+The second reproducer used to pass because its jam aborted its 1,000 waiters as `failure`. They now survive, and [their upkeep](bug-crowds-were-pinged-in-step.md) takes about 40% of the network. With the setting the load still fits.
+With the defaults it gets a third of its commits and exits with 1, though no cycle or decision is late. The third passes both ways, unless a commit is under way as its outage begins, of which its checker is not told.

@@ -29,6 +29,8 @@ const FRESH_MAX: Duration = Duration::from_millis(150);
 const FEW: usize = 8;
 /// A wait is long after this, and each of a crowd is pinged this often.
 pub(crate) const CROWD_INTERVAL: Duration = Duration::from_secs(1);
+/// The golden share of that, which spreads any number of hosts evenly over it.
+const PHASE_STEP: Duration = Duration::from_millis(618);
 /// Crowds are counted this often. Every wait is looked at several times meanwhile.
 const COUNT_INTERVAL: Duration = Duration::from_millis(250);
 /// An answer is late after this share of the time after which its peer is down. TCP has then had to repeat.
@@ -194,6 +196,13 @@ impl Peers {
         self.has_crowd
     }
 
+    /// When the period began that `at` is in. A host asks after all its waits together, to share packets. But with a
+    /// crowd each host has a phase of its own, or the fleet's questions would fill the network's queue once a second.
+    pub fn period_began(&self, at: Time, period: Duration) -> Time {
+        let phase = if self.has_crowd { PHASE_STEP * self.this_host } else { Duration::ZERO };
+        Time((at + phase).floor(period).0.saturating_sub(phase.as_micros() as u64))
+    }
+
     /// Whether a call to this host should fail at once.
     pub fn is_down(&mut self, now: Time, host: HostId) -> bool {
         self.peers[host as usize].wanted_at = now;
@@ -212,7 +221,7 @@ impl Peers {
             self.long_awaited.insert(host);
             if self.has_crowd {
                 // The ping then shares a packet with the wait's probe and inquiry.
-                fresh = now.since(now.floor(CROWD_INTERVAL)).max(self.lull);
+                fresh = now.since(self.period_began(now, CROWD_INTERVAL)).max(self.lull);
             }
         }
         // Others may name a host that is not on this one's map yet. Its answers would be dropped.
@@ -329,6 +338,31 @@ impl Peers {
 mod tests {
     use super::*;
     use crate::Placement;
+
+    /// The tenths of its fourth second in which a host pings twelve peers that it awaits, and that answer at once.
+    fn tenths_with_pings(host: HostId) -> BTreeSet<u64> {
+        let config = Config::new(host, Placement::ring(32, 4));
+        let (mut peers, mut out) = (Peers::new(&config), Outbox::default());
+        let (start, pong) = (Time(1_000_000_000), Message::Pong(Default::default()));
+        let mut tenths = BTreeSet::new();
+        for ms in (0..4000).step_by(10) {
+            let now = start + Duration::from_millis(ms);
+            (20..32).for_each(|peer| _ = peers.watch(now, peer, start));
+            peers.flush(now, &mut out);
+            while let Some(crate::Output::Message(peer, _)) = out.poll() {
+                peers.heard(now, peer, &pong);
+                tenths.extend((ms >= 3000).then_some(ms / 100));
+            }
+        }
+        tenths
+    }
+
+    #[test]
+    fn hosts_whose_clocks_agree_ping_their_crowds_at_different_times() {
+        let each = Vec::from_iter((0..16).map(tenths_with_pings));
+        assert!(each.iter().all(|tenths| tenths.len() == 1), "{each:?}");
+        assert!(BTreeSet::from_iter(&each).len() >= 8, "{each:?}");
+    }
 
     #[test]
     fn a_peer_that_talks_while_all_answers_are_slow_is_not_given_up_early() {

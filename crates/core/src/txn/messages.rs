@@ -290,7 +290,7 @@ impl Manager {
         }
         let usual = if cx.peers.has_crowd() { CROWD_INTERVAL } else { PROBE_INTERVAL };
         let interval = usual.max(cx.peers.lull() * LULLS_PER_PROBE);
-        self.probe_at = cx.now.floor(usual) + interval;
+        self.probe_at = cx.peers.period_began(cx.now, usual) + interval;
         let mut by_callee: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
         let unsent = self.shared.pledges.calls();
         for branch in self.table.iter() {

@@ -480,7 +480,7 @@ impl Branch {
 
     /// Once in each interval of the host's clock, so that branches ask together, in one message.
     fn inquire(&mut self, cx: &Context, shared: &mut Shared, interval: Duration, widely: bool) {
-        let period = |at: Time| u128::from(at.0) / interval.as_micros();
+        let period = |at: Time| cx.peers.period_began(at, interval);
         if period(self.inquiry.at) < period(cx.now) {
             self.inquiry.at = cx.now;
             self.inquiry.unanswered = self.inquiry.unanswered.saturating_add(1);
