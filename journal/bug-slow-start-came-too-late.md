@@ -16,11 +16,12 @@ Slower inquiries, quick searches that outlast a silence, and a lower least rate 
 
 ## What it costs
 A host of such a fleet whose polls are slow twice in a row for another reason, such as a busy machine, begins fewer than it commits for a moment, and pings, asks and sweeps less often for at least 4 s.
+In alternating runs of 48 hosts on eight busy cores, at 600 and at 1,500 transactions a second, any difference was within the noise.
 
 ## Tests
 `a_wide_fleet_holds_back_before_its_network_is_jammed`, which had 74 commits without the fix and needs 300; `cycles_are_broken_in_time_when_the_load_outgrows_the_network`; and `a_wide_fleet_is_held_back_at_once_by_a_queue_that_grows_but_not_by_one_stall`.
 
-With the defaults, the first seconds of the first reproducer had a late cycle in each of the three runs before the fix, and in none of five after it. Its slowest cycle then stood for 1.3 s, and its slowest decision took 0.8 s.
+With the defaults, the first seconds of the first reproducer had a late cycle in each of three runs just before the fix, and in none of five after it. Its slowest cycle then stood for 1.3 s, and its slowest decision took 0.8 s.
 It still exits with 1, since it asks for 90% of a load of which this network [carries about 60%](bug-defaults-carry-less-load.md). With `machines_are_never_set_back` it passes.
 
 The second reproducer used to pass because its jam aborted its 1,000 waiters as `failure`. They now survive, and [their upkeep](bug-crowds-were-pinged-in-step.md) takes about 40% of the network. With the setting the load still fits.

@@ -85,7 +85,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W16 | [A veto could rest on a mix](bug-veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
+| H1 | [A herd that comes all at once can keep a narrow network full until a cycle or a decision is late](bug-herd-jams-a-narrow-network.md) | **open** |
 | H1 | [After an outage, one lost request for a voucher could stop a host for over 5 s](bug-outage-taken-for-a-round-trip.md) | fixed |
+| H1 | [A load just beyond its network jammed a fleet of 48 for seconds before anybody held back](bug-slow-start-came-too-late.md) | fixed |
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](bug-small-fleet-on-a-full-network.md) | fixed |
 | H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
@@ -162,6 +164,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
 |  | [Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it](bug-crowd-of-knots-turned-a-queue-away.md) | fixed |
 |  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
+|  | [Hosts with many long waits all pinged in the same moment, and so kept their slow starts low](bug-crowds-were-pinged-in-step.md) | fixed |
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
 |  | [A restart of a daemon kept the followers from completing a handover whose leader was lost](bug-daemon-restart-in-an-unannounced-handover.md) | fixed |
 |  | [A record could rot on one running host after another, until no copy was left](bug-damage-gathers-unnoticed.md) | fixed |
