@@ -5,6 +5,8 @@ H9. Open.
 ## How it showed
 If tens of thousands of waits are in one knot, and the hosts have only a part of a core each, some of its members are aborted as `overload` and not as `deadlock`. Some of its cycles may still stand for over 3 s.
 
+On six busy cores the first reproducer still fails in [one run of four](bug-sweeps-of-one-knot-refuted-each-other.md), where 094eee6 failed in none. `larger_gridlock` had no late cycle in its one run there, and 2,471 aborts as `overload`.
+
 ## The cause
 A knot of 64,000 waits needs about 8,000 victims, and each confirmation asks two dozen questions. In a test build, eight hosts used up six cores for 3 s on one such knot. The search for cycles was a twentieth of that.
 

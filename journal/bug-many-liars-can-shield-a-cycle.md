@@ -22,3 +22,4 @@ Where the servers of a sweep have several users, and two of one user are doubted
 
 ## Tests
 `nor_do_many_that_take_turns`, and `nor_do_those_of_one_user_beside_the_honest_servers_or_on_many_hosts`, in which they also deny late or never answer.
+The three first reproducers still pass. No test has real processes of two users, so none shows that the daemon passes the user on.

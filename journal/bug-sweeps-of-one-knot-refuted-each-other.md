@@ -19,3 +19,13 @@ Beside a large knot, a cycle that closes just after a sweep has gathered may wai
 
 ## Tests
 `other_hosts_do_not_sweep_a_knot_while_one_is_choosing_its_victims` counts accusations: 2,373 for as many victims, against 5,006 for 2,375.
+
+The first reproducer ran four times in turn with two earlier builds: test builds, on six cores of a machine with two to four times as much work as cores. It failed once, so [a part remains](bug-knots-on-starved-hosts.md).
+
+| build | the median cycle, in s | the longest |
+| --- | --- | --- |
+| 094eee6 | 1.3, 1.2, 1.2, 1.8 | 2.3, 2.2, 2.3, 2.5 |
+| bc0829a9 | 1.8, 0.7, 1.5, 2.6 | 3.6, 1.8, 2.5, 4.1 |
+| with this fix and [the limit on time](bug-starved-sweep-had-no-time-limit.md) | 1.1, 1.0, 0.9, 1.6 | 3.3, 2.0, 2.1, 3.0 |
+
+No one change was found that made bc0829a9 later than 094eee6.
