@@ -28,5 +28,8 @@ An owner that needs a busy lock hears `overload` at once, where it might have co
 
 In the last row `overload`s rose from 149 to 383, and the seconds with a p99 above 1 s fell from 24 to 15. With fsyncs of 0.9 ms and a stall, those seconds fell from 14 to 8, and `overload`s rose from 212 to 493.
 
+On real processes, with six cores of a busy machine and debug builds, that trace was far past its limit. In three runs of each, 10,000 to 11,700 committed before, with a p50 of 2.6 to 3.0 s, and 10,100 to 10,900 now, with 0.3 to 0.5 s.
+In three pairs of runs of only 10 s, 5 to 25% fewer committed than before: a short overload is partly served after its end if its owners wait. The two builds also differed by other fixes.
+
 ## Tests
-`past_the_limit_of_its_keys_a_fleet_refuses_early_commits_the_rest_and_recovers` and `thrashing_is_chronic_only_while_it_is_common_and_keeps_coming_back`.
+`past_the_limit_of_its_keys_a_fleet_refuses_early_commits_the_rest_and_recovers`, in which 18% were answered within a second without the fix, and `thrashing_is_chronic_only_while_it_is_common_and_keeps_coming_back`.

@@ -23,3 +23,6 @@ In the rows of the earlier fix, with one seed: 7,437 never commit at keys far pa
 
 ## Tests
 `a_few_stuck_chains_do_not_throttle_a_host_whose_other_work_needs_no_lock`.
+
+## An independent check
+Load past the limit of its keys was played in the simulator, where the limit is rightly imposed. There the holds and their releases [fed each other](bug-holds-fed-the-thrashing.md), which is fixed. Work without locks beside stuck chains was tried only by the story above.
