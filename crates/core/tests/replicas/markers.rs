@@ -1,7 +1,10 @@
 //! Daemons that restart on a machine which has stayed up, and so find their markers.
 
 use amalgam_core::{log::MemoryStorage, replica::Standing};
-use amalgam_wire::{HostId, Outcome};
+use amalgam_wire::{
+    HostId, Outcome,
+    replica::{GroupMessage, Knock},
+};
 
 use crate::{
     gate::assert_nothing_lost,
@@ -159,4 +162,42 @@ fn a_machine_that_goes_back_to_before_a_restart_of_its_daemon_starts_over_by_its
         world.start_from(0, disk);
         assert_nothing_lost(&mut world);
     }
+}
+
+/// Two copies can draw the same count and nearly the same random bits. A resumption then steps over the other.
+fn assert_notices_the_copy_below(unheard_starts: u32) {
+    let mut world = open(0, 3);
+    world.force(1);
+    world.kill_daemon(world.runs[0]);
+    let mark = world.markers[&0].current.iter().find(|it| it.group == 0).unwrap();
+    let (incarnations, body) = (vec![mark.incarnation + 1, 0, 0], Some(Knock::default().into()));
+    let knock = GroupMessage { incarnations, body, ..GroupMessage::default() };
+    (1..3).for_each(|host| world.inject(0, host, knock.clone()));
+    world.pass(ms(100));
+    world.cut_off(0);
+    for _ in 0..unheard_starts {
+        world.start(0);
+        world.pass(ms(100));
+        world.kill_daemon(world.runs[0]);
+    }
+
+    // That copy may have committed with host 2 alone.
+    world.weather.cuts.clear();
+    world.cut_off(2);
+    world.start(0);
+    assert!(world.reopen().is_none(), "it has opened on the word of host 1");
+    world.weather.cuts.clear();
+    assert!(world.reopen().is_some());
+}
+
+#[test]
+fn a_run_that_resumes_above_another_copy_does_not_take_its_disk_for_whole() {
+    assert_notices_the_copy_below(0);
+}
+
+// Known issue: journal/bug-unheard-resumption-steps-over-a-copy.md
+#[test]
+#[should_panic(expected = "it has opened on the word of host 1")]
+fn nor_does_it_if_an_earlier_run_took_that_step_unheard() {
+    assert_notices_the_copy_below(1);
 }

@@ -86,8 +86,8 @@ enum Occasion {
     First,
     /// This run has been in service, so a later incarnation is a rival's.
     Again,
-    /// The same goes for a run that has found its marker.
-    Resumed,
+    /// The same goes for a run that has found its marker, and goes on from this incarnation.
+    Resumed(u64),
 }
 
 pub struct Gate {
@@ -139,8 +139,8 @@ impl Gate {
     }
 
     /// For a run that goes on from a forerunner which was current.
-    pub fn resumed(seats: usize) -> Self {
-        Self { occasion: Occasion::Resumed, is_intact: true, ..Self::new(seats) }
+    pub fn resumed(seats: usize, from: u64) -> Self {
+        Self { occasion: Occasion::Resumed(from), is_intact: true, ..Self::new(seats) }
     }
 
     pub fn needs_incarnation(&self) -> bool {
@@ -148,11 +148,16 @@ impl Gate {
     }
 
     pub fn is_again(&self) -> bool {
-        matches!(self.occasion, Occasion::Again | Occasion::Resumed)
+        matches!(self.occasion, Occasion::Again | Occasion::Resumed(_))
     }
 
     pub fn is_resumed(&self) -> bool {
-        self.occasion == Occasion::Resumed
+        matches!(self.occasion, Occasion::Resumed(_))
+    }
+
+    /// Whether it has resumed from an earlier incarnation than this one.
+    pub fn has_skipped(&self, incarnation: u64) -> bool {
+        matches!(self.occasion, Occasion::Resumed(from) if from < incarnation)
     }
 
     /// True if it is news.
@@ -273,7 +278,9 @@ impl Group {
             gate.are_before_next_epoch[from] |= holding.is_before_next_epoch();
         }
         self.note_whereabouts(from, holding.whereabouts, turn);
-        if self.notes_move(holding.your_machine, turn) {
+        if self.notes_skipped_run(&holding.forerunners, turn)
+            || self.notes_move(holding.your_machine, turn)
+        {
             return;
         }
         self.note_forerunner(&holding, turn.now);

@@ -162,9 +162,23 @@ impl Group {
         let is_same_log = known.abs_diff(marked) <= RESUMPTION_STEP_MAX;
         if is_same_log && count_of(next) == count_of(known) && !self.store.promises.rebuilding {
             self.is_current = true;
-            self.take_incarnation(next, Gate::resumed(self.seats()), turn);
+            self.take_incarnation(next, Gate::resumed(self.seats(), known), turn);
             turn.out.count("resumptions");
         }
+    }
+
+    /// Another copy may have drawn the same count and nearly the same random bits, so that a resumption has
+    /// stepped over it. The run then starts over as if that copy ranked higher, and says whether it did.
+    pub(super) fn notes_skipped_run(&mut self, forerunners: &[u64], turn: &mut Turn) -> bool {
+        let forerunner = forerunners.get(self.seat).copied().unwrap_or_default();
+        let has_skipped = self.gate.as_ref().is_some_and(|gate| gate.has_skipped(forerunner));
+        if has_skipped {
+            turn.out.count("resumptions_given_up");
+            self.note_other_copy(turn);
+            let own = self.store.promises.incarnations[self.seat];
+            self.start_over(start_above(own, turn.now), turn);
+        }
+        has_skipped
     }
 
     pub fn rival_heard_at(&self) -> Option<Time> {
