@@ -171,6 +171,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A dead copy's knock and a takeover together left a healthy host down](bug-dead-copy-and-a-takeover.md) | fixed |
 |  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
+|  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
 |  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
@@ -267,6 +268,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A reboot just after a handover whose leader was lost keeps the next epoch at its gate](bug-restart-in-an-unannounced-handover.md) | **open** |
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
 |  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
+|  | [A run that resumed could outrank another copy of its host by chance, and lose that copy's commits](bug-resumption-steps-over-a-copy.md) | fixed |
 |  | [Damage to the promises that three disks had just made stalled their group](bug-rot-in-fresh-promises.md) | fixed |
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
@@ -317,6 +319,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
 |  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
+|  | [An old copy that restarts twice can outrank its successor by chance](bug-unheard-resumption-steps-over-a-copy.md) | **open** |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |

@@ -51,6 +51,19 @@ fn record(server: &str, lsn: u64) -> Data {
     Data { server: server.into(), lsn, txn: None, data, void: false }
 }
 
+// Known issue: journal/bug-decision-waits-behind-a-servers-records.md
+#[test]
+#[should_panic(expected = "the decision is late")]
+fn a_server_that_writes_faster_than_the_disks_holds_up_no_decision() {
+    let mut world = open(0, 4);
+    world.weather.slow_disks.extend((0..4).map(|host| (host, ms(20))));
+    world.turn(world.runs[0], |Process { replicas, .. }, _| {
+        (0..5000).for_each(|lsn| replicas.write(record("diary", lsn).into()));
+    });
+    world.start_force(1);
+    assert!(world.finish_force().is_some(), "the decision is late");
+}
+
 /// A server writes all of its data again and again, in one go each time, beside one that never does.
 #[test]
 fn a_log_wins_back_its_garbage_on_a_disk_that_is_too_small_for_it() {
