@@ -20,7 +20,7 @@ use super::{
     disk::{Disk, Reader},
     find,
     group::Group,
-    store::{Indexer, is_overgrown},
+    store::{FRAMING_BYTES, Indexer, is_overgrown},
 };
 use crate::{Config, Time};
 
@@ -45,6 +45,10 @@ const SAVE_DELAY: Duration = Duration::from_secs(1);
 
 /// Large ledgers are saved less often, so that saves write at most 250 kB a second.
 const SAVE_MICROS_PER_BYTE: u64 = 4;
+
+/// Nor do they fill more than four segments a second. However short, each costs a force and a label,
+/// and a read after a start.
+const SAVE_MICROS_PER_SEGMENT: u64 = 250_000;
 
 pub struct Cleaner {
     /// None while the last save covers all that has been written.
@@ -183,7 +187,10 @@ impl Cleaner {
         let has_written = turn.disk.take_news() && self.restart_segments.is_some();
         if has_written {
             let first = || {
-                let micros = saved_bytes(groups, turn).saturating_mul(SAVE_MICROS_PER_BYTE);
+                let bytes = saved_bytes(groups, turn);
+                let segments = bytes / turn.disk.limits.frame_bytes as u64;
+                let micros = bytes.saturating_mul(SAVE_MICROS_PER_BYTE);
+                let micros = micros.max(segments.saturating_mul(SAVE_MICROS_PER_SEGMENT));
                 turn.now + Duration::from_micros(micros).max(SAVE_DELAY)
             };
             let rides_at = self.next_save.map_or_else(first, |it| it.rides_at);
@@ -194,7 +201,10 @@ impl Cleaner {
     }
 
     fn save(&mut self, groups: &mut [Group], turn: &mut Turn) {
-        if turn.disk.log.is_short_of_space() || turn.disk.is_overloaded() {
+        let disk = &turn.disk;
+        if disk.log.is_short_of_space() || disk.is_overloaded() || !has_room_to_save(groups, turn) {
+            // The reserve must still grow with the ledgers.
+            groups.iter_mut().for_each(|group| group.store.measure_ledger());
             let later = turn.now + SAVE_DELAY;
             self.next_save = Some(NextSave { rides_at: later, alone_at: later });
             return;
@@ -269,15 +279,30 @@ fn reserve(groups: &[Group], turn: &Turn) -> u64 {
     if newest - oldest < SLACK_SEGMENTS {
         return 0;
     }
-    turn.disk.limits.frame_bytes as u64 * 3 / 2 + saved_bytes(groups, turn) * 9 / 8
+    turn.disk.limits.frame_bytes as u64 * 3 / 2 + room_to_save(groups, turn)
 }
 
+/// A frame that does not fit leaves the end of a segment unused.
+fn room_to_save(groups: &[Group], turn: &Turn) -> u64 {
+    saved_bytes(groups, turn) * 9 / 8
+}
+
+/// A save that wins nothing back must leave the reserve to the passes that do.
+fn has_room_to_save(groups: &[Group], turn: &Turn) -> bool {
+    !turn.disk.log.is_cramped(room_to_save(groups, turn) as usize)
+}
+
+/// It must count all that a pass writes again, or each pass would leave enough to call for the next.
 fn live_bytes(groups: &[Group], turn: &Turn) -> u64 {
-    groups.iter().map(|group| group.store.live_bytes()).sum::<u64>() + turn.directory.live_bytes()
+    groups.iter().map(|group| group.store.index.live_bytes()).sum::<u64>()
+        + saved_bytes(groups, turn)
 }
 
+/// A snapshot is cut into chunks, each in a frame of its own.
 fn saved_bytes(groups: &[Group], turn: &Turn) -> u64 {
-    groups.iter().map(|group| group.store.saved_bytes()).sum::<u64>() + turn.directory.live_bytes()
+    let bytes: u64 = groups.iter().map(|group| group.store.saved_bytes()).sum();
+    let framing = bytes / turn.disk.limits.chunk_bytes as u64 * FRAMING_BYTES as u64;
+    bytes + framing + turn.directory.live_bytes()
 }
 
 fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) -> bool {
@@ -287,6 +312,7 @@ fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) ->
         && grown * turn.disk.limits.frame_bytes as u64
             >= GROWTH_PER_SAVE * saved_bytes(groups, turn)
         && !turn.disk.needs_room()
+        && has_room_to_save(groups, turn)
 }
 
 fn set_restart_point(groups: &mut [Group], turn: &mut Turn) {

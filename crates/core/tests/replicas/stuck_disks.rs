@@ -1,5 +1,6 @@
 //! Disks that hang, and disks that fill.
 
+use amalgam_core::Placement;
 use amalgam_wire::{
     Outcome,
     record::{Data, Tail},
@@ -137,6 +138,53 @@ fn a_restart_on_a_full_disk_leaves_the_cleaner_its_reserve() {
 #[test]
 fn a_ledger_of_several_segments_does_not_keep_a_disk_full() {
     assert_outlives_full_disks(26, 0, 100);
+}
+
+const SHORT_SEGMENT_BYTES: u32 = 2048;
+
+/// Every host has saved a ledger of 30 segments.
+fn with_a_long_ledger(restart_segments: u64) -> World {
+    let mut world = World::with_segments(0, Placement::ring(4, 4), false, SHORT_SEGMENT_BYTES);
+    world.restart_segments = Some(restart_segments);
+    world.pass(ms(500));
+    for server in (0..200).map(|number| format!("{number:0200}")) {
+        world.force_record(Tail { server, lsn: 0, kept_bytes: 0 });
+    }
+    world.pass(ms(20_000));
+    world.kill_daemon(world.runs[3]);
+    world.start(3);
+    world.pass(ms(2000));
+    world
+}
+
+/// A save is cut into frames, and in short segments their headers take more than a pass has to spare.
+#[test]
+fn the_reserve_has_room_for_the_frames_of_a_save() {
+    for (segments, restart_segments) in (70..80).step_by(3).flat_map(|it| [(it, 1), (it, 8)]) {
+        let mut world = with_a_long_ledger(restart_segments);
+        let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
+        storage.set_capacity(Some(segments * u64::from(SHORT_SEGMENT_BYTES)));
+        for lsn in 0..300 {
+            world.force_record(record("busy", lsn));
+            world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
+        }
+        world.pass(ms(5000));
+        let [ward, guardian] = [0, 3].map(|host| &world.process(host).replicas);
+        let is_well = guardian.ledger(0) == ward.ledger(0) && !guardian.is_short_of_space();
+        assert!(is_well, "{segments} segments stay full");
+    }
+}
+
+#[test]
+fn saves_fill_only_a_few_segments_a_second() {
+    let mut world = with_a_long_ledger(8);
+    let before = world.count("saves");
+    for _ in 0..150 {
+        world.force_record(Tail { server: "busy".into(), lsn: 0, kept_bytes: 0 });
+        world.pass(ms(80));
+    }
+    let saves = (world.count("saves") - before) / 4;
+    assert!((1..=3).contains(&saves), "{saves} saves of 30 segments in 15 s");
 }
 
 #[test]

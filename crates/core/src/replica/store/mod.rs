@@ -38,6 +38,9 @@ use crate::{Fatal, Time, ledger::Ledger, log::Location};
 /// At least what the frames of a replica's promises and snapshot take on disk besides those two.
 const OVERHEAD_BYTES: usize = 104;
 
+/// At least what a frame takes on disk besides an entry's batch, or a part of a snapshot.
+pub const FRAMING_BYTES: usize = 64;
+
 #[derive(Default)]
 pub struct Store {
     /// Its ward, or its name once it is set aside.
@@ -169,8 +172,7 @@ impl Store {
         self.unapplied_bytes
     }
 
-    /// What this replica would take on a disk without garbage. It must count all that a pass of the
-    /// cleaner writes again, or each pass would leave enough to call for the next.
+    /// What this replica would take on a disk without garbage.
     pub fn live_bytes(&self) -> u64 {
         self.index.live_bytes() + self.saved_bytes()
     }
@@ -186,7 +188,8 @@ impl Store {
     /// The part of both which is not the servers' records.
     pub fn saved_bytes(&self) -> u64 {
         let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
-        let entry_bytes = self.unapplied_bytes + self.spare_bytes() + self.loose_bytes();
+        let unapplied_bytes = self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES;
+        let entry_bytes = unapplied_bytes + self.spare_bytes() + self.loose_bytes();
         (ledger_bytes + self.promises_bytes + OVERHEAD_BYTES + entry_bytes) as u64
     }
 
@@ -445,7 +448,7 @@ impl Store {
                             .retain(|(name, lsn), _| *name != tail.server || *lsn >= tail.lsn);
                     }
                     // Until the next snapshot the cleaner would take what was forgotten for live.
-                    Record::Forget(_) => self.note_snapshot(self.snapshot().encoded_len()),
+                    Record::Forget(_) => self.measure_ledger(),
                     _ => {}
                 }
             }
@@ -468,6 +471,11 @@ impl Store {
         for part in whole.parts(disk.limits.chunk_bytes) {
             self.write(part, disk);
         }
+    }
+
+    /// Brings [`Self::saved_bytes`] up to date, as a snapshot would.
+    pub fn measure_ledger(&mut self) {
+        self.note_snapshot(self.snapshot().encoded_len());
     }
 
     /// The redo that the ledger holds for others comes and goes quickly, so it is counted apart.

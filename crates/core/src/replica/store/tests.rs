@@ -68,6 +68,18 @@ fn a_tail_beyond_the_last_record_names_nothing() {
     assert_eq!(store.named_bytes(), store.saved_bytes());
 }
 
+/// The cleaner's reserve is reckoned by this.
+#[test]
+fn a_save_of_many_short_entries_takes_no_more_than_was_reckoned() {
+    let (Guardian { mut disk, .. }, mut store) = Guardian::new();
+    store.write_promises(&mut disk);
+    let entry = Entry { term: 1 << 20, batch: vec![7; 30].into(), checksum: Some(u32::MAX) };
+    (1..200).for_each(|index| store.write_entry(index, entry.clone(), &mut disk));
+    let before = disk.log.backlog_bytes();
+    store.save_beyond(u64::MAX, &mut disk);
+    assert!((disk.log.backlog_bytes() - before) as u64 <= store.saved_bytes());
+}
+
 /// A guardian's disk, with its replica of one group in hand.
 struct Guardian {
     config: Config,
