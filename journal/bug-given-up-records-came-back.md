@@ -16,4 +16,4 @@ A salvaged replica that founds its group anew forgets the records beyond its led
 
 ## An independent check
 By reading: it holds for a replica that is still marked as salvaged. One that was damaged while it was being rebuilt is not so marked, and that was not tried.
-A second reading found that the last resort accepts such a replica, and that its index would then keep the records beyond its ledger.
+A second reading found that the last resort accepts such a replica, and that its index would then keep the records beyond its ledger. [A test confirmed that](bug-last-resort-forgot-what-it-gave-up.md), and the fix was replaced.

@@ -1,17 +1,19 @@
-# A checkpoint that does not fit on the disks stalls their groups
+# A checkpoint that does not fit on the disks is never given up
 
 H3. Open.
 
 ## How it showed
-A checkpoint may not fit if several large servers begin one at once, if the guardians' disks are smaller than the ward's, or if a large server does not say how much is live or begins one unasked.
-Those hosts then refuse all work until the disks are made larger. Nothing is lost.
+If large servers on several hosts that share guardians begin checkpoints at once, those may stop half written, and the servers' writes are then refused until the disks have more room.
+A server that does not wait for its forces can still fill the disks, and their hosts then refuse all work. Nothing is lost.
 
 ## The cause
-The old records are live until the new checkpoint is complete, and a log takes its records in order. A host knows only its own disk, and reckons for one server at a time.
+The old records are live until the new checkpoint is complete, and a log takes its records in order. A ward does not know what other wards have begun.
 
 ## The fix
-[Redo leaves room](bug-redo-filled-the-disk.md) for a checkpoint where that is possible, and otherwise [is refused in time](bug-large-server-filled-the-disk.md). Limits in `limits.log_mib` that add up to less than the smallest disk avoid the rest.
-Left to try: one budget for all servers of the groups that share a disk, and giving up a checkpoint that does not fit. That needs a record which drops the end of a stream, and a full disk that takes it out of turn.
+[Redo leaves room](bug-redo-filled-the-disk.md) for a checkpoint where that is possible, and otherwise [is refused in time](bug-large-server-filled-the-disk.md). A checkpoint that does not fit [stops only its server](bug-checkpoint-stalled-its-hosts.md),
+and [a small guardian catches up](bug-full-guardian-never-heard-the-tail.md). Limits in `limits.log_mib` that add up to less than the smallest disk avoid the rest.
+
+Left to try: wards that tell their guardians what their checkpoints still need, and giving up a checkpoint. That needs the server's word that its forced chunks may go, and a record that drops them.
 
 ## Tests
-`a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody` is expected to fail.
+`a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody` is expected to fail. Its ward writes all of a checkpoint before one force.

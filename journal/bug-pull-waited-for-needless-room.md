@@ -13,3 +13,6 @@ The pull counts just those, and takes off what the reserve has for the entries t
 
 ## Tests
 `a_restart_on_a_full_disk_leaves_the_cleaner_its_reserve` showed it, unchanged, with seed 2, while the frames that say where the logs end were being added.
+
+## An independent check
+The test's load held on disks of 18 to 28 segments, with up to eight restarts in each checkpoint and with large ledgers. On a disk of 11 to 14 segments [the pull did not even begin](bug-full-guardian-never-heard-the-tail.md), which is fixed.

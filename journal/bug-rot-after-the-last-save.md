@@ -15,7 +15,7 @@ After it, the start *salvages* the log. Each replica keeps its latest snapshot a
 that says where every replica's log ends, with a checksum of its promises. So a start knows which replicas a hole has touched. Those count as lost disks, but pull from each other, add their loose entries,
 and are *mended* once they are back at their former ends. A commit that is on no disk therefore still stalls its group, and is never passed over.
 
-If the damage takes [the last page of a log](bug-last-page-of-three-logs.md), nothing can say whether a commit followed, and three such disks need the last resort. That now gives up only what no disk has.
+If the damage takes the last page of a log and [its mirror](bug-last-page-of-three-logs.md), nothing can say whether a commit followed, and three such disks need the last resort. That now gives up only what no disk has.
 
 ## What it costs
 50 to 100 bytes for each force, on a host with four replicas, and no fsync. The log's format is 6, so earlier daemons refuse it. `Rebuilding` has one more field.

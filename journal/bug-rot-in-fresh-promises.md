@@ -11,7 +11,7 @@ A [salvaged](bug-rot-after-the-last-save.md) replica can fetch entries from the 
 
 ## The fix
 New promises are written twice in one force, and a third time once the log has come to another page. A replica that enters an epoch writes a snapshot in the same force.
-[The loss of the last page](bug-last-page-of-three-logs.md) is left.
+The last page has [a mirror](bug-last-page-of-three-logs.md).
 
 ## What it costs
 Two more frames of about 130 bytes for each new promise, and a snapshot for each epoch. None takes a force of its own.
@@ -21,4 +21,4 @@ Two more frames of about 130 bytes for each new promise, and a snapshot for each
 
 ## An independent check
 By reading only: the repeats cover one bad frame or page. They repeat the promises, but not what the frame that enters an epoch does to the index. If just that frame rots after a last resort,
-a readback would keep [records that were given up](bug-given-up-records-came-back.md). That was not tried.
+a readback would keep [records that were given up](bug-given-up-records-came-back.md). [It did](bug-last-resort-forgot-what-it-gave-up.md), which is fixed.

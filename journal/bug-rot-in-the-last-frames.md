@@ -10,7 +10,7 @@ The frames that say where the replicas' logs end came only so often. Nothing tol
 
 ## The fix
 Each force now ends in such a frame. Nothing rests on it, so no label or marker says that the last one is durable, and damage to it alone is a torn tail.
-To keep them short, only the first in each page names all replicas. [The loss of the whole last page](bug-last-page-of-three-logs.md) is left.
+To keep them short, only the first in each page names all replicas. The whole last page has [a mirror](bug-last-page-of-three-logs.md).
 
 ## What it costs
 About 50 bytes for each force, or 100 if four replicas write. `Ends` has one more field.

@@ -16,7 +16,7 @@ that disk is full at the moment is its daemon's word.
 The earlier seasons are still free, and the simulator still has no dials or handshakes.
 
 A draft gave every disk such a quota. A crowd's undecided entries then filled them all, which stalls a group, as the fault model says. In one seed of 3,000 a host also
-cleaned a full log of 55 tiny segments without end. That is not explained, and 5,000 seeds with a crowd and one quota have not shown it again.
+cleaned a full log of 55 tiny segments without end. [That is now fixed](bug-full-disk-cleaned-in-vain.md); 5,000 seeds with a crowd and one quota have not shown it again.
 
 ## Tests
 The planted bug `wasteful-calls`. The prices found [a peer that was given up early](bug-talking-peer-given-up-early.md).

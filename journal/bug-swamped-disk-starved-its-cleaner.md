@@ -20,3 +20,6 @@ While a disk is behind and its log needs cleaning or filling, entries get as lit
 ## Tests
 `the_cleaner_keeps_up_on_a_disk_that_is_always_far_behind` and `a_flood_of_incarnations_leaves_a_slow_disk_only_seconds_behind` each fail without their half of the fix. The seeds are
 201002469, 2199223258089 and 2199223263892.
+
+## An independent check
+A guardian that restarts while the other disk of its majority is swamped gets in afterwards (`a_guardian_that_restarts_beside_a_swamped_disk_gets_in_once_that_has_caught_up`). By reading, copying never takes more than what else waits, even on a disk that hangs, and a dropped incarnation is like a lost message.

@@ -139,7 +139,12 @@ def rot(machine, key):
     return False
 
 
-def lose_last_page(machine):
-    """Of the file that was written last, as far as its times tell."""
+def lose_last_page(machine, mirror_too=True):
+    """Of the file that was written last, as far as its times tell. Its mirror is labelled for a later segment."""
     path = max(segments(machine), key=lambda each: (b"writer" in each.read_bytes(), each.stat().st_mtime_ns))
-    overwrite(path, (len(path.read_bytes().rstrip(b"\0")) - 1) // 4096 * 4096, bytes(4096))
+    offset = (len(path.read_bytes().rstrip(b"\0")) - 1) // 4096 * 4096
+    page = slice(max(offset, 88), offset + 4096)
+    copies = [each for each in segments(machine) if each.read_bytes()[page] == path.read_bytes()[page]]
+    copies.sort(key=lambda each: int.from_bytes(each.read_bytes()[16:24], "little"))
+    for each in copies if mirror_too else copies[:1]:
+        overwrite(each, offset, bytes(4096))

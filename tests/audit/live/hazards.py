@@ -267,7 +267,7 @@ def last_pages_are_lost(seed, calm=6, may_vouch=True):
             await asyncio.sleep(3)
             await outage.begin([0, 1, 2])
             for host in (0, 1):
-                harms.lose_last_page(cluster.machines[host])
+                harms.lose_last_page(cluster.machines[host], mirror_too=may_vouch)
             cluster.resting = False
             outage.start([0, 1, 3])
             await asyncio.sleep(6)

@@ -82,7 +82,7 @@ fn damage_the_landmark(cluster: &Fixture, host: HostId) {
             damaged += 1;
         }
     }
-    assert_eq!(damaged, 1);
+    assert!((1..=2).contains(&damaged), "it is in one segment, and at most in its mirror too");
     cluster.heal(killed).unwrap();
 }
 

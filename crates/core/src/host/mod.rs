@@ -237,6 +237,7 @@ impl Host {
     pub fn wake_at(&self) -> Option<Time> {
         let times = [
             self.txns.wake_at(),
+            self.streams.wake_at(),
             self.restart.wake_at(),
             self.custodian.wake_at(),
             self.admission.wake_at(),

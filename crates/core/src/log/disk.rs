@@ -57,12 +57,18 @@ pub struct Force {
     pub offset: u32,
     /// What to write there.
     pub bytes: Bytes,
+    /// Another file that gets the same bytes at the same offset. Its label may be written meanwhile.
+    pub mirror: Option<u64>,
 }
 
 impl Force {
+    fn done(&self) -> Done {
+        Done::Forced { offset: self.offset, copies: 1 + u8::from(self.mirror.is_some()) }
+    }
+
     /// For a driver that has done the work in its own way.
     pub fn reply(self, result: io::Result<()>) -> DiskReply {
-        DiskReply(result.map(|()| Done::Forced { offset: self.offset }).map_err(Fatal::from))
+        DiskReply(result.map(|()| self.done()).map_err(Fatal::from))
     }
 }
 
@@ -74,16 +80,18 @@ pub(super) enum Work {
     Create { file: u64, label: Label },
     Relabel { file: u64, label: Label },
     Remove { file: u64 },
+    Measure,
 }
 
 #[derive(Debug)]
 pub(super) enum Done {
-    Forced { offset: u32 },
+    Forced { offset: u32, copies: u8 },
     Read { token: u64, oldest_segment: u64, frames: Vec<Bytes> },
     ReadBack(Frames),
     Labelled { file: u64, label: Label, free_bytes: Option<u64> },
-    NoSpace,
+    NoSpace { free_bytes: Option<u64> },
     Removed,
+    Measured { free_bytes: Option<u64> },
 }
 
 /// Where a read finds a frame.
@@ -105,6 +113,12 @@ impl DiskRequest {
         matches!(self.0, Work::Readback(_))
     }
 
+    /// Makes the second copy of a force a request of its own, so that neither has to wait for the other.
+    pub fn split_off_mirror(&mut self) -> Option<Force> {
+        let Work::Force(force) = &mut self.0 else { return None };
+        Some(Force { file: force.mirror.take()?, bytes: force.bytes.clone(), ..*force })
+    }
+
     /// The force, if this is one.
     pub fn into_force(self) -> Result<Force, Self> {
         match self.0 {
@@ -119,12 +133,21 @@ impl DiskRequest {
     }
 }
 
+impl From<Force> for DiskRequest {
+    fn from(force: Force) -> Self {
+        Self(Work::Force(force))
+    }
+}
+
 impl Work {
     fn execute(self, storage: &mut impl Storage) -> Result<Done, Fatal> {
         Ok(match self {
-            Self::Force(Force { file, offset, bytes }) => {
-                write_durably(storage, file, offset, &bytes)?;
-                Done::Forced { offset }
+            Self::Force(force) => {
+                let mut files = [force.file].into_iter().chain(force.mirror);
+                let offset = force.offset.into();
+                files.clone().try_for_each(|file| storage.write(file, offset, &force.bytes))?;
+                files.try_for_each(|file| storage.sync(file))?;
+                force.done()
             }
             Self::Read { token, oldest_segment, identity, frames } => {
                 Done::Read { token, oldest_segment, frames: read(storage, identity, &frames)? }
@@ -134,7 +157,7 @@ impl Work {
                 Ok(()) => Done::Labelled { file, label, free_bytes: storage.free_bytes() },
                 Err(error) if is_full(&error) => {
                     remove_if_present(storage, file)?;
-                    Done::NoSpace
+                    Done::NoSpace { free_bytes: storage.free_bytes() }
                 }
                 Err(error) => return Err(error.into()),
             },
@@ -142,6 +165,7 @@ impl Work {
                 write_durably(storage, file, 0, &label.encode())?;
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
             }
+            Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },
             Self::Remove { file } => {
                 remove_if_present(storage, file)?;
                 Done::Removed
@@ -154,7 +178,7 @@ pub(super) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-fn remove_if_present(storage: &mut impl Storage, file: u64) -> io::Result<()> {
+pub(super) fn remove_if_present(storage: &mut impl Storage, file: u64) -> io::Result<()> {
     match storage.remove(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{
     Location, LogEvent, MARK_DELAY, PAGE_BYTES, SharedLog,
-    disk::{DiskRequest, Force, Work},
+    disk::Force,
     format::{Batch, Position},
 };
 use crate::{Outbox, Output, Time};
@@ -22,7 +22,8 @@ pub(super) struct Forcing {
     trailer_at: Option<Position>,
     next: Position,
     started_at: Time,
-    is_done: bool,
+    /// How many of its copies are not durable yet.
+    awaited: u8,
 }
 
 impl SharedLog {
@@ -91,21 +92,26 @@ impl SharedLog {
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
         out.count("fsyncs");
         out.add("log_bytes", bytes.len() as u64);
-        let force = Work::Force(Force { file, offset: start.offset, bytes: bytes.clone() });
-        out.push(Output::Disk(DiskRequest(force)));
-        let (started_at, is_done) = (now, false);
-        let force = Forcing { start, bytes, last_frame, trailer_at, next, started_at, is_done };
+        let is_mirrored = self.is_mirrored && !self.is_plain(start.segment);
+        let mirror = self.segments.mirror_of(start.segment).filter(|_| is_mirrored);
+        let force = Force { file, offset: start.offset, bytes: bytes.clone(), mirror };
+        out.push(Output::Disk(force.into()));
+        let (started_at, awaited) = (now, 1 + u8::from(mirror.is_some()));
+        let force = Forcing { start, bytes, last_frame, trailer_at, next, started_at, awaited };
         self.forcing.push_back(force);
         self.pace.note_start(now);
     }
 
-    pub(super) fn handle_forced(&mut self, now: Time, offset: u32, out: &mut Outbox) {
+    pub(super) fn handle_forced(&mut self, now: Time, offset: u32, copies: u8, out: &mut Outbox) {
         let force = self.forcing.iter_mut().find(|force| force.start.offset == offset);
         let force = force.expect("the force was under way");
-        force.is_done = true;
+        force.awaited -= copies;
+        if force.awaited > 0 {
+            return;
+        }
         out.fsync_times.record(now.since(force.started_at));
         self.pace.note_end(now.since(force.started_at));
-        while let Some(forced) = self.forcing.pop_front_if(|force| force.is_done) {
+        while let Some(forced) = self.forcing.pop_front_if(|force| force.awaited == 0) {
             (self.durable, self.waits_since) = (forced.next, None);
             self.relied_on = forced.trailer_at.unwrap_or(forced.next);
             self.backlog_bytes -= forced.bytes.len();

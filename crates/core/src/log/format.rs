@@ -8,9 +8,9 @@ use super::Location;
 use crate::{Config, Fatal};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
-/// Version 5 had no frames that say where the replicas' logs end, version 4 plain headers and short
+/// Version 6 had no mirrors, version 5 no frames that say where the replicas' logs end, version 4 plain headers and short
 /// labels, version 3 no plain bitmaps in its ledgers, version 2 no restart points, and version 1 no padding.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const LAST_PLAIN_VERSION: u32 = 4;
 /// A label's size, which is also where a segment's first frame starts.
 pub const LABEL_BYTES: u32 = 88;

@@ -22,6 +22,7 @@ type Sector = Arc<[u8; SECTOR_BYTES]>;
 pub struct MemoryStorage {
     files: BTreeMap<u64, File>,
     capacity_bytes: Option<u64>,
+    hides_capacity: bool,
     operations: u64,
     bytes_read: u64,
     failing_operation: Option<u64>,
@@ -68,6 +69,11 @@ impl MemoryStorage {
     /// Limits the total length of the files, from the next `create` on. `None` lifts the limit.
     pub fn set_capacity(&mut self, bytes: Option<u64>) {
         self.capacity_bytes = bytes;
+    }
+
+    /// Makes that limit a user's quota, which does not show in the room that the disk says it has.
+    pub fn hide_capacity(&mut self) {
+        self.hides_capacity = true;
     }
 
     /// The total length of the files.
@@ -207,7 +213,8 @@ impl Storage for MemoryStorage {
     }
 
     fn free_bytes(&mut self) -> Option<u64> {
-        self.capacity_bytes.map(|bytes| bytes.saturating_sub(self.used_bytes()))
+        let capacity_bytes = if self.hides_capacity { Some(1 << 40) } else { self.capacity_bytes };
+        capacity_bytes.map(|bytes| bytes.saturating_sub(self.used_bytes()))
     }
 
     fn sync(&mut self, file: u64) -> io::Result<()> {

@@ -10,6 +10,7 @@ mod disk;
 mod forces;
 mod format;
 mod memory;
+mod mirror;
 mod pace;
 mod readback;
 mod recovery;
@@ -98,6 +99,7 @@ pub struct SharedLog {
     backlog_bytes: usize,
     reserve_bytes: u64,
     pace: Pace,
+    is_mirrored: bool,
     marks: Marks,
     /// The same, as far as the frames that allowed each of them are durable.
     durable_marks: Marks,
@@ -171,6 +173,7 @@ impl SharedLog {
             backlog_bytes: 0,
             reserve_bytes: 0,
             pace: Pace::new(config.force_pace),
+            is_mirrored: mirror::is_wanted(config),
             marks: found.marks,
             durable_marks: found.marks,
             pending_marks: VecDeque::new(),
@@ -255,6 +258,17 @@ impl SharedLog {
     /// The segments in use; the last is being written.
     pub fn segments(&self) -> RangeInclusive<u64> {
         self.marks.floor..=self.head()
+    }
+
+    /// The first segment that a start might find, if it came now.
+    pub fn oldest_on_disk(&self) -> u64 {
+        self.segments.recorded_floor()
+    }
+
+    /// A place after all frames so far, and before none that follows.
+    pub fn end(&self) -> Location {
+        let Position { segment, offset } = self.open.end();
+        Location { segment, offset, len: 0 }
     }
 
     /// Whether an earlier version wrote this segment.
@@ -366,9 +380,10 @@ impl SharedLog {
         self.segments.room_after(self.open.end()).saturating_add(bytes as u64) < self.reserve_bytes
     }
 
-    /// How large the log could become on this disk, as far as it has heard.
-    pub fn capacity_bytes(&self) -> u64 {
-        self.segments.room_after(Position { segment: self.marks.floor, offset: 0 })
+    /// How large the log could become on this disk, if it has heard.
+    pub fn capacity_bytes(&self) -> Option<u64> {
+        let bytes = self.segments.room_after(Position { segment: self.marks.floor, offset: 0 });
+        (bytes < u64::MAX / 2).then_some(bytes)
     }
 
     /// For how long frames have waited to become durable, and none has.
@@ -392,7 +407,7 @@ impl SharedLog {
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
         match reply.0 {
             _ if self.stopped => {}
-            Ok(Done::Forced { offset }) => self.handle_forced(now, offset, out),
+            Ok(Done::Forced { offset, copies }) => self.handle_forced(now, offset, copies, out),
             Ok(Done::Read { token, oldest_segment, frames }) => {
                 let read = self.reading.iter().position(|&segment| segment == oldest_segment);
                 self.reading.swap_remove(read.expect("the read was asked for"));
@@ -402,12 +417,14 @@ impl SharedLog {
                 self.readback.as_mut().expect("the readback asked for them").handle_read(frames);
             }
             Ok(Done::Labelled { file, label, free_bytes }) => {
-                self.segments.handle_labelled(file, label, free_bytes, self.head());
+                self.segments.handle_measured(now, free_bytes);
+                self.segments.handle_labelled(file, label, self.head());
             }
+            Ok(Done::Measured { free_bytes }) => self.segments.handle_measured(now, free_bytes),
             Ok(Done::Removed) => self.segments.handle_removed(),
-            Ok(Done::NoSpace) => {
+            Ok(Done::NoSpace { free_bytes }) => {
                 out.count("log_disk_full");
-                self.segments.handle_no_space(now);
+                self.segments.handle_no_space(now, free_bytes);
             }
             Err(fatal) => {
                 self.stopped = true;
@@ -452,6 +469,8 @@ impl SharedLog {
             self.mark_at = None;
             out.count("log_ends_marked");
             out.push(Output::Disk(DiskRequest(self.segments.start_marking(marks))));
+        } else if let Some(work) = self.segments.start_measuring(now) {
+            out.push(Output::Disk(DiskRequest(work)));
         }
     }
 

@@ -15,6 +15,8 @@
 //! A start reads only the labels of the segments below the restart point, and leaves their frames
 //! to the [`readback`](super::readback).
 //!
+//! A start that has met damage first mends what it can from the [`mirror`].
+//!
 //! A damaged log can be *salvaged*: recovery then steps over each hole, and over each file that is
 //! missing. If the last segment ends in a hole, the log goes on in the next.
 //!
@@ -29,6 +31,7 @@ use super::{
     Location, PAGE_BYTES,
     disk::{self, Storage, read_what_is_left, write_durably},
     format::{Batch, Header, Identity, LABEL_BYTES, Label, Marks, Position},
+    mirror::{self, End},
     segments::{SPARES_MAX, Segments},
 };
 use crate::{Config, Fatal};
@@ -85,7 +88,7 @@ pub fn naming(storage: &mut impl Storage) -> Result<Naming, Fatal> {
     })
 }
 
-/// `None` for an empty disk. Writes nothing to a disk that it reports as damaged.
+/// `None` for an empty disk. On a disk that it reports as damaged it has changed no intact frame.
 pub fn recover(
     config: &Config,
     storage: &mut impl Storage,
@@ -127,10 +130,14 @@ pub fn recover(
         if start == Start::Salvage {
             survey.do_without(place.segment, &files)?;
         }
-        let lost_pages = survey.read(storage, place.segment, &mut buffer)?;
+        let mut lost_pages = survey.read(storage, place.segment, &mut buffer)?;
+        let mut may_mend = is_lenient;
         while let Some(stop) = replay(identity, place, &buffer, &mut |at, it| visit(at, Some(it))) {
             let Position { segment, offset } = stop;
-            if !survey.is_damaged_at(storage, stop, &buffer, &lost_pages)? {
+            if std::mem::take(&mut may_mend) && survey.mend(storage, segment, &mut buffer)? {
+                (place, lost_pages) = (stop, Vec::new());
+                continue;
+            } else if !survey.is_damaged_at(storage, stop, &buffer, &lost_pages)? {
                 break 'segments (stop, lost_pages);
             } else if start != Start::Salvage {
                 return damaged(format!("bad frame in segment {segment} at {offset}"));
@@ -151,7 +158,7 @@ pub fn recover(
         survey.identity = Identity::new(config, end.segment + 1);
     }
     survey.marks.durable = end;
-    let kept = survey.settle(storage, end, buffer, lost_pages)?;
+    let kept = survey.settle(storage, end, buffer, lost_pages, mirror::is_wanted(config))?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         if !survey.may_hold_missing_segment(file) {
             storage.remove(file)?;
@@ -282,8 +289,11 @@ impl Survey {
         for (file, len) in unlabelled {
             read_what_is_left(storage, file, &mut buffer)?;
             let segments = (self.marks.floor..last).take(files.len());
-            let found = segments.filter(|it| !self.files.contains_key(it)).find(|&segment| {
-                self.headers(self.identity.start_of(segment), &buffer).next().is_some()
+            let missing = Vec::from_iter(segments.filter(|it| !self.files.contains_key(it)));
+            // It may also have what is left of the mirror of the segment before its own.
+            let found = missing.into_iter().rfind(|&segment| {
+                file <= segment
+                    && self.headers(self.identity.start_of(segment), &buffer).next().is_some()
             });
             self.files.extend(found.map(|segment| (segment, file)));
             self.unfit.extend(found.filter(|_| len != self.segment_bytes.into()));
@@ -329,8 +339,69 @@ impl Survey {
         Ok(())
     }
 
+    /// Makes a segment whole from its mirror, on the disk and in `bytes`. False, and no change, unless
+    /// that leaves no frame missing.
+    fn mend(
+        &mut self,
+        storage: &mut impl Storage,
+        segment: u64,
+        bytes: &mut Vec<u8>,
+    ) -> Result<bool, Fatal> {
+        let Self { identity, segment_bytes, marks: Marks { floor, .. }, .. } = *self;
+        if !identity.is_keyed(segment) || !self.files.contains_key(&(segment + 1)) {
+            return Ok(false);
+        }
+        let (file, is_unfit) = (self.file(segment)?, self.unfit.contains(&segment));
+        // A file that is cut short is made anew, so the mirror must have all that it has.
+        let mut merged = if is_unfit { vec![0; bytes.len()] } else { bytes.clone() };
+        let mut mirror = Vec::new();
+        let lost_pages = self.read(storage, segment + 1, &mut mirror)?;
+        let is_whole = match mirror::merge(identity, segment, &mut merged, &mirror) {
+            End::Sealed => true,
+            End::Mirrored(end) => {
+                !self.goes_on_at(storage, end, &mirror, &lost_pages)?
+                    && !self.vouches_for(end, segment, &mirror)
+            }
+            End::Unknown => false,
+        };
+        let has_no_room = storage.free_bytes().is_some_and(|it| it < segment_bytes.into());
+        if !is_whole || is_unfit && has_no_room {
+            return Ok(false);
+        }
+        if is_unfit {
+            disk::remove_if_present(storage, file)?;
+            match storage.create(file, segment_bytes.into()) {
+                Err(error) if disk::is_full(&error) => return Ok(false),
+                result => result?,
+            }
+        }
+        // The label comes last, so that a start which follows a crash comes here again.
+        write_durably(storage, file, 0, &merged)?;
+        if Label::decode(merged.first_chunk().expect("it is longer than a label"))?.is_none() {
+            let marks = Marks { floor, restart_point: floor, ..Marks::default() };
+            let label = Label { identity, segment, segment_bytes, marks }.encode();
+            write_durably(storage, file, 0, &label)?;
+            merged[..label.len()].copy_from_slice(&label);
+        }
+        self.unfit.remove(&segment);
+        *bytes = merged;
+        Ok(true)
+    }
+
     /// Whether frames are missing where a replay of these bytes has stopped.
     fn is_damaged_at(
+        &self,
+        storage: &mut impl Storage,
+        stop: Position,
+        bytes: &[u8],
+        lost_pages: &[u32],
+    ) -> Result<bool, Fatal> {
+        Ok(self.unfit.contains(&stop.segment)
+            || self.goes_on_at(storage, stop, bytes, lost_pages)?)
+    }
+
+    /// Whether a frame at this place of these bytes is known to have been durable, or cannot be read.
+    fn goes_on_at(
         &self,
         storage: &mut impl Storage,
         stop: Position,
@@ -344,7 +415,6 @@ impl Survey {
             page + PAGE_BYTES > stop.offset && page.saturating_sub(stop.offset) < frame_bytes
         };
         Ok(stop < self.marks.durable
-            || self.unfit.contains(&stop.segment)
             || lost_pages.iter().any(hides_it)
             || self.is_vouched_for(storage, stop)?)
     }
@@ -386,15 +456,18 @@ impl Survey {
         let mut buffer = Vec::new();
         for &segment in self.files.keys().filter(|&&segment| segment >= end.segment) {
             self.read(storage, segment, &mut buffer)?;
-            // The header at the end itself vouches for nothing beyond it.
-            let beyond_end = Position { offset: end.offset + 1, ..end };
-            let mut headers =
-                self.headers(beyond_end.max(self.identity.start_of(segment)), &buffer);
-            if headers.any(|header| Position { segment, offset: header.durable_offset } > end) {
+            if self.vouches_for(end, segment, &buffer) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    fn vouches_for(&self, end: Position, segment: u64, bytes: &[u8]) -> bool {
+        // The header at the end itself vouches for nothing beyond it.
+        let beyond_end = Position { offset: end.offset + 1, ..end };
+        let mut headers = self.headers(beyond_end.max(self.identity.start_of(segment)), bytes);
+        headers.any(|header| Position { segment, offset: header.durable_offset } > end)
     }
 
     /// Makes the log durable as it was found, and returns its files, spares included. Whatever was
@@ -408,6 +481,7 @@ impl Survey {
         end: Position,
         mut last: Vec<u8>,
         mut lost_pages: Vec<u32>,
+        is_mirrored: bool,
     ) -> Result<VecDeque<u64>, Fatal> {
         // A backlog that the crash took may have left many more spares, and no chore removes those.
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
@@ -424,12 +498,20 @@ impl Survey {
         last[end.offset as usize..].fill(0);
         lost_pages.retain(|&page| page < end.offset);
         write_around(storage, self.file(end.segment)?, &last, &lost_pages)?;
+        let Self { identity, segment_bytes, marks, .. } = *self;
+        let label = |segment| Label { identity, segment, segment_bytes, marks }.encode();
+        // The last force may have reached only one of the two.
+        if let Some(&mirror) = self.files.get(&(end.segment + 1))
+            && is_mirrored
+            && identity.is_keyed(end.segment)
+        {
+            last[..LABEL_BYTES as usize].copy_from_slice(&label(end.segment + 1));
+            write_around(storage, mirror, &last, &lost_pages)?;
+        }
         // To write a part of a page, the kernel would have to read the rest.
         let first = end.segment + u64::from(lost_pages.contains(&0));
         for &(segment, file) in kept.iter().filter(|(segment, _)| *segment >= first) {
-            let Self { identity, segment_bytes, marks, .. } = *self;
-            let label = Label { identity, segment, segment_bytes, marks };
-            write_durably(storage, file, 0, &label.encode())?;
+            write_durably(storage, file, 0, &label(segment))?;
         }
         Ok(kept.into_iter().map(|(_, file)| file).collect())
     }

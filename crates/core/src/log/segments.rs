@@ -16,6 +16,8 @@ use crate::Time;
 const SPARES_MIN: u64 = 2;
 /// Up to here released files are kept, which saves writing zeros when the log grows again.
 pub const SPARES_MAX: u64 = 4;
+/// Others may fill or free the disk at any time, so a host that is awake asks this often.
+const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 
 /// The labelled files: released ones, those in use, and spares.
@@ -32,13 +34,16 @@ pub struct Segments {
     recorded: Marks,
     /// One chore at a time keeps the labels on disk free of gaps.
     busy: bool,
-    /// The chore has only borrowed the last spare.
-    is_marking: bool,
+    /// The last spare, while the chore has borrowed it.
+    marked: Option<u64>,
     /// How many spares it keeps beyond the least.
     extra_spares: u64,
     short_of_space: bool,
     /// On the disk, after the last chore.
     free_bytes: Option<u64>,
+    measured_at: Time,
+    /// How many files it had when it was refused another, although the disk said that it had room.
+    quota: Option<u64>,
     create_at: Time,
 }
 
@@ -72,6 +77,15 @@ impl Segments {
         self.files.get(segment.checked_sub(self.first)? as usize).copied()
     }
 
+    /// The file that holds the second copy of a segment's forces. Once there is one, it stays.
+    pub fn mirror_of(&self, segment: u64) -> Option<u64> {
+        self.file(segment + 1).or(self.marked.filter(|_| self.end() == segment + 1))
+    }
+
+    pub fn recorded_floor(&self) -> u64 {
+        self.recorded.floor
+    }
+
     pub fn is_short_of_space(&self) -> bool {
         self.short_of_space
     }
@@ -89,10 +103,21 @@ impl Segments {
     /// How many bytes there are beyond this place, in its files and in those that it could create.
     pub fn room_after(&self, place: Position) -> u64 {
         let segment_bytes = u64::from(self.segment_bytes);
-        let more = self.free_bytes.unwrap_or(u64::MAX) / segment_bytes;
-        let segments =
-            (self.end() + u64::from(self.is_marking) + more).saturating_sub(place.segment);
+        let files = self.files.len() as u64 + u64::from(self.marked.is_some());
+        let allowed = self.quota.map_or(u64::MAX, |quota| quota.saturating_sub(files));
+        let more = allowed.min(self.free_bytes.unwrap_or(u64::MAX) / segment_bytes);
+        let segments = (self.first + files + more).saturating_sub(place.segment);
         segments.saturating_mul(segment_bytes).saturating_sub(place.offset.into())
+    }
+
+    /// Asks the disk how much room it has, if the last answer is old.
+    pub fn start_measuring(&mut self, now: Time) -> Option<Work> {
+        let is_old = self.free_bytes.is_some() && now.since(self.measured_at) >= MEASURE_INTERVAL;
+        (is_old && !std::mem::replace(&mut self.busy, true)).then_some(Work::Measure)
+    }
+
+    pub fn handle_measured(&mut self, now: Time, free_bytes: Option<u64>) {
+        (self.busy, self.free_bytes, self.measured_at) = (false, free_bytes, now);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -133,8 +158,8 @@ impl Segments {
 
     /// Writes the label of the last spare again, with these marks.
     pub fn start_marking(&mut self, marks: Marks) -> Work {
-        (self.busy, self.is_marking) = (true, true);
         let file = self.files.pop_back().expect("there are spares");
+        (self.busy, self.marked) = (true, Some(file));
         Work::Relabel { file, label: self.next_label(marks) }
     }
 
@@ -143,10 +168,10 @@ impl Segments {
         Label { identity, segment: self.end(), segment_bytes, marks }
     }
 
-    pub fn handle_labelled(&mut self, file: u64, label: Label, free_bytes: Option<u64>, head: u64) {
-        self.free_bytes = free_bytes;
-        (self.busy, self.is_marking) = (false, false);
+    pub fn handle_labelled(&mut self, file: u64, label: Label, head: u64) {
+        self.marked = None;
         self.files.push_back(file);
+        self.quota.take_if(|quota| self.files.len() as u64 > *quota);
         self.recorded = label.marks;
         self.short_of_space &= self.end() <= head + self.spares();
     }
@@ -156,9 +181,11 @@ impl Segments {
         self.free_bytes = self.free_bytes.map(|it| it.saturating_add(self.segment_bytes.into()));
     }
 
-    pub fn handle_no_space(&mut self, now: Time) {
-        self.busy = false;
-        (self.short_of_space, self.free_bytes) = (true, Some(0));
+    pub fn handle_no_space(&mut self, now: Time, free_bytes: Option<u64>) {
+        self.handle_measured(now, Some(0));
+        let seems_free = free_bytes.is_none_or(|it| it >= self.segment_bytes.into());
+        self.quota = seems_free.then_some(self.files.len() as u64);
+        self.short_of_space = true;
         self.create_at = now + FULL_DISK_RETRY;
     }
 

@@ -22,7 +22,7 @@ use super::{
     group::Group,
     store::{FRAMING_BYTES, Indexer, is_overgrown},
 };
-use crate::{Config, Time};
+use crate::{Config, Time, log::Location};
 
 /// Garbage that is tolerated however little is live.
 const SLACK_SEGMENTS: u64 = 3;
@@ -79,6 +79,35 @@ struct Sweep {
     until: Option<u64>,
     /// What the last one left, in this shortage.
     futile_bytes: u64,
+    lap: Lap,
+}
+
+/// The passes of a shortage since the replicas last changed.
+#[derive(Default)]
+struct Lap {
+    /// What was live, and how many entries were applied.
+    state: (u64, u64),
+    /// The segment that was being written when it began, and how many there were.
+    until: u64,
+    segments: u64,
+    /// It has ended, and the log is no shorter.
+    is_futile: bool,
+}
+
+impl Lap {
+    /// False once all of the log has been cleaned in vain, until anything changes. However much then looks
+    /// like garbage, it is room that frames take, or leave unused.
+    fn goes_on(&mut self, state: (u64, u64), disk: &Disk) -> bool {
+        let (oldest, newest) = disk.log.segments().into_inner();
+        let (segments, has_ended) = (newest - oldest, oldest >= self.until);
+        let has_grown = self.is_futile && segments > self.segments;
+        if state != self.state || has_grown || has_ended && segments < self.segments {
+            *self = Self { state, until: newest, segments, is_futile: false };
+        } else if has_ended {
+            (self.segments, self.is_futile) = (segments, true);
+        }
+        !self.is_futile
+    }
 }
 
 impl Sweep {
@@ -251,7 +280,9 @@ impl Cleaner {
         pass.is_reading = false;
         let group = pass.cursors.last().and_then(|cursor| find(groups, cursor.group?));
         let Some(Group { store, .. }) = group else { return };
-        records.retain(|data| store.index.contains(data));
+        // After a last resort, another record may have taken its name meanwhile.
+        let is_old = |(_, place): (Lsn, Location)| place.segment < pass.horizon;
+        records.retain(|it| store.index.find(&it.server, it.lsn..it.lsn + 1).any(is_old));
         turn.out.add("records_moved", records.len() as u64);
         store.write_copies(turn.now, records, turn.disk);
     }
@@ -339,8 +370,10 @@ fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
     let live = live_bytes(groups, turn);
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
     let worth_it = if disk.needs_room() {
-        // Large records leave at most a quarter of each segment unused.
-        let is_worth_it = garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk);
+        let applied = groups.iter().fold(0, |sum, it| it.store.applied.index.wrapping_add(sum));
+        // As a rule, large records leave at most a quarter of each segment unused.
+        let is_worth_it = (garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk))
+            && sweep.lap.goes_on((live, applied), disk);
         // A pass takes room before it frees any. One after another, they could prolong the shortage.
         (is_worth_it && !disk.log.is_making_room(turn.now)).then_some(oldest + 1)
     } else {

@@ -24,6 +24,9 @@ const BULK_NANOS_PER_BYTE: u64 = 10;
 /// Far longer than a sound disk takes, and short enough for a takeover to end within 5 s.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 
+/// Room that others take counts as gone only after this long, since redo is refused for want of it.
+const SHRINKS_AFTER: Duration = Duration::from_secs(3);
+
 /// Each frame of a read may cost a system call, during which no fsync starts.
 const READ_FRAMES_MAX: usize = 1024;
 
@@ -87,6 +90,11 @@ pub struct Disk {
     pub ends: EndKeeper,
     /// The first segment in which the readback has met damage, until all that it took is fetched.
     pub first_hole: Option<u64>,
+    /// How many more bytes of records it could hold at the end of the last turn, if that is known.
+    pub room: Option<u64>,
+    /// How large the log could become, and since when the disk has said that it is less.
+    pub capacity_bytes: Option<u64>,
+    smaller_since: Option<Time>,
     synced: Option<Location>,
     readings: FxHashMap<u64, Reading>,
     last_token: u64,
@@ -104,8 +112,11 @@ impl Disk {
     pub fn new(log: SharedLog, synced: Option<Location>) -> Self {
         Self {
             limits: Limits::new(log.frame_bytes_max()),
+            capacity_bytes: log.capacity_bytes(),
+            smaller_since: None,
             log,
             first_hole: None,
+            room: None,
             synced,
             readings: FxHashMap::default(),
             last_token: 0,
@@ -184,13 +195,23 @@ impl Disk {
         if !self.log.is_cramped(self.wanted_bytes) {
             self.wanted_bytes = 0;
         }
+        let [now_bytes, known] =
+            [self.log.capacity_bytes(), self.capacity_bytes].map(|it| it.unwrap_or(u64::MAX));
+        let since = *self.smaller_since.get_or_insert(now);
+        if now_bytes >= known || now.since(since) >= SHRINKS_AFTER {
+            (self.capacity_bytes, self.smaller_since) = (self.log.capacity_bytes(), None);
+        }
         self.cramped_since = self.cramped_since.or(Some(now)).filter(|_| self.log.is_cramped(0));
     }
 
     /// Whether the disk hangs, or is full beyond what cleaning can mend.
     pub fn is_stuck(&self, now: Time) -> bool {
-        self.log.stall(now) >= STUCK_AFTER
-            || self.cramped_since.is_some_and(|since| now.since(since) >= STUCK_AFTER)
+        self.log.stall(now) >= STUCK_AFTER || self.is_full(now)
+    }
+
+    /// Whether it has been down to its reserve for longer than cleaning takes.
+    pub fn is_full(&self, now: Time) -> bool {
+        self.cramped_since.is_some_and(|since| now.since(since) >= STUCK_AFTER)
     }
 
     /// Whether the groups can give it no entries, and that is not about to pass.

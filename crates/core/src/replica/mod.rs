@@ -225,12 +225,17 @@ impl Replicas {
         self.shared.disk.log.is_short_of_space()
     }
 
-    /// How many more bytes of records the disk could hold, once its garbage is won back.
+    /// How many more bytes of this host's records fit on its own disk and on those of a majority, once
+    /// their garbage is won back.
     pub fn room_for_records(&self) -> u64 {
+        self.room_on_disk().unwrap_or(u64::MAX).min(self.groups[OWN].room_on_guardians())
+    }
+
+    fn room_on_disk(&self) -> Option<u64> {
         let disk = &self.shared.disk;
         let records: u64 = self.groups.iter().map(|group| group.store.index.live_bytes()).sum();
         let overhead = cleaner::WORKING_SEGMENTS * disk.limits.frame_bytes as u64;
-        disk.log.capacity_bytes().saturating_sub(records + overhead)
+        Some(disk.capacity_bytes?.saturating_sub(records + overhead))
     }
 
     /// The disk hangs or is full, and has taken all the entries that it can.
@@ -293,6 +298,7 @@ impl Replicas {
         self.start_if_cleaned(now, out);
         self.shared.disk.flush(now, out);
         self.drain_disk(now, out);
+        self.shared.disk.room = self.room_on_disk();
     }
 
     fn flush_replicas(&mut self, now: Time, out: &mut Outbox) {

@@ -1,5 +1,7 @@
 //! The log as a server sees it: a stream of its own records, to write, force, scan and cut.
 
+use std::time::Duration;
+
 use amalgam_wire::{
     Abort, Lsn, Reason, TxnId,
     local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Seize, Write},
@@ -9,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::quota::Quota;
 use crate::{
-    SessionId,
+    SessionId, Time,
     context::{Awaiting, Context, Violation},
     ledger::Stream,
     replica::Ticket,
@@ -22,6 +24,8 @@ const BACKLOG_BYTES_MAX: usize = 256 << 20;
 const FORCES_MAX: usize = 1 << 15;
 /// About what a record takes besides its data.
 const RECORD_OVERHEAD_BYTES: u64 = 64;
+/// While a server waits for room, the host asks its own disk and its guardians this often.
+const ROOM_INTERVAL: Duration = Duration::from_millis(500);
 const SCANS_MAX: usize = 16;
 const SCAN_RECORDS_MAX: u32 = 4096;
 
@@ -44,6 +48,10 @@ struct Cursor {
     /// It has been closed for going over so many bytes, as its checkpoint may after the quota was lowered.
     /// It is asked for none until it has more.
     outgrown_bytes: u64,
+    /// What it has written outside transactions since it attached or moved its tail.
+    bulk_bytes: u64,
+    /// The room that other servers' checkpoints still needed when it last wrote.
+    promised_bytes: u64,
     forces: usize,
     scans: usize,
 }
@@ -66,6 +74,9 @@ pub(crate) struct Streams {
     /// Attach requests that wait for the host to open, or for their server to.
     waiting: Vec<(SessionId, u64)>,
     forces: Awaiting<(SessionId, AfterForce)>,
+    /// The forces that are done, of servers that must not go on before the disks have more room.
+    withheld: Vec<(SessionId, u64)>,
+    asks_for_room_at: Time,
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
     quota: Quota,
@@ -126,6 +137,38 @@ impl Streams {
         for (session, tag) in Vec::from_iter(self.waiting.extract_if(.., may_start)) {
             self.settle(cx, txns, session, tag);
         }
+        self.answer_forces(cx);
+    }
+
+    /// A server waits for its force before it writes more. So one whose checkpoint does not fit stops
+    /// here, while the disks still take everybody else's records.
+    fn answer_forces(&mut self, cx: &mut Context) {
+        self.withheld.retain(|&(session, tag)| {
+            let Some(cursor) = self.cursors.get_mut(&session) else { return false };
+            let must_wait = cursor.is_out_of_room(cx);
+            if !must_wait {
+                cursor.forces -= 1;
+                cx.notify(session, Forced { tag });
+            }
+            must_wait
+        });
+        if self.wake_at().is_some_and(|at| at <= cx.now) {
+            self.asks_for_room_at = cx.now + ROOM_INTERVAL;
+            // Guardians say how much room they have when they answer a poll.
+            cx.replicas.confirm();
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        (!self.withheld.is_empty()).then_some(self.asks_for_room_at)
+    }
+
+    /// What the checkpoints of the other servers have yet to write.
+    fn promised_beside(&self, session: SessionId) -> u64 {
+        let others = self.cursors.iter().filter(|&(&other, _)| other != session);
+        let left =
+            |it: &Cursor| Some(it.live_bytes.saturating_sub(it.checkpoint.as_ref()?.written_bytes));
+        others.filter_map(|(_, it)| left(it)).fold(0, u64::saturating_add)
     }
 
     /// After this force, each of the server's records has its fate in the ledger, or belongs to one
@@ -158,8 +201,9 @@ impl Streams {
         session: SessionId,
         Write { lsn, txn, mut data }: Write,
     ) -> Result<(), Violation> {
-        let limit = self.quota;
+        let (limit, promised_bytes) = (self.quota, self.promised_beside(session));
         let cursor = self.cursor(session)?;
+        cursor.promised_bytes = promised_bytes;
         // A full disk takes no tail either, so redo must leave room there for the next checkpoint too. If
         // the last was so large that no redo would be let in, it must at least leave room for the others.
         let disk = cursor.share_of_disk(cx);
@@ -188,6 +232,7 @@ impl Streams {
         } else if let Some(checkpoint) = &mut cursor.checkpoint {
             checkpoint.written_bytes += data.len() as u64 + RECORD_OVERHEAD_BYTES;
         }
+        cursor.bulk_bytes += if txn.is_none() { bytes } else { 0 };
         cursor.next = lsn.saturating_add(1);
         cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
         let mut record = Data { server: cursor.server.clone(), lsn, txn, data, void: false };
@@ -276,7 +321,7 @@ impl Streams {
         (cursor.bytes, cursor.kept_bytes) = (kept_bytes, kept_bytes);
         cursor.checkpoint_bytes =
             cursor.checkpoint.as_ref().map_or(kept_bytes, |it| it.written_bytes.min(kept_bytes));
-        (cursor.checkpoint, cursor.outgrown_bytes) = (None, 0);
+        (cursor.checkpoint, cursor.outgrown_bytes, cursor.bulk_bytes) = (None, 0, 0);
         let (server, lsn) = (cursor.server.clone(), cursor.tail);
         self.outgrown.remove(&server);
         cx.replicas.write(Tail { server, lsn, kept_bytes }.into());
@@ -298,10 +343,7 @@ impl Streams {
         while let Some((session, then)) = self.forces.pop_done(done) {
             let Some(id) = cx.servers.of(session) else { continue };
             match then {
-                AfterForce::Forced { tag } => {
-                    self.cursors.entry(session).and_modify(|cursor| cursor.forces -= 1);
-                    cx.notify(session, Forced { tag });
-                }
+                AfterForce::Forced { tag } => self.withheld.push((session, tag)),
                 AfterForce::Attached { tag, in_doubt } => {
                     let name = &cx.servers[id].name;
                     let cursor =
@@ -312,6 +354,7 @@ impl Streams {
                 }
             }
         }
+        self.answer_forces(cx);
     }
 
     pub fn handle_read(&mut self, cx: &mut Context, token: u64, found: Vec<Data>) {
@@ -364,6 +407,8 @@ impl Cursor {
             live_bytes: 0,
             checkpoint: None,
             outgrown_bytes,
+            bulk_bytes: 0,
+            promised_bytes: 0,
             forces: 0,
             scans: 0,
         }
@@ -383,6 +428,22 @@ impl Cursor {
         Some(Quota(on_disk.saturating_add(cx.replicas.room_for_records())))
     }
 
+    /// Whether the disks are nearly full, and its checkpoint is not about to end. One of less than a
+    /// segment fits in the log's reserve.
+    fn is_out_of_room(&self, cx: &Context) -> bool {
+        let segment_bytes = u64::from(cx.config.segment_bytes);
+        if self.bulk_bytes <= segment_bytes {
+            return false;
+        }
+        let size = match self.live_bytes {
+            0 => self.bytes.saturating_sub(self.bulk_bytes),
+            known => known,
+        };
+        let room = cx.replicas.room_for_records();
+        room < 2 * segment_bytes
+            && (size > self.bulk_bytes + room + segment_bytes || self.bulk_bytes / 9 * 8 > size)
+    }
+
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.
     fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
         if self.bytes.saturating_sub(self.kept_bytes.saturating_mul(2)) > cx.config.checkpoint_bytes
@@ -393,9 +454,10 @@ impl Cursor {
     }
 
     fn ask_for_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
-        // One that does not fit could neither end nor be given up, and would stall the host.
+        // One that does not fit could neither end nor be given up, and would stall the server.
         let fits = || {
-            self.live_bytes <= cx.replicas.room_for_records().max(cx.config.segment_bytes.into())
+            let room = cx.replicas.room_for_records().saturating_sub(self.promised_bytes);
+            self.live_bytes <= room.max(cx.config.segment_bytes.into())
         };
         if self.checkpoint.is_none() && quota.0 > self.outgrown_bytes && fits() {
             self.checkpoint = Some(Checkpoint::default());

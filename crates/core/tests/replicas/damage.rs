@@ -302,8 +302,21 @@ fn rotten_bits_in_the_latest_promises_of_three_hosts_stall_nobody() {
         };
         SharedLog::recover(&config, disk, Start::Floor, visit).unwrap();
         disk.flip_bit(latest.unwrap().segment, u64::from(latest.unwrap().offset) + 30, 0);
+        spoil_mirror(&mut world, host, latest.unwrap());
     }
     assert_recovers(&mut world, 8);
+}
+
+/// Harms the second copy of a frame, if there is one, so that it takes the other replicas to mend the first.
+fn spoil_mirror(world: &mut World, host: HostId, frame: Location) {
+    let (disk, offset) = (world.shelf.get_mut(&host).unwrap(), u64::from(frame.offset));
+    let [own, mirror] = [0, 1].map(|later| {
+        let mut header = [0; 4];
+        disk.read(frame.segment + later, offset + 12, &mut header).map(|()| header).ok()
+    });
+    if own == mirror {
+        disk.flip_bit(frame.segment + 1, offset + 12, 0);
+    }
 }
 
 /// The frames of a host that is down.
@@ -345,6 +358,7 @@ fn a_rotten_bit_in_any_of_the_last_frames_of_three_logs_loses_nothing() {
             let (at, frame) = { last }.find(|(_, frame)| !is_spared(frame)).unwrap();
             let offset = u64::from(at.offset) + if in_header { 5 } else { 22 };
             world.shelf.get_mut(&host).unwrap().flip_bit(at.segment, offset, 0);
+            spoil_mirror(&mut world, host, at);
             harmed.push(frame.content);
         }
         assert_recovers(&mut world, 4);
@@ -363,6 +377,7 @@ fn a_lost_sector_with_the_latest_promises_of_three_hosts_stalls_nobody() {
             _ => None,
         }));
         let (at, _) = promises.iter().find(|it| it.1 == promises.last().unwrap().1).unwrap();
+        spoil_mirror(&mut world, host, *at);
         world.shelf.get_mut(&host).unwrap().lose_sector(at.segment, at.offset.into());
     }
     assert_recovers(&mut world, 20);
@@ -472,9 +487,36 @@ fn a_salvaged_replica_is_mended_although_its_hole_has_let_the_disk_fill_up() {
     assert!(replicas.is_caught_up() && !replicas.is_short_of_space(), "its disk stays full");
 }
 
-// Known issue: journal/bug-last-page-of-three-logs.md
 #[test]
-#[should_panic(expected = "has not recovered")]
+fn so_it_is_wherever_its_hole_lies_and_however_often_it_restarts() {
+    for (lsn, seed) in [0, 4, 9, 11].into_iter().flat_map(|lsn| (0..4).map(move |it| (lsn, it))) {
+        let mut world = after_power_loss(12, 500);
+        world.rng = SmallRng::seed_from_u64(seed);
+        let disk = world.shelf.get_mut(&3).unwrap();
+        places(disk, lsn).into_iter().for_each(|(file, offset)| FLIP(disk, file, offset));
+        disk.set_capacity(Some(disk.used_bytes() + (6 + seed) * u64::from(SEGMENT_BYTES)));
+        world.weather.withholds = Some(|_, to, _| to == 3);
+        (0..4).for_each(|host| world.start(host));
+        world.assure(0..3, NO_DISK_WAS_RESTORED);
+        idle(&mut world, 3000);
+        churn(&mut world, 40);
+        (12..40).for_each(|lsn| force_value(&mut world, lsn));
+
+        world.weather.withholds = None;
+        for _ in 0..4 * seed {
+            let millis = world.rng.random_range(0..200);
+            world.pass(ms(millis));
+            world.kill_daemon(world.runs[3]);
+            world.start(3);
+        }
+        idle(&mut world, 5000);
+        let Process { replicas, storage, .. } = world.process(3);
+        assert!(replicas.is_caught_up() && !replicas.is_short_of_space(), "{lsn} {seed}");
+        assert!((0..40).all(|lsn| !places(&mut storage.clone(), lsn).is_empty()));
+    }
+}
+
+#[test]
 fn the_loss_of_the_last_page_of_three_logs_stalls_nobody() {
     let mut world = after_power_loss(20, 900);
     for host in 0..3 {
@@ -482,6 +524,27 @@ fn the_loss_of_the_last_page_of_three_logs_stalls_nobody() {
         world.shelf.get_mut(&host).unwrap().lose_sector(last.segment, last.offset.into());
     }
     assert_recovers(&mut world, 20);
+}
+
+/// Those commits are nowhere else, and no label names them yet.
+#[test]
+fn the_loss_of_the_last_page_or_file_of_all_three_disks_with_a_commit_loses_nothing() {
+    let harms: [Harm; 2] = [
+        |disk, file, offset| disk.lose_sector(file, offset),
+        |disk, file, _| disk.remove(file).unwrap(),
+    ];
+    for (records, harm) in (5..20).flat_map(|records| harms.map(|harm| (records, harm))) {
+        let mut world = after_power_loss(4, 3000);
+        assert_recovers(&mut world, 4);
+        world.kill(world.runs[3]);
+        (4..records).for_each(|lsn| force_value(&mut world, lsn));
+        for host in 0..3 {
+            world.kill(world.runs[host as usize]);
+            let (last, _) = frames(&world, host).pop().unwrap();
+            harm(world.shelf.get_mut(&host).unwrap(), last.segment, last.offset.into());
+        }
+        assert_recovers(&mut world, records);
+    }
 }
 
 #[test]

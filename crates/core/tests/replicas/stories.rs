@@ -118,6 +118,32 @@ fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
     }
 }
 
+// Known issue: journal/bug-hedges-at-the-end-of-a-segment.md
+#[test]
+#[should_panic(expected = "messages")]
+fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
+    for (host, are_steady) in (0..4).flat_map(|host| [(host, false), (host, true)]) {
+        let mut world = open(0, 4);
+        if are_steady {
+            world.weather.slow_disks.extend((0..4).map(|host| (host, ms(1))));
+        }
+        let usual = (0..50).map(|_| world.force(1)).max().unwrap();
+        let before = world.messages_sent;
+        (0..100).for_each(|_| _ = world.force(1));
+        assert!(
+            world.messages_sent - before < 100 * 9 / 2,
+            "{} messages",
+            world.messages_sent - before
+        );
+
+        world.weather.slow_disks.insert(host, ms(500));
+        assert!(world.force(1) < usual * 3, "host {host}");
+        // Among disks that take random times, any fifty forces may set a record by chance.
+        let limit = if are_steady { usual } else { usual * 3 / 2 };
+        assert!((0..50).all(|_| world.force(1) <= limit), "host {host}");
+    }
+}
+
 #[test]
 fn on_a_quiet_ward_the_end_of_a_commit_rides_on_the_next_force() {
     let mut world = open(0, 4);
@@ -429,6 +455,17 @@ fn copies_of_a_host_that_meet_at_the_gate_do_not_keep_the_other_disks_busy() {
     world.kill(world.runs[3] - 2);
     [0, 2].into_iter().for_each(|host| world.start(host));
     assert!(world.pass_until(ms(2000), |it| it.process(3).replicas.is_caught_up()).is_some());
+}
+
+/// The news that it drops meanwhile is needed for a majority.
+#[test]
+fn a_guardian_that_restarts_beside_a_swamped_disk_gets_in_once_that_has_caught_up() {
+    let mut world = open(0, 4);
+    swamp_a_disk(&mut world);
+    world.kill_daemon(world.runs[2]);
+    world.start(2);
+    world.start_force(1);
+    assert!(world.finish_force().is_some());
 }
 
 #[test]

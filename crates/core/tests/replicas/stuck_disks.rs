@@ -3,7 +3,7 @@
 use amalgam_core::Placement;
 use amalgam_wire::{
     Outcome,
-    record::{Data, Tail},
+    record::{Data, Pledge, Tail},
 };
 use rand::Rng;
 
@@ -241,6 +241,119 @@ fn the_word_of_a_last_resort_does_not_spare_a_replacement_on_a_full_disk_from_be
         storage.set_capacity(None);
     });
     world.assert_waits(1, &["waits for host 3", "--old-machines-are-off"]);
+}
+
+/// The file system says that it has room, and refuses the next file all the same.
+fn assert_outlives_a_quota(restarts: bool) {
+    for (seed, small_disks) in (0..30).flat_map(|seed| [(seed, 0..4), (seed, 3..4)]) {
+        let mut world = open(seed, 4);
+        for host in small_disks {
+            let storage = &mut world.processes.get_mut(&world.runs[host]).unwrap().storage;
+            storage.set_capacity(Some((17 + seed % 5) * u64::from(SEGMENT_BYTES)));
+            storage.hide_capacity();
+        }
+        (0..10).for_each(|lsn| world.force_record(record("idle", lsn)));
+        for first in (0..30).map(|round| round * RECORDS) {
+            world.turn(world.runs[0], |Process { replicas, ward, .. }, _| {
+                (first..first + RECORDS).for_each(|lsn| replicas.write(record("busy", lsn).into()));
+                replicas.write(Tail { server: "busy".into(), lsn: first, kept_bytes: 0 }.into());
+                ward.force(replicas);
+            });
+            if restarts {
+                world.pass(ms(seed));
+                world.kill_daemon(world.runs[3]);
+                world.start(3);
+            }
+            assert!(world.finish_force().is_some(), "seed {seed} stays full at record {first}");
+        }
+        world.pass(ms(5000));
+        let is_well = |host| {
+            let replicas = &world.process(host).replicas;
+            replicas.is_caught_up() && !replicas.is_short_of_space()
+        };
+        assert!((0..4).all(is_well), "seed {seed} stays full");
+    }
+}
+
+#[test]
+fn a_log_wins_back_its_garbage_under_a_quota() {
+    assert_outlives_a_quota(false);
+}
+
+// Known issue: journal/bug-quota-met-in-a-rush.md
+#[test]
+#[should_panic(expected = "stays full")]
+fn a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve() {
+    assert_outlives_a_quota(true);
+}
+
+fn assert_cleaning_ends(world: &mut World, case: u64) {
+    world.pass(ms(5000));
+    let cleanings = world.count("cleanings");
+    world.pass(ms(5000));
+    assert_eq!(world.count("cleanings"), cleanings, "cleaning does not end in case {case}");
+}
+
+/// Such an entry is much smaller than its frame. No majority takes them, so each pass writes them again.
+#[test]
+fn disks_that_are_full_of_tiny_entries_come_to_rest_and_go_on_with_their_majority() {
+    for segments in 8..20 {
+        let mut world = open(0, 4);
+        (2..4).for_each(|host| world.cut_off(host));
+        for host in 0..2 {
+            let storage = &mut world.processes.get_mut(&world.runs[host]).unwrap().storage;
+            storage.set_capacity(Some(segments * u64::from(SEGMENT_BYTES)));
+        }
+        for _ in 0..500 {
+            for host in 0..2 {
+                world.turn(world.runs[host], |Process { replicas, ward, .. }, _| {
+                    replicas.write(Pledge { checksum: 0 }.into());
+                    ward.force(replicas);
+                });
+            }
+            world.pass(ms(1));
+        }
+        assert_cleaning_ends(&mut world, segments);
+        world.weather.cuts.clear();
+        assert!(world.finish_force().is_some(), "{segments} segments stay full");
+    }
+}
+
+/// No two fit into a segment, so what is left of each looks like garbage.
+#[test]
+fn a_disk_that_is_full_of_large_records_comes_to_rest() {
+    for percent in [34, 51, 60] {
+        let mut world = open(0, 4);
+        let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
+        storage.set_capacity(Some(20 * u64::from(SEGMENT_BYTES)));
+        for lsn in 0..50 {
+            let data = vec![7; SEGMENT_BYTES as usize * percent / 100].into();
+            world.force_record(Data { data, ..record("large", lsn) });
+        }
+        assert_cleaning_ends(&mut world, percent as u64);
+    }
+}
+
+/// It has room for one version of the data and a part of the next. The tail follows all of that.
+#[test]
+fn a_guardian_whose_disk_is_too_small_for_a_checkpoint_catches_up_once_that_is_complete() {
+    for (seed, segments) in (0..6).flat_map(|seed| (11..15).map(move |it| (seed, it))) {
+        let mut world = open(seed, 4);
+        let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
+        storage.set_capacity(Some(segments * u64::from(SEGMENT_BYTES)));
+        for first in (0..4).map(|round| round * RECORDS) {
+            for lsn in first..first + RECORDS {
+                world.force_record(record("busy", lsn));
+                world.pass(ms(seed * 20));
+            }
+            world.force_record(Tail { server: "busy".into(), lsn: first, kept_bytes: 0 });
+            world.pass(ms(5000));
+            let replicas = &world.process(3).replicas;
+            let has_all = replicas.ledger(0) == world.process(0).replicas.ledger(0);
+            let is_well = has_all && replicas.is_caught_up() && !replicas.is_short_of_space();
+            assert!(is_well, "seed {seed} stays full with {segments} segments at record {first}");
+        }
+    }
 }
 
 // Known issue: journal/bug-no-room-for-a-checkpoint.md

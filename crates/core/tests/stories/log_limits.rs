@@ -45,8 +45,12 @@ fn a_small_writer_that_follows_the_refused_ones_cannot_hold_the_checkpoint_back(
 }
 
 fn on_small_disks() -> Stage {
+    with_small_disks(0..4)
+}
+
+fn with_small_disks(hosts: std::ops::Range<u32>) -> Stage {
     let mut stage = Stage::new(4);
-    for host in 0..4 {
+    for host in hosts {
         let mut small = stage.backup(host);
         small.set_capacity(Some(20 * (64 << 10)));
         stage.swap_disk(host, small);
@@ -132,4 +136,116 @@ fn a_server_that_is_too_large_for_a_checkpoint_does_not_fill_the_disks() {
 
     let (owner, other) = (stage.owner(0), stage.server(0, "other"));
     stage.transact(owner, &[other]);
+}
+
+/// Each record waits for the force of the last, as in a checkpoint. Returns the first that it cannot write.
+fn write_while_forced(stage: &mut Stage, server: Process, lsns: std::ops::Range<u64>) -> u64 {
+    for lsn in lsns.clone() {
+        write(stage, server, lsn..lsn + 1, None);
+        stage.ask(server, local::Force { tag: 0 });
+        stage.pass_ms(100);
+        if !has_heard_forced(stage, server) {
+            return lsn + 1;
+        }
+    }
+    lsns.end
+}
+
+fn has_heard_forced(stage: &mut Stage, server: Process) -> bool {
+    std::iter::from_fn(|| stage.next(server)).any(|it| matches!(it, local::Notice::Forced(_)))
+}
+
+fn assert_all_hosts_work(stage: &mut Stage) {
+    stage.pass_ms(3000);
+    for host in 0..4 {
+        assert!(!stage.host(host).replicas().is_short_of_space(), "the disks are full");
+        let (owner, other) = (stage.owner(host), stage.server(host, "other"));
+        stage.transact(owner, &[other]);
+    }
+}
+
+/// Nobody has asked for it, and its server has not said how large it is.
+#[test]
+fn a_checkpoint_that_does_not_fit_stops_only_its_server_and_goes_on_once_there_is_room() {
+    for small in [0..4, 0..1, 1..4, 2..4] {
+        let mut stage = with_small_disks(small);
+        let (large, leaving) = (stage.server(0, "large"), stage.server(0, "leaving"));
+        assert_eq!(write_while_forced(&mut stage, leaving, 0..60), 60);
+        assert!((30..200).contains(&write_while_forced(&mut stage, large, 0..200)));
+        assert_all_hosts_work(&mut stage);
+        assert!(!has_heard_forced(&mut stage, large));
+
+        stage.ask(leaving, local::MoveTail { lsn: 60 });
+        stage.pass_ms(3000);
+        assert!(has_heard_forced(&mut stage, large), "it waits although there is room");
+    }
+}
+
+#[test]
+fn one_guardian_with_a_small_disk_holds_no_server_back() {
+    let mut stage = with_small_disks(3..4);
+    let server = stage.server(0, "s");
+    assert_eq!(write_while_forced(&mut stage, server, 0..200), 200);
+}
+
+/// Each would fit, but half of each would leave no room for either.
+#[test]
+fn two_servers_are_not_asked_at_once_for_checkpoints_that_do_not_fit_together() {
+    let mut stage = on_small_disks();
+    let (owner, servers) = (stage.owner(0), ["a", "b"].map(|name| stage.server(0, name)));
+    for server in servers {
+        write(&mut stage, server, 0..30, None);
+        (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+        while stage.next(server).is_some() {}
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, server);
+        let call = hears!(stage, server, Invoke).call;
+        let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(240_000));
+        stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+        assert_eq!(stage.returned(owner), Ok(()));
+    }
+    let is_asked = |stage: &mut Stage, server, lsn| {
+        write(stage, server, lsn..lsn + 1, None);
+        let mut notices = std::iter::from_fn(|| stage.next(server));
+        notices.any(|it| matches!(it, local::Notice::CheckpointWanted(_)))
+    };
+    let asked = (30..36).flat_map(|lsn| servers.map(|server| (server, lsn)));
+    assert_eq!(asked.filter(|&(server, lsn)| is_asked(&mut stage, server, lsn)).count(), 1);
+}
+
+/// Others have taken the room for a while, and the log has written nothing since they gave it back.
+#[test]
+fn redo_is_not_refused_for_a_disk_that_has_room_again() {
+    let mut stage = on_small_disks();
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..100, None);
+    (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+    stage.pass_ms(3000);
+    (0..4).for_each(|host| stage.resize_disk(host, 200 * (64 << 10)));
+    stage.pass_ms(1000);
+    assert_takes_redo(&mut stage, owner, server);
+}
+
+#[test]
+fn nor_for_one_that_others_have_filled_for_a_moment() {
+    let mut stage = Stage::new(4);
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..100, None);
+    (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+    let used_bytes = stage.backup(0).used_bytes();
+    stage.resize_disk(0, used_bytes);
+    stage.pass_ms(1000);
+    stage.resize_disk(0, 200 * (64 << 10));
+    assert_takes_redo(&mut stage, owner, server);
+}
+
+fn assert_takes_redo(stage: &mut Stage, owner: Process, server: Process) {
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    let call = hears!(stage, server, Invoke).call;
+    write(stage, server, 100..101, Some(txn));
+    let result = Answer::Reply(Default::default()).into();
+    stage.ask(server, local::Reply { call, result, ..Default::default() });
+    assert_eq!(stage.returned(owner), Ok(()));
 }

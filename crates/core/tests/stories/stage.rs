@@ -230,6 +230,10 @@ impl Stage {
         self.swap_disk(host, disk);
     }
 
+    pub fn resize_disk(&mut self, host: HostId, bytes: u64) {
+        self.disks[host as usize].set_capacity(Some(bytes));
+    }
+
     pub fn backup(&self, host: HostId) -> MemoryStorage {
         self.disks[host as usize].clone()
     }

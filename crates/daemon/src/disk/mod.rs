@@ -20,14 +20,14 @@ use std::{
 
 use amalgam_core::{
     Input,
-    log::{DiskReply, DiskRequest, Storage},
+    log::{DiskReply, DiskRequest, PAGE_BYTES, Storage},
 };
 use anyhow::{Context, Result, bail};
 pub use files::Files;
 pub(crate) use files::{as_loss, list, path};
 use mio::Waker;
 
-use self::ring::Ring;
+use self::ring::{Lane, Ring};
 use crate::poller::Poller;
 
 /// Or the scrubber would check the kernel's memory, and not the disk.
@@ -59,7 +59,7 @@ type Hire = Box<dyn Fn(&str) -> io::Result<Worker>>;
 /// wait for them.
 pub(crate) struct Disk {
     ring: Option<Ring>,
-    /// Without a ring, one for each force that is under way. Only a slow disk needs a second.
+    /// One for each write of a force that is under way and not in the ring.
     forcers: Vec<Worker>,
     background: Worker,
     hire: Hire,
@@ -85,18 +85,26 @@ impl Disk {
         });
         let waker = Arc::new(poller.waker()?);
         let hire: Hire = Box::new(move |name| Worker::start(name, storage.clone(), waker.clone()));
-        let forcers = if ring.is_some() { Vec::new() } else { vec![hire("force")?] };
-        Ok(Self { ring, forcers, background: hire("disk")?, hire })
+        Ok(Self { ring, forcers: vec![hire("force")?], background: hire("disk")?, hire })
     }
 
-    pub fn submit(&mut self, request: DiskRequest) -> io::Result<()> {
+    pub fn submit(&mut self, mut request: DiskRequest) -> io::Result<()> {
+        let mirror = request.split_off_mirror();
         match &mut self.ring {
             Some(ring) => match request.into_force() {
-                Ok(force) => ring.submit(force)?,
+                Ok(force) => ring.submit(Lane::Log, force)?,
                 Err(other) => self.background.submit(other),
             },
             None if request.is_background() => self.background.submit(request),
             None => self.idle_forcer().submit(request),
+        }
+        match (mirror, &mut self.ring) {
+            // The ring writes whole pages, and would undo a label that is written meanwhile.
+            (Some(mirror), Some(ring)) if mirror.offset >= PAGE_BYTES => {
+                ring.submit(Lane::Mirror, mirror)?
+            }
+            (Some(mirror), _) => self.idle_forcer().submit(mirror.into()),
+            (None, _) => {}
         }
         Ok(())
     }

@@ -26,9 +26,17 @@ const PAGE: usize = PAGE_BYTES as usize;
 pub struct Ring {
     ring: IoUring,
     files: Files,
-    tail: Option<Tail>,
-    /// By offset. Never dropped, since the kernel would then write freed memory over good frames.
+    /// By lane.
+    tails: [Option<Tail>; 2],
+    /// By offset and lane. Never dropped, since the kernel would then write freed memory over good frames.
     under_way: ManuallyDrop<FxHashMap<u64, (Force, Pages)>>,
+}
+
+/// Which of a force's two copies a write is.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    Log,
+    Mirror,
 }
 
 /// Where the last force ended.
@@ -67,16 +75,19 @@ impl Ring {
         // SAFETY: the ring is open for the whole call.
         #[allow(unsafe_code)]
         poller.watch(unsafe { BorrowedFd::borrow_raw(ring.as_raw_fd()) }, Source::Wake)?;
-        Ok(Self { ring, files, tail: None, under_way: ManuallyDrop::default() })
+        Ok(Self { ring, files, tails: [None, None], under_way: ManuallyDrop::default() })
     }
 
-    pub fn submit(&mut self, force: Force) -> io::Result<()> {
+    pub fn submit(&mut self, lane: Lane, force: Force) -> io::Result<()> {
         let (file, offset) = (force.file, u64::from(force.offset));
-        let tail = match self.tail.take().filter(|tail| (tail.file, tail.end) == (file, offset)) {
+        let tail = match self.tails[lane as usize]
+            .take()
+            .filter(|tail| (tail.file, tail.end) == (file, offset))
+        {
             Some(tail) => tail,
             None => self.open(file, offset)?,
         };
-        let Tail { handle, end, page, .. } = self.tail.insert(tail);
+        let Tail { handle, end, page, .. } = self.tails[lane as usize].insert(tail);
         let (start, len) = (offset - page.len() as u64, page.len() + force.bytes.len());
         let mut pages = Pages::zeroed(len);
         let bytes = pages.bytes();
@@ -86,8 +97,9 @@ impl Ring {
         *end = start + len as u64;
 
         let write = Write::new(Fd(handle.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
-        let write = write.offset(start).build().user_data(offset);
-        self.under_way.insert(offset, (force, pages));
+        let key = 2 * offset + lane as u64;
+        let write = write.offset(start).build().user_data(key);
+        self.under_way.insert(key, (force, pages));
         // SAFETY: `under_way` keeps the pages until the kernel has answered, and the kernel takes
         // its own hold of the file below.
         #[allow(unsafe_code)]
@@ -95,7 +107,7 @@ impl Ring {
         self.ring.submit().map(drop)
     }
 
-    /// Once for each segment. Its first page is in the cache, from when it was labelled.
+    /// Once for each segment. As a rule that page is in the cache, from the label or the force before.
     fn open(&mut self, file: u64, end: u64) -> io::Result<Tail> {
         let mut page = vec![0; end as usize % PAGE];
         self.files.read(file, end - page.len() as u64, &mut page)?;
@@ -138,7 +150,8 @@ mod tests {
                 let len = [1, 700, to_page_end, 3 * PAGE][rng.random_range(0..4)].min(LEN - offset);
                 expected.extend((0..len).map(|_| rng.random::<u8>()));
                 let bytes = expected[offset..].to_vec().into();
-                ring.submit(Force { file, offset: offset as u32, bytes }).unwrap();
+                let force = Force { file, offset: offset as u32, bytes, mirror: None };
+                ring.submit(Lane::Log, force).unwrap();
                 let reply = std::iter::repeat_with(|| ring.poll_reply()).flatten().next();
                 let mut found = vec![0; expected.len()];
                 files.read(file, 0, &mut found).unwrap();

@@ -148,6 +148,12 @@ impl Rig {
         assert!(self.log.wake_at().is_none_or(|at| at > self.now), "it would spin");
     }
 
+    /// Makes two requests of the latest, which is a force with a mirror.
+    pub fn split_latest(&mut self) {
+        let mirror = self.requests.last_mut().unwrap().split_off_mirror().unwrap();
+        self.requests.insert(0, mirror.into());
+    }
+
     /// Does the latest request, ahead of all others.
     pub fn execute_latest(&mut self) {
         let request = self.requests.pop().unwrap();

@@ -102,6 +102,8 @@ pub struct Group {
     pub is_set_back: bool,
     /// By seat, where the others last said that their logs end.
     ends: Vec<Option<Point>>,
+    /// By seat, how many more bytes of records the others last said that their disks could hold.
+    rooms: Vec<u64>,
     /// It does nothing: it is set aside, or the host is about to stop.
     pub is_halted: bool,
     /// The frame from which on that is true of its disk too.
@@ -175,6 +177,7 @@ impl Group {
             is_overruled: false,
             is_set_back: false,
             ends: vec![None; members.len()],
+            rooms: vec![u64::MAX; members.len()],
             is_halted: store.promises.aside.is_some(),
             current_with: None,
             is_replacement: false,
@@ -246,6 +249,14 @@ impl Group {
         let is_filled = !self.store.lacks_records() && self.backfill.is_none();
         let is_checked = !self.store.awaits_index();
         self.has_passed_gate(disk) && is_checked && is_filled && disk.is_durable(self.filled_with)
+    }
+
+    /// The room that enough of the others have to make a majority with this one.
+    pub fn room_on_guardians(&self) -> u64 {
+        let is_common = |room: &u64| {
+            self.rooms.iter().filter(|other| *other >= room).count() >= self.majority()
+        };
+        self.rooms.iter().copied().filter(is_common).max().unwrap_or(u64::MAX)
     }
 
     pub fn standing(&self) -> Standing {

@@ -82,6 +82,7 @@ impl Group {
             seal: turn.directory.seal_of(self.store.group),
             shut_outs: turn.directory.shut_outs().filter(|_| self.store.has_handover()),
             ward_in_service: self.store.promises.ward_in_service,
+            room: turn.disk.room.filter(|_| matches!(body, Body::Appended(_) | Body::Polled(_))),
             body: Some(body),
         };
         self.post.hold(frame, Word::ToReplica(to, message), turn);

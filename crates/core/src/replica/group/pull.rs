@@ -35,6 +35,9 @@ const PART_PATIENCE: Duration = Duration::from_millis(100);
 /// A pull that leads nowhere is repeated no faster than this.
 const PULL_INTERVAL: Duration = Duration::from_millis(5);
 
+/// A full disk asks so often whether the holder's ledger would free some of it.
+const FULL_DISK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// After this many requests in vain the holder is given up.
 const REQUESTS_MAX: u32 = 3;
 
@@ -68,12 +71,21 @@ impl Group {
         });
     }
 
+    /// Its disk is full of records that seem to be live. The tail that frees them may follow entries for
+    /// which it has no room, so it needs the holder's ledger in place of those.
+    pub(super) fn hopes_for_a_tail(&self, turn: &Turn) -> bool {
+        turn.disk.is_full(turn.now)
+            && !turn.disk.is_held_by_hole()
+            && self.store.index.live_bytes() >= turn.disk.limits.frame_bytes as u64
+    }
+
     pub(super) fn tick_pull(&mut self, turn: &mut Turn) {
+        let hopes_for_a_tail = self.hopes_for_a_tail(turn);
         let Some(pull) = self.pull.as_mut().filter(|it| it.awaited_until <= turn.now) else {
             return;
         };
         let (holder, id) = (pull.holder, pull.id);
-        if turn.disk.log.is_cramped(0) {
+        if turn.disk.log.is_cramped(0) && !hopes_for_a_tail {
             pull.awaited_until = turn.now + PART_PATIENCE;
             return self.ask_if_hole_can_go(holder, turn);
         }
@@ -84,7 +96,8 @@ impl Group {
             }
             return turn.out.count("pulls_abandoned");
         }
-        let (applied, offset) = (self.store.applied.index, pull.assembly.offset());
+        let applied = if hopes_for_a_tail { 0 } else { self.store.applied.index };
+        let offset = pull.assembly.offset();
         pull.awaited_until = turn.now + PART_PATIENCE.max(turn.answer_time) * (1 << pull.requests);
         pull.requests += 1;
         self.send(holder, replica::Pull { id, applied, offset }, turn);
@@ -106,9 +119,16 @@ impl Group {
         let tail = &copy.tail;
         self.note_copy(holder, consensus::end_of(tail), turn.now);
         // The reserve allows for a few entries.
-        let beyond_reserve = self.room_for(&copy).saturating_sub(turn.disk.limits.frame_bytes / 2);
+        let (bytes, allowed) = (self.room_for(&copy), turn.disk.limits.frame_bytes / 2);
+        let pays_for_itself = |turn: &Turn| {
+            allowed.checked_sub(bytes).is_some_and(|left| !turn.disk.log.is_into_reserve(left))
+                && self.freed_by(&copy) >= turn.disk.limits.frame_bytes as u64
+        };
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()))
-            && turn.disk.ask_for_room(beyond_reserve);
+            && (turn.disk.ask_for_room(bytes.saturating_sub(allowed)) || pays_for_itself(turn));
+        if !fits && turn.disk.is_full(turn.now) {
+            self.next_pull_at = turn.now + FULL_DISK_INTERVAL;
+        }
         self.ask_if_hole_can_go(holder, turn);
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
             return self.note_overruled(turn);
@@ -142,6 +162,13 @@ impl Group {
         let installed = snapshot
             .and_then(|it| Some(self.store.install_bytes(it, &Ledger::decode(it.ledger.clone())?)));
         2 * bytes + installed.unwrap_or(0)
+    }
+
+    /// The size of the records here that the copy's ledger needs no more.
+    fn freed_by(&self, copy: &LogCopy) -> u64 {
+        let ledger = copy.snapshot.as_ref().and_then(|it| Ledger::decode(it.ledger.clone()));
+        let streams = ledger.iter().flat_map(Ledger::streams);
+        streams.map(|(server, it)| self.store.index.data_bytes(server, 0..it.tail)).sum()
     }
 
     fn adopt(&mut self, LogCopy { tail, snapshot }: LogCopy, turn: &mut Turn) {

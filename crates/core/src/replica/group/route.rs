@@ -14,7 +14,7 @@ use crate::{
 
 impl Group {
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
-        let epoch = message.epoch();
+        let (epoch, room) = (message.epoch(), message.room);
         let GroupMessage { term, incarnations, end, ward_in_service, body: Some(body), .. } =
             message
         else {
@@ -42,6 +42,9 @@ impl Group {
                 self.settle(turn);
             }
             self.election.note_heard(from, term);
+            if matches!(body, Body::Appended(_) | Body::Polled(_)) {
+                self.rooms[from] = room.unwrap_or(u64::MAX);
+            }
             self.dispatch(from, term, body, turn);
         }
         self.settle(turn);
@@ -103,6 +106,9 @@ impl Group {
         self.note_leader(turn.now, from);
         let fits = append.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()));
         if !fits || turn.disk.is_overloaded() {
+            if self.hopes_for_a_tail(turn) {
+                self.start_pull(from, turn);
+            }
             return turn.out.count("appends_shed");
         }
         if !self.yields_to_leader(&append, turn) {

@@ -83,11 +83,14 @@ impl Index {
         }
     }
 
-    /// Forgets the records that this ledger has not come to.
-    pub fn drop_beyond(&mut self, ledger: &Ledger) {
+    /// Of the records before this place, forgets those that this ledger had not come to by the end of this term.
+    pub fn drop_beyond(&mut self, ledger: &Ledger, term: u64, place: Location) {
         for (server, slots) in &mut self.streams {
-            let dropped = slots.split_off(&ledger.stream(server).map_or(0, |it| it.next));
-            self.live_bytes -= dropped.values().map(|slot| slot.cost(server)).sum::<u64>();
+            let terms = ledger.stream(server).into_iter().flat_map(|it| &it.terms);
+            let last = terms.filter(|&(_, &it)| it <= term).map(|(&lsn, _)| lsn).max();
+            let first = last.map_or(0, |lsn| lsn.saturating_add(1));
+            let dropped = slots.extract_if(first.., |_, slot| slot.location < place);
+            self.live_bytes -= dropped.map(|(_, slot)| slot.cost(server)).sum::<u64>();
         }
     }
 

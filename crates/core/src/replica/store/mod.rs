@@ -132,9 +132,11 @@ impl Store {
     pub fn enter(&mut self, promises: Promises, disk: &mut Disk) {
         self.drop_unapplied(0);
         let Promises { made_at, gave_up_at, .. } = self.promises;
-        let promises = Promises { made_at, gave_up_at, ..promises };
-        self.leave_epoch_for(&promises.roster);
+        let refounded = self.refoundings_with(&promises.roster, disk);
+        let promises = Promises { made_at, gave_up_at, refounded, ..promises };
         self.promises = promises.clone();
+        self.loose.clear();
+        self.forget_given_up();
         self.write_with_promises(Entered { promises }.into(), disk);
         self.note_end(disk);
         if !disk.log.is_cramped(self.saved_bytes() as usize) {
@@ -231,6 +233,7 @@ impl Store {
         for (server, stream) in self.ledger.streams() {
             self.index.drop_below(server, stream.tail);
         }
+        self.forget_given_up();
     }
 
     /// Takes the index as it was at the start, and adds what has happened since.

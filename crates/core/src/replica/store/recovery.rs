@@ -337,7 +337,14 @@ pub(super) fn dispatch(
         }
         Content::Entered(Entered { promises }) => {
             replay.store.drop_unapplied(0);
-            replay.store.leave_epoch_for(&promises.roster);
+            replay.store.loose.clear();
+            let Store { promises: old, index, ledger, .. } = &mut replay.store;
+            let is_refounded =
+                old.salvage.is_some() && old.roster.founded != promises.roster.founded;
+            if is_refounded && promises.refounded.is_empty() && replay.has_ledger {
+                // Version 6 kept no note of it.
+                index.drop_beyond(ledger, u64::MAX, location);
+            }
             replay.visit_promises(promises, directory)?;
         }
         Content::Entry(entry) if (1..NUMBER_MAX).contains(&entry.index) => {
@@ -497,6 +504,7 @@ impl Replay {
     fn finish(self, disk: &mut Disk) -> Result<Store, Fatal> {
         let mut store = self.store;
         store.group_at_start = store.group;
+        store.forget_given_up();
         store.gaps = Gaps::between(&store.index, &store.ledger);
         store.drop_needless_spares();
         store.awaits_index = disk.log.is_reading_back();

@@ -20,7 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use amalgam_wire::{
     HostId,
     replica::{
-        Content, End, Ends, Entry, Loose, NumberedEntry, Point, Position, Roster, Salvage, Snapshot,
+        Content, End, Ends, Entry, Loose, NumberedEntry, Place, Point, Position, Refounded, Roster,
+        Salvage, Snapshot,
     },
 };
 use bytes::Bytes;
@@ -223,11 +224,22 @@ impl Store {
         self.loose.clear();
     }
 
-    /// The last resort gives up what was salvaged from beyond a hole, and new records will take those names.
-    pub(super) fn leave_epoch_for(&mut self, next: &Roster) {
-        self.loose.clear();
-        if self.promises.salvage.is_some() && next.founded != self.promises.roster.founded {
-            self.index.drop_beyond(&self.ledger);
+    /// Those that it must remember from this epoch on.
+    pub(super) fn refoundings_with(&self, next: &Roster, disk: &Disk) -> Vec<Refounded> {
+        let mut all = self.promises.refounded.clone();
+        // A crash may bring back segments that were just released.
+        all.retain(|it| it.at.segment >= disk.log.oldest_on_disk());
+        if next.founded != self.promises.roster.founded {
+            all.push(Refounded { at: place_of(disk.log.end()), term: next.after.term });
+        }
+        all
+    }
+
+    /// The last resort gives up the records from beyond a hole, and new ones take their names. The old
+    /// ones stay on the disk, so every index that is made from it must do without them.
+    pub(super) fn forget_given_up(&mut self) {
+        for &Refounded { at: Place { segment, offset }, term } in &self.promises.refounded {
+            self.index.drop_beyond(&self.ledger, term, Location { segment, offset, len: 0 });
         }
     }
 

@@ -198,3 +198,65 @@ fn a_hole_before_a_change_of_members_costs_only_the_records_in_it() {
         assert_eq!(held(&host.restart_without(&[frames[4]], vec![store])), [0, 1, 2, 3, 5]);
     }
 }
+
+/// Damage has left it with a ledger of four records, and with four more from beyond a hole. It founds
+/// its group anew, and later takes a ledger in which other records have those names.
+fn outlive_last_resort(host: &mut Guardian, store: &mut Store) -> Location {
+    host.commit(store, 0..4, 7);
+    let beyond = (4..8).flat_map(|lsn| data_in(entry(lsn).batch).unwrap());
+    store.write_copies(Time::default(), beyond.collect(), &mut host.disk);
+    let (mut promises, after) = (store.promises.clone(), store.applied);
+    promises.roster = Roster { epoch: 1000, founded: 1000, after, ..promises.roster };
+    (promises.term, promises.rebuilding, promises.salvage) = (1001, false, None);
+    let before = host.disk.write(&store.frame(Copies::default()));
+    store.enter(promises, &mut host.disk);
+
+    let mut later = Store::default();
+    later.restore(&store.snapshot(), store.ledger.clone());
+    for lsn in 4..8 {
+        later.place(lsn + 1, Entry { term: 1001, ..entry_of(lsn, 8) }, Location::default());
+    }
+    later.apply(8).unwrap();
+    store.install(Time::default(), &later.snapshot(), later.ledger, &mut host.disk);
+    // The frame with which it entered.
+    Location { offset: before.offset + 20 + before.len, ..before }
+}
+
+#[test]
+fn a_last_resort_forgets_what_lies_beyond_the_ledger_of_a_replica_that_was_being_rebuilt() {
+    let (mut host, mut store) = Guardian::new();
+    store.promises.rebuilding = true;
+    outlive_last_resort(&mut host, &mut store);
+    assert_eq!(held(&store), [0, 1, 2, 3]);
+    assert_eq!(held(&host.restart_without(&[], vec![store])), [0, 1, 2, 3]);
+}
+
+#[test]
+fn what_a_last_resort_gave_up_stays_forgotten_although_its_frame_has_rotted() {
+    let (mut host, mut store) = Guardian::new();
+    store.promises.salvage = Some(Default::default());
+    store.write_promises(&mut host.disk);
+    let entered = outlive_last_resort(&mut host, &mut store);
+    assert_eq!(held(&host.restart_without(&[entered], vec![store])), [0, 1, 2, 3]);
+}
+
+/// A replay that begins between a snapshot and the last resort has no ledger when it comes to that.
+#[test]
+fn a_last_resort_keeps_its_records_once_the_snapshot_before_it_is_cleaned_away() {
+    let (mut host, mut store) = Guardian::new();
+    let mut frames = host.commit(&mut store, 0..6, 7);
+    store.save_beyond(u64::MAX, &mut host.disk);
+    while frames.last().unwrap().segment <= store.saved_in {
+        frames.push(host.disk.write(&store.frame(Copies::default())));
+    }
+    let floor = frames.last().unwrap().segment;
+    store.promises.salvage = Some(Default::default());
+    store.write_promises(&mut host.disk);
+    let records = (0..6).flat_map(|lsn| data_in(entry(lsn).batch).unwrap());
+    store.write_copies(Time::default(), records.collect(), &mut host.disk);
+    let (mut promises, after) = (store.promises.clone(), store.applied);
+    promises.roster = Roster { epoch: 1000, founded: 1000, after, ..promises.roster };
+    store.enter(Promises { salvage: None, ..promises }, &mut host.disk);
+    host.disk.log.release_below(floor);
+    assert_eq!(held(&host.restart_without(&[], vec![store])), [0, 1, 2, 3, 4, 5]);
+}

@@ -1,0 +1,50 @@
+//! The second copy of the log's end.
+//!
+//! Frames that follow damage tell what it has taken, but nothing follows the last page. So each force is
+//! also written to the *mirror*: the same place in the file of the next segment, which is still a spare.
+//! It counts once both are durable. The mirror gives way as the log comes to that file.
+//!
+//! A force has no mirror while there is no spare. But from the first that has one, all of that segment do,
+//! and each start makes the two alike. So if the mirror has a frame, it shows whether any has followed.
+
+use super::format::{Header, Identity, Position};
+use crate::Config;
+
+/// A host without guardians does not outlive damage elsewhere in its log either.
+pub fn is_wanted(config: &Config) -> bool {
+    !config.placement.guardians(config.host).is_empty()
+}
+
+/// Where the frames of a segment and its mirror end.
+pub enum End {
+    Sealed,
+    /// The mirror has the last of them.
+    Mirrored(Position),
+    Unknown,
+}
+
+/// Puts the mirror's frames in the place of those that a segment lacks, and zeros after the last.
+pub fn merge(identity: Identity, segment: u64, bytes: &mut [u8], mirror: &[u8]) -> End {
+    let (mut place, mut end) = (identity.start_of(segment), End::Unknown);
+    while !matches!(end, End::Sealed) {
+        let start = place.offset as usize;
+        let intact = |bytes: &[u8]| {
+            let header = Header::decode(identity, place, &bytes[start..])?;
+            header.contents(&bytes[start..]).is_some().then_some(header)
+        };
+        let (own, mirrored) = (intact(bytes), intact(mirror));
+        let Some(header) = own.as_ref().or(mirrored.as_ref()) else { break };
+        place.offset += header.frame_bytes();
+        let frame = start..place.offset as usize;
+        if own.is_none() {
+            bytes[frame.clone()].copy_from_slice(&mirror[frame.clone()]);
+        }
+        end = match bytes[frame.clone()] == mirror[frame] {
+            _ if header.is_seal() => End::Sealed,
+            true => End::Mirrored(place),
+            false => End::Unknown,
+        };
+    }
+    bytes[place.offset as usize..].fill(0);
+    end
+}

@@ -1,0 +1,16 @@
+# A host that first meets a user's quota while it catches up can stay full
+
+New. Open.
+
+## How it showed
+If the log's user has a quota that the file system's free space does not show, a host that reaches it in a rush of writes can stay full until the quota is raised. Nothing is lost.
+
+## The cause
+Until a file is refused, each run counts on the room that the file system says it has. Its spares hold the reserve and little more, and one pull with the save that follows it can take more than that.
+
+## The fix
+Tried: taking no entries and fetching nothing while the spares lag, and a start that counts on no new file until it has made one. The test's guardian then outlived 20 restarts, and stayed full at the next.
+Left to try: making the files for a pull or a save before it is written, or asking the kernel for the quota.
+
+## Tests
+`a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve` is expected to fail.
