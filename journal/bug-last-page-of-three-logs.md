@@ -18,7 +18,11 @@ A note in the page after the last needs no second write, but goes with its file.
 A log is still a lost disk if the mirror is damaged in the same place, if its disk was too full for a spare, or if it stopped between a seal and the next segment's first force.
 
 ## What it costs
-COSTS
+Each force is two durable writes side by side, so the disk takes twice the writes and twice the bytes, and a force takes as long as the slower. The counters `fsyncs` and `log_bytes` count one of them.
+A start writes one segment more. The log's format is 7, so earlier daemons refuse it. A host without guardians has no mirror.
+
+In three alternating runs of debug builds on four hosts, the median commit took 15.8, 18.0 and 22.2 ms before, and 16.5, 15.1 and 14.5 after. With fsyncs of 5 ms more it took 56, 64 and 50 against 68, 54 and 56.
+With updates of 30 kB it took 23, 22 and 20 against 20, 18 and 23. The machine was very busy, so that rules out only a large loss. A disk that is at its limit of writes or bytes will show one.
 
 ## Tests
 `the_loss_of_the_last_page_of_three_logs_stalls_nobody`, `the_loss_of_the_last_page_or_file_of_all_three_disks_with_a_commit_loses_nothing`, and those of `log/tests/mirror.rs`, which cut the mending short at each step.
