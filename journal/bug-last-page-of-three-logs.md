@@ -26,4 +26,4 @@ With updates of 30 kB it took 23, 22 and 20 against 20, 18 and 23. The machine w
 
 ## Tests
 `the_loss_of_the_last_page_of_three_logs_stalls_nobody`, `the_loss_of_the_last_page_or_file_of_all_three_disks_with_a_commit_loses_nothing`, and those of `log/tests/mirror.rs`, which cut the mending short at each step.
-Three tests of salvage now harm the mirror too, or it would mend what they aim at. So does the audit, except in `last_pages_are_lost_with_no_operator`, which is no longer expected to fail. `an_unknown_format_is_refused` now tries format 8.
+Three tests of salvage now harm the mirror too, or it would mend what they aim at. So does the audit, except in `last_pages_are_lost_with_no_operator`, which is no longer expected to fail. Now that it runs to its end, it is too short for 500 commits, and has the floors of `last_pages_are_lost_with_little_calm`. `an_unknown_format_is_refused` now tries format 8.
