@@ -218,7 +218,7 @@ fn two_servers_are_not_asked_at_once_for_checkpoints_that_do_not_fit_together() 
 fn redo_is_not_refused_for_a_disk_that_has_room_again() {
     let mut stage = on_small_disks();
     let (owner, server) = (stage.owner(0), stage.server(0, "s"));
-    write(&mut stage, server, 0..100, None);
+    write(&mut stage, server, 0..110, None);
     (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
     stage.pass_ms(3000);
     (0..4).for_each(|host| stage.resize_disk(host, 200 * (64 << 10)));
@@ -230,7 +230,7 @@ fn redo_is_not_refused_for_a_disk_that_has_room_again() {
 fn nor_for_one_that_others_have_filled_for_a_moment() {
     let mut stage = Stage::new(4);
     let (owner, server) = (stage.owner(0), stage.server(0, "s"));
-    write(&mut stage, server, 0..100, None);
+    write(&mut stage, server, 0..110, None);
     (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
     let used_bytes = stage.backup(0).used_bytes();
     stage.resize_disk(0, used_bytes);
@@ -244,7 +244,7 @@ fn assert_takes_redo(stage: &mut Stage, owner: Process, server: Process) {
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, server);
     let call = hears!(stage, server, Invoke).call;
-    write(stage, server, 100..101, Some(txn));
+    write(stage, server, 110..111, Some(txn));
     let result = Answer::Reply(Default::default()).into();
     stage.ask(server, local::Reply { call, result, ..Default::default() });
     assert_eq!(stage.returned(owner), Ok(()));
