@@ -15,7 +15,7 @@ That takes no room. A start that meets damage puts the mirror's frames back, or 
 A second write of the ends alone would have been as many writes, and fewer bytes. But it would only have shown that commits were lost, where the mirror has them.
 A note in the page after the last needs no second write, but goes with its file. One that is written when the log comes to rest helps only an idle log.
 
-A log is still a lost disk if the mirror is damaged in the same place, if its disk was too full for a spare, or if it stopped between a seal and the next segment's first force.
+A log is still a lost disk if the mirror is damaged in the same place, if what it loses was written while it had no spare, as on a full disk or at its very beginning, or if it stopped between a seal and the next segment's first force.
 
 ## What it costs
 Each force is two durable writes side by side, so the disk takes twice the writes and twice the bytes, and a force takes as long as the slower. The counters `fsyncs` and `log_bytes` count one of them.

@@ -15,4 +15,4 @@ Such a replica asks whether the holder has every record, up to its own former en
 `a_salvaged_replica_is_mended_although_its_hole_has_let_the_disk_fill_up`.
 
 ## An independent check
-It holds with the hole in four places, on disks of four sizes, and through up to twelve restarts while it is mended (`so_it_is_wherever_its_hole_lies_and_however_often_it_restarts`). No record was missing afterwards.
+Its test fails without the fix. It holds with the hole in four places, on disks of four sizes, and through up to twelve restarts while it is mended (`so_it_is_wherever_its_hole_lies_and_however_often_it_restarts`). No record was missing afterwards.

@@ -22,4 +22,4 @@ While a disk is behind and its log needs cleaning or filling, entries get as lit
 201002469, 2199223258089 and 2199223263892.
 
 ## An independent check
-A guardian that restarts while the other disk of its majority is swamped gets in afterwards (`a_guardian_that_restarts_beside_a_swamped_disk_gets_in_once_that_has_caught_up`). By reading, copying never takes more than what else waits, even on a disk that hangs, and a dropped incarnation is like a lost message.
+Both tests fail without the fix. A guardian that restarts while the other disk of its majority is swamped gets in afterwards (`a_guardian_that_restarts_beside_a_swamped_disk_gets_in_once_that_has_caught_up`). By reading, copying never takes more than what else waits, even on a disk that hangs, and a dropped incarnation is like a lost message.

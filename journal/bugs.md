@@ -10,7 +10,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](bug-foreign-changes.md) | fixed |
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
-| L5 | [The loss of the last page of three logs stalls their groups](bug-last-page-of-three-logs.md) | **open** |
+| L5 | [The loss of the last page of three logs stalled their groups](bug-last-page-of-three-logs.md) | fixed |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](bug-rot-in-the-last-frames.md) | fixed |
 | L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |
@@ -91,9 +91,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](bug-small-fleet-on-a-full-network.md) | fixed |
 | H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
 | H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
+| H3 | [One host's checkpoints could fill the disks, and then stalled everybody on them](bug-checkpoint-stalled-its-hosts.md) | fixed |
 | H3 | [A disk that filled once stayed full for ever, although most of it was garbage](bug-full-for-ever.md) | fixed |
+| H3 | [A guardian that had filled its disk during a checkpoint stayed full after that was complete](bug-full-guardian-never-heard-the-tail.md) | fixed |
 | H3 | [A server that was too large for a checkpoint filled the disks for everybody](bug-large-server-filled-the-disk.md) | fixed |
-| H3 | [A checkpoint that does not fit on the disks stalls their groups](bug-no-room-for-a-checkpoint.md) | **open** |
+| H3 | [A checkpoint that does not fit on the disks is never given up](bug-no-room-for-a-checkpoint.md) | **open** |
 | H3 | [Redo took the room on the disks that the next checkpoint needed](bug-redo-filled-the-disk.md) | fixed |
 | H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](bug-starved-pings.md) | fixed |
 | H5 | [A store that reached `log_mib` could never start again](bug-store-at-log-limit.md) | fixed |
@@ -182,10 +184,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host without guardians took a far peer for a full network](bug-far-peer-passed-for-a-queue.md) | fixed |
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
+|  | [A full disk could be cleaned without end](bug-full-disk-cleaned-in-vain.md) | fixed |
 |  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
 |  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
 |  | [In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s](bug-gridlock-beside-slow-hosts.md) | fixed |
+|  | [A busy ward asks its resting guardian whenever a replica comes to the end of a segment](bug-hedges-at-the-end-of-a-segment.md) | **open** |
 |  | [Past the limit of a few keys, every owner without tries to spare waited for seconds](bug-holds-fed-the-thrashing.md) | fixed |
 |  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
 |  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
@@ -193,6 +197,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
 |  | [Last calls were still made after one of them had aborted the transaction](bug-last-call-after-an-abort.md) | fixed |
+|  | [Records that the last resort had given up could still come back, and those that it had kept could go](bug-last-resort-forgot-what-it-gave-up.md) | fixed |
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
@@ -253,6 +258,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
+|  | [A host that first meets a user's quota while it catches up can stay full](bug-quota-met-in-a-rush.md) | **open** |
+|  | [A log under a user's quota used up its reserve, and stayed full for ever](bug-quota-took-the-reserve.md) | fixed |
 |  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](bug-rare-slow-round-trips-cost-commits.md) | **open** |
 |  | [A transaction that only reads forces the log, unless machines are never set back](bug-readers-force-by-default.md) | **open** |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
@@ -272,6 +279,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Damage to the promises that three disks had just made stalled their group](bug-rot-in-fresh-promises.md) | fixed |
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
 |  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
+|  | [A save could take more room than the cleaner's reserve, and the disk then stayed full](bug-save-overruns-the-reserve.md) | fixed |
+|  | [With short segments, saves made garbage faster than a start could read it back](bug-saves-outrun-the-readback.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
 |  | [A log that had just been mended was thrown away by the next start](bug-second-salvage-drops-the-mended-log.md) | fixed |
 |  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](bug-set-back-host-drops-a-call-that-had-left.md) | fixed |
@@ -297,6 +306,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A network so full that polls took a second started no slow start](bug-slowest-polls-were-no-sign.md) | fixed |
 |  | [One user with many small servers could have the callers of another's larger server aborted](bug-small-servers-turned-bystanders-away.md) | fixed |
 |  | [A replica filled a gap from spares although the holder only had yet to find the record](bug-spares-taken-during-a-readback.md) | fixed |
+|  | [Redo was refused for a disk that had room again](bug-stale-free-space-refused-redo.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
