@@ -25,4 +25,4 @@ With the defaults, the first seconds of the first reproducer had a late cycle in
 It still exits with 1, since it asks for 90% of a load of which this network [carries about 60%](bug-defaults-carry-less-load.md). With `machines_are_never_set_back` it passes.
 
 The second reproducer used to pass because its jam aborted its 1,000 waiters as `failure`. They now survive, and [their upkeep](bug-crowds-were-pinged-in-step.md) takes about 40% of the network. With the setting the load still fits.
-With the defaults it gets a third of its commits and exits with 1, though no cycle or decision is late. The third passes both ways, unless a commit is under way as its outage begins, of which its checker is not told.
+With the defaults it gets a third of its commits and exits with 1, though no cycle or decision is late. The third passes with the setting, and with the defaults commits 89 to 94% where it needs 90. It also fails if a commit is under way as its outage begins, of which its checker is not told.
