@@ -281,6 +281,49 @@ fn an_old_and_an_empty_disk_beside_a_laggard_that_has_rebooted_need_no_operator(
     assert!(took.is_some(), "all four are back, and the group stays closed");
 }
 
+/// Host 1 misses commits, all lose power, and host 0 starts again from the disk that founded its group.
+fn after_a_second_founding(is_wiped: bool) -> World {
+    let mut world = World::new(0, 3, 3);
+    let mut first_disk = MemoryStorage::new();
+    amalgam_core::replica::Replicas::join(&world.config(0), &mut first_disk).unwrap();
+    world.kill(world.runs[0]);
+    world.start_from(0, first_disk.clone());
+    world.reopen().unwrap();
+    world.force(1);
+    world.pass(ms(1000));
+    world.kill(world.runs[1]);
+    (0..3).for_each(|_| _ = world.force(1));
+    world.pass(ms(1000));
+    [0, 2].into_iter().for_each(|host| world.kill(world.runs[host]));
+    world.start_from(0, first_disk);
+    if is_wiped {
+        world.shelf.insert(1, MemoryStorage::new());
+    }
+    // Host 1 meets the founder before it hears of any commit.
+    world.start(1);
+    world.pass(ms(500));
+    world.start(2);
+    assert!(world.reopen().is_none());
+    world
+}
+
+#[test]
+fn a_laggard_takes_the_operators_word_although_the_founding_disk_has_been_restored() {
+    let mut world = after_a_second_founding(false);
+    world.assure(1..3, NO_DISK_WAS_RESTORED);
+    assert!(world.reopen().is_some(), "the word is refused");
+}
+
+#[test]
+fn an_empty_disk_that_such_a_founder_has_misled_does_not_even_after_a_reboot() {
+    let mut world = after_a_second_founding(true);
+    world.kill(world.runs[1]);
+    world.start(1);
+    world.pass(ms(1000));
+    world.assure([1], NO_DISK_WAS_RESTORED);
+    assert!(world.reopen().is_none());
+}
+
 /// Neither their pulls hide that, nor reboots, in whatever order they come.
 #[test]
 fn a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of() {

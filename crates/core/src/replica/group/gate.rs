@@ -269,6 +269,7 @@ impl Group {
     pub(super) fn handle_holding(&mut self, from: Seat, holding: Holding, turn: &mut Turn) {
         if holding.founding() && std::mem::take(&mut self.store.promises.rebuilding) {
             // There has been nothing to forget.
+            self.store.promises.believed_founder = Some(true);
             self.store.end_salvage();
             self.write_promises(turn);
             turn.out.count("groups_founded");
@@ -574,6 +575,13 @@ impl Group {
         self.store.promises.rebuilding || has_false_founder
     }
 
+    /// The same, of its own disk.
+    pub(super) fn knows_own_disk_is_bad(&self) -> bool {
+        let promises = &self.store.promises;
+        let began_as_new = promises.founding || promises.believed_founder();
+        promises.rebuilding || began_as_new && self.knows_of_bad_disk()
+    }
+
     /// If it has pulled any entry, the group has been in service and this is an old disk.
     pub(super) fn is_founder(&self) -> bool {
         self.store.promises.founding && self.roster().epoch == 0 && self.node.last().index == 0
@@ -599,7 +607,9 @@ impl Group {
         self.store.end_salvage();
         self.store.promises.amnesic |= was_rebuilding && may_have_been_in_next;
         let was_behind = self.store.promises.was_behind.take().is_some();
-        if std::mem::take(&mut self.store.promises.founding) || was_rebuilding || was_behind {
+        let was_new = std::mem::take(&mut self.store.promises.founding)
+            | self.store.promises.believed_founder.take().is_some();
+        if was_new || was_rebuilding || was_behind {
             self.write_promises(turn);
         }
         turn.out.add("rebuilds", was_rebuilding.into());

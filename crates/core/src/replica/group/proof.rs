@@ -105,7 +105,7 @@ impl Group {
             self.outbid_rival(turn);
             return self.assure(Assurance { no_disk_was_restored: false, ..word }, turn);
         }
-        let (knows_of_bad_disk, is_unused) = (self.knows_of_bad_disk(), self.is_unused());
+        let (is_bad, is_unused) = (self.knows_own_disk_is_bad(), self.is_unused());
         let is_heard_by_all =
             self.gate.as_ref().is_some_and(|gate| self.silent(gate, turn.directory).is_empty());
         let Some(gate) = &mut self.gate else { return false };
@@ -114,7 +114,7 @@ impl Group {
         self.is_alone |= word.old_machines_are_off;
         let was_replacement = is_alone && std::mem::take(&mut self.is_replacement);
         let is_vouched_for = word.no_disk_was_restored
-            && !(knows_of_bad_disk || self.store.promises.amnesic || self.is_replacement)
+            && !(is_bad || self.store.promises.amnesic || self.is_replacement)
             && gate.note_intact();
         if is_vouched_for {
             self.note_current();
