@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use amalgam::{HostId, Lsn, Predecessor, TxnId, server::Log};
+use amalgam::{Error, HostId, Lsn, Predecessor, TxnId, server::Log};
 use tokio::time::timeout;
 
 use crate::{
@@ -118,6 +118,9 @@ impl Warrant<'_> {
             Ok(Ok(Predecessor::Unknown)) => {
                 Err(Trouble::Unfit(format!("this cluster has had no {place}. {advice}")))
             }
+            Ok(Err(Error::Refused(why))) => Err(Trouble::Unfit(format!(
+                "this service may not follow {place}: {why}. Name its user there until it has moved"
+            ))),
             _ => Err(Trouble::Away(
                 "the host of the database's last service does not answer. Bring it back, or remove it",
             )),

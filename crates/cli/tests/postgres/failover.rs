@@ -480,6 +480,22 @@ async fn nor_does_one_that_was_followed_under_an_earlier_version() {
     assert!(why.contains("served by db@3"), "{why}");
 }
 
+/// The successor has left its rows and no mark, and has committed. Then the database goes back to before that.
+// Known issue: journal/bug-postgres-predecessor-without-a-mark.md
+#[tokio::test]
+#[should_panic(expected = "it answered from before the commit")]
+async fn nor_if_its_database_has_since_gone_back_to_before_that() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.stop_service(1).await;
+    tamper(&fleet, COPY).await;
+    fleet.bypass(1).await.batch_execute(&format!("{STRANGER}; {}", bump(0))).await.unwrap();
+    tamper(&fleet, SWAP).await;
+    tokio::select! {
+        _refused = fleet.serve(1, fleet.database(1)) => {}
+        read = fleet.read(1, 0) => assert_eq!(read, 1, "it answered from before the commit"),
+    }
+}
+
 /// As after a dump has been loaded, one transaction has written all rows, the first service's first.
 const RELOAD: &str = "WITH dump AS (DELETE FROM amalgam_commits RETURNING *)
     INSERT INTO amalgam_commits SELECT * FROM dump ORDER BY gid LIKE '%@3:%'";

@@ -74,6 +74,34 @@ fn a_mark_follows_all_that_was_written_and_is_forced_before_anybody_goes_on() {
     assert_eq!(marks(&mut stage, former), [false, false, true]);
 }
 
+/// A copy that was set back with its memory may not answer until it has started again.
+#[test]
+fn a_mark_outlives_its_hosts_disk_and_memory() {
+    for case in ["an empty disk", "an old disk", "a snapshot"] {
+        let [(mut stage, successor), (snapshot, _)] = [(); 2].map(|()| {
+            let (mut stage, former, successor) = two_servers();
+            stage.kill(former);
+            (stage, successor)
+        });
+        follow(&mut stage, successor);
+        assert_eq!(answer(&mut stage, successor), Predecessor::Told);
+        match case {
+            "an empty disk" => stage.swap_disk(4, Default::default()),
+            "an old disk" => stage.swap_disk(4, snapshot.backup(4)),
+            _ => {
+                stage.set_back(4, snapshot);
+                let former = stage.start(4, "old_db", Style::TwoPhase);
+                stage.pass_ms(3000);
+                assert!(!matches!(stage.next(former), Some(local::Notice::Attached(_))));
+                stage.restart(4);
+            }
+        }
+        stage.pass_ms(3000);
+        let former = stage.server(4, "old_db");
+        assert_eq!(marks(&mut stage, former), [false, true], "{case}");
+    }
+}
+
 #[test]
 fn a_retired_name_stays_without_records() {
     let (mut stage, former, successor) = two_servers();

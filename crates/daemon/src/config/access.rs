@@ -23,6 +23,8 @@ pub struct Access {
     clients: Vec<Who>,
     inspectors: Vec<Who>,
     admins: Vec<Who>,
+    /// Their servers may follow those of any host, so neither a name nor an admin's rights here are enough.
+    successors: Vec<Who>,
     /// There are no patterns and nobody is first to a name, so a log never changes hands by itself.
     services: BTreeMap<String, Vec<Who>>,
 }
@@ -67,6 +69,7 @@ pub struct Rights {
     pub transact: bool,
     pub inspect: bool,
     pub administer: bool,
+    pub follow: bool,
 }
 
 impl Access {
@@ -77,6 +80,7 @@ impl Access {
             transact: identity.is_trusted || serves || identity.is_among(&self.clients),
             inspect: administer || identity.is_among(&self.inspectors),
             administer,
+            follow: identity.is_trusted || serves && identity.is_among(&self.successors),
         }
     }
 
@@ -87,7 +91,7 @@ impl Access {
 
     /// The users and groups that this machine does not have.
     pub fn unknown(&self) -> Vec<String> {
-        let lists = [&self.clients, &self.inspectors, &self.admins];
+        let lists = [&self.clients, &self.inspectors, &self.admins, &self.successors];
         let all = lists.into_iter().chain(self.services.values()).flatten();
         all.filter_map(|who| match who {
             Who::Unknown(name) => Some(name.clone()),

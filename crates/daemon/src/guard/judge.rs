@@ -108,6 +108,7 @@ impl Guard {
                 need(rights.administer, "admins").map(|()| *role = Role::Seizer)
             }
             (Request::Follow(_), Role::Plain) => Err("only a server can follow another".into()),
+            (Request::Follow(_), _) => need(rights.follow, "successors"),
             (Request::Reload(_), _) => need(rights.administer, "admins"),
             (Request::AskStatus(_) | Request::Inspect(_), _) => need(rights.inspect, "inspectors"),
             _ => need(rights.transact, "clients"),

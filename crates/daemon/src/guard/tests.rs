@@ -85,6 +85,24 @@ fn each_user_may_do_what_the_policy_says_and_no_more() {
 }
 
 #[test]
+fn only_a_server_whose_user_is_named_for_that_may_have_anothers_log_marked() {
+    let policy = r#"
+        admins = ["1003"]
+        successors = ["1004"]
+        services = { billing = ["0", "1001", "1003", "1004"] }
+    "#;
+    let mut guard = Guard::new(toml::from_str(policy).unwrap(), Limits::default(), 4096);
+    for (uid, may) in [(0, true), (1001, false), (1003, false), (1004, true)] {
+        let follow = Follow { tag: 2, host: 1, name: "billing".into() };
+        let mut client = client(&mut guard, uid);
+        assert!(ask(&mut guard, &mut client, follow.clone()).is_none(), "it is no server yet");
+        ask(&mut guard, &mut client, Attach { name: "billing".into(), ..Attach::default() })
+            .unwrap();
+        assert_eq!(ask(&mut guard, &mut client, follow).is_some(), may, "{uid}");
+    }
+}
+
+#[test]
 fn a_users_connections_share_its_limits_and_leave_others_theirs() {
     let guard = &mut guard("connections_per_user = 2\nuser.transactions = 2");
     let [mut one, mut two, mut other] = [1000, 1000, 2000].map(|uid| client(guard, uid));
