@@ -13,7 +13,7 @@ While a cursor is open, no statement is run again if its text, or any function o
 What a function does in C, or by SQL that it pieces together, is not looked into.
 
 ## What it costs
-One more query for a statement that is run again. In a database with such a function, a transaction that has a cursor open must lock the tables that it will scan by itself.
+One more query for each statement that is not keyed, while a cursor is open. In a database with such a function, a transaction that has a cursor open must lock the tables that it will scan by itself.
 
 ## Tests
 `nor_does_one_that_a_function_fetches_from`.

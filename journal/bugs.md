@@ -151,6 +151,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
 |  | [`fleet show` said that all was well while outcomes piled up](bug-all-is-well-beside-an-unsettled-host.md) | fixed |
 |  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](bug-any-fault-excused-any-failure.md) | fixed |
+|  | [Any server could keep a stopped PostgreSQL service from starting](bug-any-server-could-mark-a-log.md) | fixed |
 |  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
 |  | [The backlog of a jam filled the network again, just as the slow start ended](bug-backlog-fills-the-network-again.md) | fixed |
 |  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
@@ -222,6 +223,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
 |  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
 |  | [A commit that was finished at a former primary was missed at its successor](bug-postgres-commit-finished-at-a-former-primary.md) | fixed |
+|  | [A statement that had closed a cursor was run again, and one that had only waited beside a cursor was vetoed](bug-postgres-cursor-looked-for-too-late.md) | fixed |
 |  | [A default or a check that gave a query to one of PostgreSQL's own functions read without a lock](bug-postgres-default-runs-a-query.md) | fixed |
 |  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
 |  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
@@ -235,12 +237,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An insert that might do nothing lost its place in the queue for its table](bug-postgres-insert-queues-twice.md) | fixed |
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](bug-postgres-old-value-behind-a-scan.md) | fixed |
 |  | [A service that was said to have stopped for good took its database back if that was restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | fixed |
+|  | [A service that was followed under an earlier version, or from another cluster, takes its database back if that is restored to before the move](bug-postgres-predecessor-without-a-mark.md) | **open** |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
+|  | [A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none](bug-postgres-reader-waits-as-a-writer.md) | fixed |
 |  | [A read by an index that was then dropped, or by a row's address, took no lock](bug-postgres-reads-that-no-count-shows.md) | fixed |
 |  | [A database that went back to before any service was taken as it was by a new one](bug-postgres-restored-to-before-any-service.md) | fixed |
 |  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](bug-postgres-rows-thrash.md) | fixed |
 |  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](bug-postgres-savepoint-shows-a-mix.md) | fixed |
+|  | [A cycle through a foreign key's share of a row is not seen behind a stronger lock, if the writer shares that row too](bug-postgres-sharer-behind-a-stronger-one.md) | **open** |
 |  | [A cycle through a row's second sharer is not seen if that took the row in a block that catches errors](bug-postgres-sharer-in-a-block.md) | **open** |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |

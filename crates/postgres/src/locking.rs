@@ -52,6 +52,7 @@ const DEFERRED: &str = "
     SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable AND 0 <
         pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
+const OPEN: &str = "SAVEPOINT amalgam; SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
 /// Whether a cursor is open, and this text or any stored code may move it. Parsed code calls `cursor_to_xml` 2925.
 const MAY_MOVE_CURSOR: &str = r"
     SELECT FROM (
@@ -275,9 +276,16 @@ impl Locking<'_> {
     async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
         let mut is_caught_up =
             matches!(way, Way::Unlocked(_)) || self.adapter.promises.is_caught_up();
-        let (mut asked, is_fetch) = (Vec::new(), query.mentions("fetch") || query.mentions("move"));
+        let mut asked = Vec::new();
         loop {
-            self.command("SAVEPOINT amalgam").await?;
+            // This must be known beforehand, since a cursor that the trial closes stays closed.
+            let may_move_cursor = match way {
+                Way::Keyed(..) => self.command("SAVEPOINT amalgam").await.map(|()| false)?,
+                _ => {
+                    !self.connection.texts(OPEN).await?.is_empty()
+                        && self.may_move_cursor(query).await?
+                }
+            };
             let trial = async {
                 Ok(match way {
                     Way::Keyed(shape, key, text) => {
@@ -288,24 +296,25 @@ impl Locking<'_> {
                     Way::Unlocked(row) => (self.run_as_it_is(query, row).await, BTreeMap::new()),
                 })
             };
-            // An error would be the end of a cursor.
-            let tried = match is_fetch && self.may_move_cursor(query).await? {
+            let tried = match may_move_cursor {
                 true => Some(trial.await?),
                 false => self.unless_asked(&mut asked, trial).await?,
             };
-            let Some((done, unlocked)) = tried else {
-                self.check_cursors(query, &way, &Tables::new()).await?;
-                continue;
-            };
+            let Some((done, unlocked)) = tried else { continue };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
                 let done = done?;
                 return self.release().await.map(|()| done);
             }
-            // The two share a round trip, since others may be waiting for those tables.
-            let check = self.check_cursors(query, &way, &unlocked);
-            let (locked, checked) = tokio::join!(biased; self.undo_and_lock(&unlocked), check);
-            locked.and(checked)?;
+            if may_move_cursor {
+                let why = format!(
+                    "it would have to run again, and may have moved a cursor, which does not go \
+                     back. Lock its tables first: {:?}",
+                    unlocked.keys()
+                );
+                return Err(Trouble::Refused(Reason::Vetoed, why));
+            }
+            self.undo_and_lock(&unlocked).await?;
             if unlocked.is_empty() {
                 self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
@@ -313,24 +322,6 @@ impl Locking<'_> {
                 way = Way::Scanning;
             }
         }
-    }
-
-    /// For a statement that has been undone. A second run would skip rows.
-    async fn check_cursors(
-        &self,
-        query: Query<'_>,
-        way: &Way<'_>,
-        unlocked: &Tables,
-    ) -> Result<(), Trouble> {
-        if matches!(way, Way::Keyed(..)) || !self.may_move_cursor(query).await? {
-            return Ok(());
-        }
-        let why = format!(
-            "it would have to run again, and may have moved a cursor, which does not go back. Lock \
-             its tables first: {:?}",
-            unlocked.keys()
-        );
-        Err(Trouble::Refused(Reason::Vetoed, why))
     }
 
     async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {

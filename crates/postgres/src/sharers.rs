@@ -4,9 +4,10 @@
 //! The row itself lists them, by the ids of their transactions or savepoints. A waiter's locks say which row it
 //! wants, unless it shares that row too. Then only an error names the row. And if the waiter has written the row,
 //! only it can see the list. So after a while such a statement is cancelled. Its part reads the list, and waits
-//! for that row in a statement of its own, before it runs the first one again.
+//! for that row in a statement of its own, before it runs the first one again. That asks for no stronger a lock than
+//! the first is known to want, or it would wait for others who are not in its way.
 
-use std::{collections::HashMap, iter::repeat_n, pin::pin};
+use std::{collections::HashMap, pin::pin};
 
 use amalgam::Reason;
 use tokio_postgres::{Row, error::SqlState};
@@ -71,6 +72,16 @@ fn strength(mode: &str) -> u8 {
         "forupd" | "upd" | "AccessExclusiveLock" => 3,
         _ => 0,
     }
+}
+
+/// The table and the place in `while updating tuple (0,1) in relation "cells"`, or in a translation of that.
+fn row_in(line: &str) -> Option<(&str, String)> {
+    let mut pieces = line.split(QUOTES);
+    let (before, name, after) = (pieces.next()?, pieces.next()?, pieces.next()?);
+    let words =
+        [before, after].into_iter().flat_map(|it| it.split(|it: char| !it.is_ascii_digit()));
+    let [page, place] = Vec::from_iter(words.filter(|it| !it.is_empty()))[..] else { return None };
+    Some((name.trim(), format!("({page},{place})")))
 }
 
 /// What the parts have locked, as far as that bears on rows.
@@ -202,12 +213,11 @@ impl Locking<'_> {
         trial: impl Future<Output = Result<Trial, Trouble>>,
     ) -> Result<Option<Trial>, Trouble> {
         let (mut questions, mut trial) = (self.part.rows.asked_about.subscribe(), pin!(trial));
-        let times = |holder: i64| asked.iter().filter(|&&it| it == holder).count();
         let question = async {
             loop {
                 _ = questions.changed().await;
                 let holder = *questions.borrow();
-                if times(holder) < 2 {
+                if !asked.contains(&holder) {
                     return holder;
                 }
             }
@@ -230,42 +240,49 @@ impl Locking<'_> {
             _ => String::new(),
         };
         self.command("ROLLBACK TO amalgam").await?;
-        // The error does not tell the two exclusive locks apart. If the weaker had done, the holder would have gone.
-        let line = context.lines().next().unwrap_or_default();
-        let is_row = self
-            .wait_for_row(line, times(holder) > 0 || line.starts_with("while deleting"))
-            .await?;
-        asked.extend(repeat_n(holder, if is_row { 1 } else { 2 }));
+        match self.wait_for_row(context.lines().next().unwrap_or_default(), holder).await {
+            Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
+            _ => asked.push(holder),
+        }
         self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
         Ok(None)
     }
 
-    /// Locks the row that an error names, as in `while updating tuple (0,1) in relation "cells"`. False if there is none.
-    async fn wait_for_row(&self, line: &str, is_strong: bool) -> Result<bool, Trouble> {
-        let address = line.split(['(', ')']).nth(1).and_then(|it| it.split_once(','));
-        let address = address.and_then(|(page, place)| {
-            Some(format!("({},{})", page.parse::<u32>().ok()?, place.parse::<u16>().ok()?))
-        });
-        let Some((address, name)) = address.zip(line.split(QUOTES).nth(1)) else {
-            return Ok(false);
+    /// Waits for the row that an error names, if there may be others besides `holder` to wait for.
+    async fn wait_for_row(&self, line: &str, holder: i64) -> Result<(), Trouble> {
+        let Some((name, address)) = row_in(line) else { return Ok(()) };
+        let [table] = &self.connection.query(LOCKABLE, &[&name]).await?[..] else {
+            return Ok(());
         };
-        let [table] = &self.connection.query(LOCKABLE, &[&name.trim()]).await?[..] else {
-            return Ok(false);
-        };
-        let (mode, strength) = if is_strong { ("UPDATE", 3) } else { ("NO KEY UPDATE", 2) };
         let (name, row) = (table.get(1), (table.get(0), address));
-        let take = format!("SELECT FROM ONLY {name} WHERE ctid = '{}' FOR {mode}", row.1);
-        let taken = async {
-            let list = self.connection.texts(&list_query(name, &row)).await?;
-            *lock(&self.part.rows.target) = Some(Target { row, strength, list });
-            self.connection.texts(&take).await
+        let list = self.connection.texts(&list_query(name, &row)).await?;
+        // The statement's lock conflicts with the holder's strongest, and mostly nothing more is known of it.
+        let (mode, strength) = match self.held_by(holder, &list) {
+            Some(_) if line.starts_with("while deleting") => ("UPDATE", 3),
+            Some(0) => ("UPDATE", 3),
+            Some(1) => ("NO KEY UPDATE", 2),
+            _ => return Ok(()),
         };
-        let taken = taken.await;
+        let take = format!("SELECT FROM ONLY {name} WHERE ctid = '{}' FOR {mode}", row.1);
+        *lock(&self.part.rows.target) = Some(Target { row, strength, list });
+        let taken = self.command(&take).await;
         *lock(&self.part.rows.target) = None;
-        match taken {
-            Err(trouble) if reason(&trouble) == Reason::Vetoed => Ok(false),
-            taken => Ok(!taken?.is_empty()),
-        }
+        taken
+    }
+
+    /// The strongest lock in a list that may be this holder's. Nothing if none is sure to be.
+    fn held_by(&self, holder: i64, list: &List) -> Option<u8> {
+        let parts = Vec::from_iter(lock(&self.adapter.parts).values().cloned());
+        let owner = |id| parts.iter().position(|part| lock(&part.rows.ids).contains(&id));
+        let is_its = |id| id == holder || owner(id).is_some_and(|it| Some(it) == owner(holder));
+        let member = |line: &Vec<String>| {
+            let is_list = !is_its(line[2].parse().ok()?);
+            is_list.then_some((line[0].parse::<i64>().ok()?, strength(&line[1])))
+        };
+        let mut members = Vec::from_iter(list.iter().filter_map(member));
+        members.retain(|&(id, _)| is_its(id) || owner(id).is_none());
+        let strongest = members.iter().map(|&(_, held)| held).max();
+        strongest.filter(|_| members.iter().any(|&(id, _)| is_its(id)))
     }
 
     /// Ends the savepoint, and notes its id, under which its rows stay locked.
@@ -273,5 +290,25 @@ impl Locking<'_> {
         let ids = self.connection.texts(RELEASE).await?;
         lock(&self.part.rows.ids).extend(ids.iter().filter_map(|it| it[0].parse::<i64>().ok()));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_is_found_in_every_form_that_a_translation_gives_it() {
+        for line in [
+            r#"while locking tuple (70,1) in relation "t(2,3)""#,
+            "beim Sperren von Tupel (70,1) in Relation »t(2,3)«",
+            "lors du verrouillage de la ligne (70,1) dans la relation «\u{a0}t(2,3)\u{a0}»",
+            r#"リレーション"t(2,3)"のタプル(70,1)のロック中"#,
+            r#"70,1 튜플을 "t(2,3)" 릴레이션에서 잠그는 중에 발생"#,
+            r#"当锁定关系"t(2,3)"的元组(70, 1)时"#,
+        ] {
+            assert_eq!(row_in(line), Some(("t(2,3)", "(70,1)".into())), "{line}");
+        }
+        assert_eq!(row_in(r#"SQL function "f" statement 1"#), None);
     }
 }

@@ -483,6 +483,24 @@ async fn nor_does_one_that_a_function_fetches_from() {
     }
 }
 
+/// The cursor stays closed when the statement is undone, so a second run would find no row in it.
+#[tokio::test]
+async fn nor_one_that_a_function_fetches_from_and_closes() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE notes AS SELECT 0 AS n;
+                  CREATE FUNCTION head(c refcursor) RETURNS text LANGUAGE plpgsql AS
+                  'DECLARE id text; BEGIN FETCH c INTO id; CLOSE c; RETURN id;
+                   EXCEPTION WHEN invalid_cursor_name THEN RETURN ''none''; END'";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    let lines = "DECLARE c CURSOR FOR SELECT id::text FROM cells\nSELECT head('c') FROM notes";
+    match sql(&*fleet.begin().await, 1, lines).await {
+        Ok(id) => assert_eq!(id, "0"),
+        Err(error) => assert!(error.to_string().contains("may have moved a cursor"), "{error}"),
+    }
+    let lines = format!("LOCK notes IN SHARE MODE\n{lines}");
+    assert_eq!(sql(&*fleet.begin().await, 1, &lines).await.unwrap(), "0");
+}
+
 /// It runs at the end, and the writer waits for what the same transaction read at the second bank. In the
 /// second case nothing shows before then that it will read the table, so the two close a cycle.
 #[tokio::test]

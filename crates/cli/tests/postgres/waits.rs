@@ -1,6 +1,9 @@
 //! Cycles that PostgreSQL cannot see, and waits that only look like one.
 
-use std::time::{Duration, Instant};
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use amalgam::{Abort, Caller, Error, HostId, Reason, Result};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
@@ -485,6 +488,85 @@ async fn but_a_sharer_that_is_not_in_the_way_makes_no_victim() {
         tokio::try_join!(write, leave, tea(&sharer)).expect(share);
     }
     assert_eq!(fleet.read(1, 0).await, 3, "each statement took effect once");
+}
+
+/// It shares the row by a foreign key, and has waited long for a writer. Another reader then gets there first.
+#[tokio::test]
+async fn nor_does_a_reader_that_had_to_find_out_which_row_it_waits_for() {
+    overtake_a_reader_that_waits_for(&bump(0)).await;
+    let block = format!("DO 'BEGIN {}; EXCEPTION WHEN division_by_zero THEN END'", bump(0));
+    overtake_a_reader_that_waits_for(&format!("{LOAD}\nunlocked {block}")).await;
+}
+
+async fn overtake_a_reader_that_waits_for(write: &str) {
+    let fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(CARGO).await.unwrap();
+    let (writer, reader, other) = (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+    let pid = sql(&reader, 1, &format!("{LOAD}\nSELECT pg_backend_pid()::text")).await.unwrap();
+    sql(&writer, 1, write).await.unwrap();
+    sql(&other, 1, &get(1)).await.unwrap();
+    tea(&reader).await.unwrap();
+    let read = async {
+        sql(&reader, 1, &get(0)).await?;
+        reader.commit().await
+    };
+    let overtake = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sleep(Duration::from_millis(1200)).await;
+        signal("-STOP", &pid);
+        writer.abort();
+        // The reader may have been stopped while it held one of PostgreSQL's inner locks.
+        let row = get(0);
+        let mut shared = pin!(sql(&other, 1, &row));
+        let early = timeout(Duration::from_secs(1), &mut shared).await;
+        signal("-CONT", &pid);
+        match early {
+            Ok(shared) => shared?,
+            Err(_) => shared.await?,
+        };
+        tea(&other).await
+    };
+    tokio::try_join!(read, overtake).expect(write);
+}
+
+/// A statement that may move a cursor cannot be run again, so it must not be cancelled either.
+#[tokio::test]
+async fn a_writer_with_an_open_cursor_is_not_vetoed_for_having_waited() {
+    let fleet = Fleet::start(4).await;
+    let function = "CREATE FUNCTION skip(c refcursor) RETURNS void LANGUAGE plpgsql
+                    AS 'BEGIN MOVE c; END'";
+    fleet.bypass(1).await.batch_execute(function).await.unwrap();
+    let (bystander, other, writer) =
+        (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+    for (txn, cell) in [(&bystander, 0), (&other, 1), (&writer, 0)] {
+        sql(txn, 1, &get(cell)).await.unwrap();
+    }
+    let lines = format!("DECLARE c CURSOR FOR SELECT 1\nunlocked {}", bump(0));
+    let leave = async {
+        fleet.wait_until_blocked(1, 1).await;
+        sleep(Duration::from_millis(1200)).await;
+        bystander.abort();
+        Ok(())
+    };
+    tokio::try_join!(sql(&writer, 1, &lines), leave).unwrap();
+}
+
+/// All that shows of the writer's lock is that it conflicts with the bystander's, as a weaker one would too.
+// Known issue: journal/bug-postgres-sharer-behind-a-stronger-one.md
+#[tokio::test]
+#[should_panic(expected = "Some(Timeout) after")]
+async fn a_cycle_through_a_foreign_key_behind_a_reader_is_broken() {
+    let fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(CARGO).await.unwrap();
+    let (bystander, sharer, writer) =
+        (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
+    for (txn, lines) in [(&bystander, &*get(0)), (&sharer, LOAD), (&writer, LOAD)] {
+        sql(txn, 1, lines).await.unwrap();
+    }
+    tea(&writer).await.unwrap();
+    let take = format!("{} FOR UPDATE", get(0));
+    let row = async { sql(&writer, 1, &take).await.map(drop) };
+    assert_broken(&take, first_abort(tea(&sharer), row).await);
 }
 
 /// Its backend is stopped, so it still seems to wait when PostgreSQL looks.
