@@ -16,3 +16,6 @@ Such a sweep builds its graph once more. A knot that needs several victims can s
 
 ## Tests
 `nor_does_one_through_a_long_queue_beside_a_crowd_of_knots_that_count`.
+
+## An independent check
+By reading, the victims of the thinning are confirmed like any other, and each look thins only once, so it ends. Its tests were run again and pass. Nothing else was tried.

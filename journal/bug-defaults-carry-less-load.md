@@ -24,7 +24,7 @@ What remains is capacity. On machines with a third of the delays, or a network t
 Left to try: no pledges on a fleet whose every hypervisor shows a generation. A site that never resumes a machine's memory should use the setting.
 
 ## Tests
-`the_same_machines_carry_the_same_hot_keys` and `the_same_network_carries_the_same_load` are expected to fail. The rest of `load::with_the_defaults` passes.
+`the_same_machines_carry_the_same_hot_keys` and `the_same_network_carries_the_same_load` are expected to fail. The second has 130 transactions a second, since its first load of 100 [now passes or fails by chance](changed-tests.md).
 
 ## An independent check
 By reading, the eight bodies are unchanged, and as strict as before under the setting. The six scaled twins are easier tests and replace nothing: they show recovery on better machines, with factors that were chosen to fit.

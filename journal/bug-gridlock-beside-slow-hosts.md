@@ -14,3 +14,6 @@ A sweep's rank is now its delay plus its host's usual round trip, so a slow host
 
 ## Tests
 `nor_beside_slow_hosts_whatever_the_seed`. Over twenty seeds the longest cycle stands for 2.0 to 2.6 s, against 2.3 to 3.7 s.
+
+## An independent check
+Its twenty seeds were run again after three more changes to sweeps, and pass. So does a gridlock beside one host whose turns take 50 ms, [since another fix](bug-starved-host-held-off-the-sweeps.md).

@@ -33,3 +33,6 @@ In three pairs of runs of only 10 s, 5 to 25% fewer committed than before: a sho
 
 ## Tests
 `past_the_limit_of_its_keys_a_fleet_refuses_early_commits_the_rest_and_recovers`, in which 18% were answered within a second without the fix, and `thrashing_is_chronic_only_while_it_is_common_and_keeps_coming_back`.
+
+## An independent check
+In a story, one client had the work of another user held and marked. The sum is now [kept for each user](bug-one-client-throttles-its-host.md), and the tests of load pass as before.

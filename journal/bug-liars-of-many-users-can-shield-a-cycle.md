@@ -4,7 +4,7 @@ S5. Open.
 
 ## How it showed
 If the members of a cycle have all called hostile servers of several local users, which have invented waits for them half a second beforehand, the cycle may end late or as `timeout`. One such server is enough while
-an honest server of the cycle, or two of the same user on its host, have just been late with a check of old waits, or have had to deny one.
+an honest server of the cycle has just been late with a check of old waits, or has had to deny one.
 
 ## The cause
 A sweep may expose only one liar, which is then left out for 3 s. [Those of one user are doubted together](bug-many-liars-can-shield-a-cycle.md), but users can still take turns. The second case is reasoned: the honest server is left out along with the liar.

@@ -9,8 +9,8 @@ If the members of a cycle had all called a dozen hostile servers, which had inve
 A sweep accuses a victim of one cycle in each [look](bug-a-called-server-can-shield-a-cycle.md), and so may expose only one liar. Each was left out for 3 s, and they took turns.
 
 ## The fix
-The daemon tells the detector whose server each is, and a host shows a sweep the users of its doubted servers. Once a user has two of those on a host, none of its servers there counts in the look at lasting waits.
-If it has two anywhere in the sweep, one more look comes first, without any server of that user. That is a look of its own because one number need not be the same person on two hosts.
+The daemon tells the detector whose server each is, and a host shows a sweep the users of its doubted servers. Once a user has two of those on a host, a look without its servers there comes before the look at lasting waits.
+If it has two anywhere in the sweep, one more comes first, without any server of that user. That is a look of its own because one number need not be the same person on two hosts.
 
 Leaving such users out in every other sweep was tried first. Slow liars then kept accusations pending from one such sweep to the next, which held up the true one.
 The looks only choose what is accused. Confirmation is as it was, so no victim can be false.
@@ -23,3 +23,6 @@ Where the servers of a sweep have several users, and two of one user are doubted
 ## Tests
 `nor_do_many_that_take_turns`, and `nor_do_those_of_one_user_beside_the_honest_servers_or_on_many_hosts`, in which they also deny late or never answer.
 The three first reproducers still pass. No test has real processes of two users, so none shows that the daemon passes the user on.
+
+## An independent check
+Two liars were given the user and the host of an honest server. That [kept the cycle standing](bug-doubted-user-hid-its-honest-servers.md), which is fixed. The daemon's part was only read.

@@ -15,3 +15,6 @@ No answer is expected to take over 500 ms. The other waits that follow this esti
 
 ## Tests
 `a_lost_request_for_a_voucher_is_soon_repeated_also_after_long_outages`. With `machines_are_never_set_back`, the first reproducer showed such a lock in three runs of three before the fix, and in none after it.
+
+## An independent check
+By reading, the bound lies above the least time that a full network sets, so the two cannot conflict. Its tests were run again and pass. Nothing else was tried.

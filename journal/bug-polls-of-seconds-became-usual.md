@@ -13,3 +13,6 @@ No poll of over a second becomes usual in that way. Peers seem down at such a ro
 
 ## Tests
 `polls_that_take_seconds_never_become_usual`.
+
+## An independent check
+By reading, the bound only keeps a poll from becoming usual at once, and the usual time still ages as before. Its tests were run again and pass. Nothing else was tried.

@@ -13,3 +13,6 @@ The host remembers each peer's quickest answer, and takes off how much further t
 
 ## Tests
 `nor_does_it_when_the_near_peer_fails_to_answer`, in which that peer is silent for a moment or for good. Six hosts without guardians recovered from a full network on all of 100 seeds, before and after.
+
+## An independent check
+By reading, what is taken off can never exceed the answer's own time, and a peer that is not remembered has nothing taken off. Its tests were run again and pass. Nothing else was tried.

@@ -26,3 +26,6 @@ It still exits with 1, since it asks for 90% of a load of which this network [ca
 
 The second reproducer used to pass because its jam aborted its 1,000 waiters as `failure`. They now survive, and [their upkeep](bug-crowds-were-pinged-in-step.md) takes about 40% of the network. With the setting the load still fits.
 With the defaults it gets a third of its commits and exits with 1, though no cycle or decision is late. The third passes with the setting, and with the defaults commits 89 to 94% where it needs 90. It also fails if a commit is under way as its outage begins, of which its checker is not told.
+
+## An independent check
+By reading, one slow poll alone starts nothing, and a fleet of under 32 hosts is as it was. Its tests were run again and pass. Nothing else was tried.

@@ -13,3 +13,6 @@ It now takes from the user that has the most, and there from the fullest server.
 
 ## Tests
 `nor_do_many_small_servers_of_one_user`.
+
+## An independent check
+By reading, a host takes only from its fullest user, and with one user it behaves as before. Its tests were run again and pass. Nothing else was tried.

@@ -17,3 +17,6 @@ On starved hosts [some members of such a knot end as `overload`](bug-knots-on-st
 
 ## Tests
 `a_sweep_with_a_part_of_a_core_leaves_no_cycle_and_ends_in_time` and `it_turns_nobody_away_for_a_pause_or_from_20_000_waits`.
+
+## An independent check
+A sweep that was both starved and paused [turned transactions away for stale waits](bug-paused-sweep-turned-stale-waiters-away.md), which is fixed. By reading, the waits and the time of all looks add up, so a knot of a few thousand waits in a later look can lose its suspects for the sake of a larger one.

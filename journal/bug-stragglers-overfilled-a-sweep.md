@@ -13,3 +13,6 @@ The room is shared once, and an even share is kept for each host that is still a
 
 ## Tests
 `stragglers_do_not_take_a_sweep_beyond_its_limit`.
+
+## An independent check
+By reading, no ration falls below an even share, and the room is shared only once. Its tests were run again and pass. Nothing else was tried.

@@ -29,3 +29,6 @@ The first reproducer ran four times in turn with two earlier builds: test builds
 | with this fix and [the limit on time](bug-starved-sweep-had-no-time-limit.md) | 1.1, 1.0, 0.9, 1.6 | 3.3, 2.0, 2.1, 3.0 |
 
 No one change was found that made bc0829a9 later than 094eee6.
+
+## An independent check
+Knots and gridlocks were simulated beside one starved host, with and without this fix. It [made cycles late there](bug-starved-host-held-off-the-sweeps.md), which is fixed. The first reproducer was not run again.

@@ -16,3 +16,6 @@ A host notices a full network that much later for as long as such polls recur. T
 
 ## Tests
 `slow_polls_stay_tolerated_for_as_long_as_they_recur`.
+
+## An independent check
+By reading, the allowance keeps its bound of 150 ms, and late peers during a slow start still end it. Its tests were run again and pass. Nothing else was tried.

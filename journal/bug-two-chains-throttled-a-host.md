@@ -17,7 +17,7 @@ within four times the length of the hold, and within a quarter of its timeout.
 Doing without the limit altogether was tried first. Stalls were then no worse, but at keys far past their limit 9,382 of 19,318 never committed.
 
 ## What it costs
-Work that needs no lock is still held, for up to a quarter of its timeout. A host of which an eighth of the work meets busy locks still has the limit for all of it, and one client can bring that about by its share.
+Work that needs no lock is still held, for up to a quarter of its timeout. A host of which an eighth of the work met busy locks still had the limit for all of it, [which is fixed](bug-one-client-throttles-its-host.md).
 
 In the rows of the earlier fix, with one seed: 7,437 never commit at keys far past their limit, where that had measured 6,850, and 1,050 after the pause of 3 s, against 940. The pause of 0.5 s still costs no `overload`.
 

@@ -177,6 +177,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
 |  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
+|  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](bug-doubted-user-hid-its-honest-servers.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
 |  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
@@ -210,7 +211,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
-|  | [One client whose work waits for locks can have its host refuse the work of others](bug-one-client-throttles-its-host.md) | **open** |
+|  | [One client whose work waited for locks could have its host refuse the work of others](bug-one-client-throttles-its-host.md) | fixed |
 |  | [One handler that could not be validated kept everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | fixed |
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
@@ -218,6 +219,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](bug-outbid-guardian-ignores-the-word.md) | fixed |
 |  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
+|  | [A sweep whose host had been paused aborted transactions as overload for waits that might be long gone](bug-paused-sweep-turned-stale-waiters-away.md) | fixed |
 |  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](bug-polls-of-seconds-became-usual.md) | fixed |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
@@ -315,6 +317,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Redo was refused for a disk that had room again](bug-stale-free-space-refused-redo.md) | fixed |
 |  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
 |  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
+|  | [One starved host kept the quick ones from sweeping, and cycles stood for over 3 s](bug-starved-host-held-off-the-sweeps.md) | fixed |
 |  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
 |  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
 |  | [Hosts that answered late could take a sweep far beyond its limit](bug-stragglers-overfilled-a-sweep.md) | fixed |

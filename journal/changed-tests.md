@@ -15,6 +15,7 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 | `a_confirmation_finds_an_old_copy…` | It also runs without pledges | No | Stricter |
 | `the_cluster_reaches_the_rarer_paths` | Its body is the same, but in the fuzzers' cluster [stores now die alone too](bug-fuzzers-met-no-objection.md) | **Yes**, the cluster's workload and dice | Yes, with one more kind of fault |
 | `cancel_the_wait_for_a_standby`, for PostgreSQL | It waits until synchronous replication is on, in place of repeating its transaction until then | It seems | Yes. It must still cancel the `PREPARE`, and then see an abort. A later check ran it too: without the fix for [warnings that are off](bug-postgres-silent-standby.md), it fails |
+| `with_the_defaults::the_same_network_carries_the_same_load`, an expected failure | It offers 130 a second in place of 100, and still asks for nine tenths. Its twin with the setting runs both | **Yes: workload.** It had begun to pass | Yes, it demands more. This one was run: at 100 a second ten seeds gave 533 to 583 commits of the 540 asked, so two failed, and the first form cannot be a plain test. At 130 they gave 532 to 579 of 702. Neither form would notice a collapse, so `but_it_gets_back_to_what_it_can_carry` now asks for 480 at both loads |
 
 The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
 

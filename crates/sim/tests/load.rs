@@ -223,14 +223,17 @@ fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
 }
 
 fn full_network_of_six(play: Play, rate: u32) {
+    let (commits, least) = (late_commits_of_six(play, rate), 6 * rate as usize * 9 / 10);
+    assert!(commits >= least, "it stays down, with {commits} commits in the last 6 s");
+}
+
+fn late_commits_of_six(play: Play, rate: u32) -> usize {
     let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
     let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, rate.into(), 36.0, 1) };
     let (stories, _) = play(&workload.trace().collect(), wide(Some(7000)), 1);
     let is_late_commit =
         |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
-    let commits = stories.iter().filter(is_late_commit).count();
-    let least = 6 * rate as usize * 9 / 10;
-    assert!(commits >= least, "it stays down, with {commits} commits in the last 6 s");
+    stories.iter().filter(is_late_commit).count()
 }
 
 #[test]
@@ -568,5 +571,14 @@ mod with_the_defaults {
     fn the_same_network_carries_the_same_load() {
         // It carries about 93 a second, so the lesser load would pass or fail by chance.
         full_network_of_six(as_it_is, 130);
+    }
+
+    /// That expected failure would not notice a collapse.
+    #[test]
+    fn but_it_gets_back_to_what_it_can_carry() {
+        for rate in [100, 130] {
+            let commits = late_commits_of_six(as_it_is, rate);
+            assert!(commits >= 480, "{commits} commits in the last 6 s, at {rate} a second");
+        }
     }
 }

@@ -27,7 +27,7 @@ const STEP: f64 = 1.25;
 /// A limit that is imposed after lock thrashing stays for so long. Those who wait for locks would raise it at once.
 const STEADY_EPOCHS: u32 = 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Limit {
     /// `None` while there is no need for one.
     places: Option<usize>,
@@ -46,6 +46,10 @@ pub(super) struct Limit {
 }
 
 impl Limit {
+    pub fn is_on(&self) -> bool {
+        self.places.is_some()
+    }
+
     /// Whether less than this share of the places is taken.
     pub fn has_room(&self, share: f64) -> bool {
         self.places.is_none_or(|places| (self.running() as f64) < places as f64 * share)

@@ -12,10 +12,11 @@
 //! some turns in each epoch in any case, more as its oldest gets older, and in the end all of them.
 //!
 //! When locks begin to thrash, work that cannot be tried again is *held* here, since a lock would have to
-//! turn it away. It must not then fall upon the locks all at once. So it joins the backlog, under a limit, if
-//! much of this host's work meets busy locks, and is otherwise only spread out.
+//! turn it away. It must not then fall upon the locks all at once. So it joins the backlog, under a [`lock_limit`], if
+//! much of its user's work meets busy locks, and is otherwise only spread out.
 
 mod limit;
+mod lock_limit;
 mod retries;
 mod slow_start;
 
@@ -29,11 +30,16 @@ use amalgam_wire::{
 
 use self::{
     limit::{EPOCH, FEW, Limit},
+    lock_limit::LockLimit,
     retries::{PAUSE_MAX, Pause, Retries},
     slow_start::{ROUND, SlowStart, WIDE_FLEET_HOSTS},
 };
 use crate::{
-    SessionId, Time, contention::Thrashing, context::Context, replica::Standing, txn::Manager,
+    SessionId, Time,
+    contention::{Record, Records},
+    context::Context,
+    replica::Standing,
+    txn::Manager,
 };
 
 /// Whoever has been due for this long is backlog.
@@ -47,11 +53,14 @@ const RELEASE_FACTOR: u32 = 4;
 /// As many may wait to begin as may be under way, and this many in any case.
 const QUEUE_LENGTH_MIN: usize = 256;
 
+/// When one is due, and then its arrival.
+type Place = (Time, u64);
+
 pub(crate) struct Admission {
-    /// By when each is due, and then by arrival.
-    queue: BTreeMap<(Time, u64), Applicant>,
+    queue: BTreeMap<Place, Applicant>,
     arrivals: u64,
     limit: Limit,
+    lock_limit: Option<LockLimit>,
     slow_start: SlowStart,
     retries: Retries,
     /// How many of the backlog have begun in this epoch.
@@ -80,6 +89,7 @@ impl Admission {
             queue,
             arrivals: 0,
             limit,
+            lock_limit: None,
             slow_start,
             retries,
             backlog_begun: 0,
@@ -102,7 +112,7 @@ impl Admission {
         }
         if pause.until > cx.now {
             cx.out.count("retries_paused");
-        } else if !self.limit.has_room(1.0) || self.slow_start.is_on() {
+        } else if !self.has_room(1.0) || self.slow_start.is_on() {
             cx.out.count("begins_delayed");
         }
         self.enqueue(pause.until.clamp(cx.now, applicant.pause_ends_by()), applicant);
@@ -111,7 +121,7 @@ impl Admission {
     /// Refuses the oldest of the backlog, of one session or of any, to make way for a newcomer. False if
     /// there is none.
     pub fn bump(&mut self, cx: &mut Context, session: Option<SessionId>, abort: Abort) -> bool {
-        let is_it = |(place, it): (&(Time, u64), &Applicant)| {
+        let is_it = |(place, it): (&Place, &Applicant)| {
             let is_backlog = is_old(cx.now, it.begin) || is_backlog(cx.now, *place);
             (is_backlog && session.is_none_or(|only| only == it.session)).then_some(*place)
         };
@@ -154,6 +164,7 @@ impl Admission {
     /// A transaction that was born here has ended.
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.limit.note_end(txn);
+        self.lock_limit.iter_mut().for_each(|it| it.limit.note_end(txn));
         if abort.is_none() {
             self.slow_start.note_commit();
         }
@@ -164,20 +175,21 @@ impl Admission {
         self.queue.retain(|_, applicant| applicant.session != session);
     }
 
-    /// Begins the next transaction that may, and says when it asked to.
+    /// Begins the next transaction that may, and says when it asked to, and what its owner's record is.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         txns: &mut Manager,
-        thrashing: Thrashing,
-    ) -> Option<(TxnId, Begin, Time)> {
+        records: &Records,
+    ) -> Option<(TxnId, Begin, Time, Record)> {
         while txns.roots() < cx.config.transactions_max
             && !cx.is_reopening()
-            && let Some(place) = self.next(cx.now)
+            && let Some(place) = self.next(cx.now).or_else(|| self.next_passer(cx.now, records))
             && self.slow_start.lets_in(cx.now)
         {
             let applicant = self.queue.remove(&place)?;
             let Applicant { session, begin, since, pause, is_held } = applicant;
+            let record @ Record { thrashing, .. } = records.of(session);
             let is_doomed = pause.lost_host.is_some_and(|host| is_away(cx, host));
             let is_backlog = is_backlog(cx.now, place);
             // One that will fail at once costs little, and must not use up the budget of the others.
@@ -191,8 +203,9 @@ impl Admission {
                 cx.out.add("begins_held", (!is_held).into());
                 self.enqueue(cx.now + EPOCH, Applicant { is_held: true, ..applicant });
             } else if is_held {
-                let due = if thrashing.is_common() {
-                    self.limit.impose();
+                let due = if thrashing.is_common() && !record.meets_no_locks {
+                    let new = || LockLimit::new(&self.limit, self.queue.keys().copied());
+                    self.lock_limit.get_or_insert_with(new).impose(record.user);
                     // The hold earns it no more turns, or the backlog would crowd the locks again.
                     backlog_time(cx.now)
                 } else {
@@ -208,12 +221,15 @@ impl Admission {
             } else if let Some(txn) = txns.begin(cx, session, begin, since) {
                 self.backlog_begun += usize::from(is_backlog);
                 self.limit.note_begin(txn);
+                if let Some(lock_limit) = self.lock_limit.as_mut().filter(|it| it.binds(record)) {
+                    lock_limit.limit.note_begin(txn);
+                }
                 self.slow_start.note_begin(cx.now);
                 // The backlog's turn is free, or it would use up the half that is kept for fresh retries.
                 if must_pay && (!is_backlog || self.retries.can_afford(true)) {
                     self.retries.pay_for(txn);
                 }
-                return Some((txn, begin, since));
+                return Some((txn, begin, since, record));
             }
         }
         None
@@ -239,6 +255,8 @@ impl Admission {
         cx.strain.is_network_full = self.slow_start.is_on();
         // A stall of a moment leaves only a few waiting.
         let is_crowded = self.queue.range(..=(cx.now, u64::MAX)).nth(FEW).is_some();
+        let is_queued = |place: &Place| self.queue.contains_key(place);
+        self.lock_limit.take_if(|it| !it.tick(cx.now, cx.peers.lull(), is_crowded, is_queued));
         if self.limit.tick(cx.now, cx.strain.is_high(), cx.peers.lull(), is_crowded) {
             self.backlog_begun = 0;
             let expired =
@@ -269,17 +287,44 @@ impl Admission {
     fn enqueue(&mut self, due: Time, applicant: Applicant) {
         self.arrivals += 1;
         self.queue.insert((due, self.arrivals), applicant);
+        self.lock_limit.iter_mut().for_each(|it| _ = it.passers.insert((due, self.arrivals)));
     }
 
-    /// The place of the one whose turn it is, if the limit has room for that one.
-    fn next(&self, now: Time) -> Option<(Time, u64)> {
-        let mut due = self.queue.range(..=(now, u64::MAX)).map(|(&place, _)| place);
-        let oldest = due.next().filter(|_| self.limit.has_room(1.0))?;
-        let is_fresh = |&place: &(Time, u64)| !is_backlog(now, place);
+    fn has_room(&self, share: f64) -> bool {
+        self.limit.has_room(share) && self.lock_limit.iter().all(|it| it.limit.has_room(share))
+    }
+
+    /// The place of the one whose turn it is, if the limits have room for that one.
+    fn next(&self, now: Time) -> Option<Place> {
+        let due = self.queue.range(..=(now, u64::MAX)).map(|(&place, _)| place);
+        self.choose(now, due, |share| self.has_room(share))
+    }
+
+    /// The same among those whom the limit after lock thrashing does not bind.
+    fn next_passer(&mut self, now: Time, records: &Records) -> Option<Place> {
+        loop {
+            let lock_limit = self.lock_limit.as_ref()?;
+            let due = lock_limit.passers.range(..=(now, u64::MAX)).copied();
+            let place = self.choose(now, due, |share| self.limit.has_room(share))?;
+            if self.queue.get(&place).is_some_and(|it| !lock_limit.binds(records.of(it.session))) {
+                return Some(place);
+            }
+            self.lock_limit.as_mut()?.passers.remove(&place);
+        }
+    }
+
+    fn choose(
+        &self,
+        now: Time,
+        mut due: impl DoubleEndedIterator<Item = Place>,
+        has_room: impl Fn(f64) -> bool,
+    ) -> Option<Place> {
+        let oldest = due.next().filter(|_| has_room(1.0))?;
+        let is_fresh = |&place: &Place| !is_backlog(now, place);
         if is_fresh(&oldest) || self.backlog_begun < backlog_turns(now.since(oldest.0)) {
             return Some(oldest);
         }
-        let is_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
+        let is_spare = has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
         due.next_back().filter(is_fresh).or(is_spare.then_some(oldest))
     }
 }
@@ -320,7 +365,7 @@ fn backlog_time(now: Time) -> Time {
 }
 
 /// In the first moment after a clock's zero, there is no earlier time to put the backlog at.
-fn is_backlog(now: Time, (due, _): (Time, u64)) -> bool {
+fn is_backlog(now: Time, (due, _): Place) -> bool {
     now.since(due) >= FRESH || due == Time(0)
 }
 

@@ -6,13 +6,14 @@
 //! 1. A transaction is a *blocker* once a server has reported a wait for one of its locks. The mark
 //!    rides on its calls and returns, and lock tables serve marked calls first.
 //! 2. If a blocker stays stuck behind somebody who waits too, or behind a silent host, locks are
-//!    [`thrashing`]. Its host then holds new work back, or marks it, so that lock tables keep it out of the
-//!    queues for busy locks.
+//!    [`thrashing`]. Its host then holds the new work of the same user back, or marks it, so that lock tables
+//!    keep it out of the queues for busy locks.
 //!
 //! Nobody who waits is aborted here. Another host may close a cycle at any moment, so no such abort
 //! could be sure that it does not end a deadlock under another name.
 
 mod marks;
+mod records;
 mod thrashing;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -25,7 +26,11 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashSet;
 
-pub(crate) use self::{marks::MarkTable, thrashing::Thrashing};
+pub(crate) use self::{
+    marks::MarkTable,
+    records::{Record, Records},
+    thrashing::Thrashing,
+};
 use crate::{
     SessionId, Time, admission,
     context::Context,
@@ -46,7 +51,7 @@ const OF_THE_OWNER: Marks = Marks::CAN_YIELD.union(Marks::THRASHING).union(Marks
 #[derive(Default)]
 pub(crate) struct Contention {
     blockers: BTreeMap<TxnId, Blocker>,
-    thrashing: Thrashing,
+    pub records: Records,
     look_at: Time,
 }
 
@@ -62,10 +67,17 @@ struct Blocker {
 }
 
 impl Contention {
-    pub fn handle_begun(&mut self, cx: &mut Context, txn: TxnId, begin: Begin, asked_at: Time) {
+    pub fn handle_begun(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        begin: Begin,
+        asked_at: Time,
+        record: Record,
+    ) {
         let mut marks = Marks::empty();
         marks.set(Marks::CAN_YIELD, begin.can_yield());
-        marks.set(Marks::THRASHING, self.thrashing.marks(cx.now, asked_at, begin.can_yield()));
+        marks.set(Marks::THRASHING, record.thrashing.marks(cx.now, asked_at, begin.can_yield()));
         marks.set(Marks::RETRY, begin.age.is_some());
         marks.set(Marks::BACKLOG, admission::is_old(cx.now, begin));
         self.add(cx, txn, marks);
@@ -132,11 +144,13 @@ impl Contention {
         cx: &mut Context,
         detector: &mut Detector,
         txn: TxnId,
+        owner: Option<SessionId>,
         abort: Option<&Abort>,
     ) {
-        if txn.birth == cx.config.host {
+        if let Some(owner) = owner {
             let is_turned_away = abort.is_some_and(|it| it.reason() == Reason::Overload);
-            self.thrashing.note_end(is_turned_away || cx.marks.get(txn).contains(Marks::WAITED));
+            self.records
+                .note_end(owner, is_turned_away || cx.marks.get(txn).contains(Marks::WAITED));
         }
         cx.marks.remove(txn);
         if self.blockers.remove(&txn).is_some_and(|blocker| blocker.probed_since.is_some()) {
@@ -152,15 +166,13 @@ impl Contention {
         for (&txn, blocker) in &mut self.blockers {
             if txn.birth != cx.config.host {
                 blocker.tell_root(cx, txn);
-            } else if blocker.shows_thrashing(cx, txns, detector, txn) {
+            } else if blocker.shows_thrashing(cx, txns, detector, txn)
+                && let Some(owner) = txns.last_owner(txn)
+            {
                 cx.out.count("signs_of_thrashing");
-                self.thrashing.note_sign(cx.now, txn);
+                self.records.note_sign(cx.now, owner, txn);
             }
         }
-    }
-
-    pub fn thrashing(&self) -> Thrashing {
-        self.thrashing
     }
 
     pub fn wake_at(&self) -> Option<Time> {

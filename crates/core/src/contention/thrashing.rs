@@ -1,4 +1,4 @@
-//! What a host does with new work after signs of lock thrashing.
+//! What a host does with the new work of one user after signs of lock thrashing.
 //!
 //! Work that can yield loses little by being turned away from a lock, so one sign is enough to mark it.
 //! Any other would be lost. It pays no heed to a single chain, and otherwise waits to begin, which is
@@ -24,7 +24,7 @@ const RELIEF_DIVISOR: u32 = 4;
 const BURDEN_MAX: Duration = Duration::from_secs(3);
 /// It then goes on for so long after a run. Otherwise the queues would have to jam again for each new sign.
 const CHRONIC_TIME: Duration = Duration::from_secs(1);
-/// Trouble with locks is common if this share of about so many of the host's latest transactions have had some.
+/// Trouble with locks is common if this share of about so many of the user's latest transactions have had some.
 const COMMON_SHARE: f64 = 0.125;
 const LATEST: f64 = 256.0;
 
@@ -58,7 +58,7 @@ impl Thrashing {
         self.troubled_share += (f64::from(is_troubled) - self.troubled_share) / LATEST;
     }
 
-    /// Two stuck chains give the sign, but are no reason to limit a host whose other work flows.
+    /// Two stuck chains give the sign, but are no reason to limit a user whose other work flows.
     pub fn is_common(self) -> bool {
         self.troubled_share >= COMMON_SHARE
     }

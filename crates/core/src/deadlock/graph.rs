@@ -131,7 +131,9 @@ impl Builder {
     fn claims<'q>(&self, queue: &'q Queue) -> impl Iterator<Item = (u32, &'q Claim)> + use<'q> {
         let look = self.look;
         (0..).zip(&queue.claims).filter(move |&(at, _)| match look {
-            Look::Blameless | Look::Lasting => queue.is_lasting.get(at as usize) == Some(&true),
+            Look::Blameless | Look::BlamelessHere | Look::Lasting => {
+                queue.is_lasting.get(at as usize) == Some(&true)
+            }
             Look::Usual => !queue.is_overdue(),
             Look::Overdue => true,
         })

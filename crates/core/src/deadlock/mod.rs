@@ -124,6 +124,11 @@ impl Detector {
         self.post.lull = lull;
     }
 
+    /// Whether this host is short of processor time.
+    pub fn set_strained(&mut self, is_strained: bool) {
+        self.post.is_strained = is_strained;
+    }
+
     /// The cluster has this many hosts now.
     pub fn grow_to(&mut self, hosts: u32) {
         self.post.hosts = hosts;
@@ -318,7 +323,7 @@ impl Detector {
                 }
             }
             Kind::Waits(waits) => sweeps.handle_waits(now, topic, from.host, waits),
-            Kind::Choosing(it) => sweeps.handle_choosing(now, it.rank, post),
+            Kind::Choosing(it) => sweeps.handle_choosing(now, it, post),
             Kind::TurnAway(it) => {
                 self.turned_away.extend(it.txns.into_iter().filter(|&txn| txns.is_active(txn)));
             }

@@ -26,6 +26,7 @@ pub(super) struct Post {
     pub round_trip: RoundTrip,
     /// While packets or processors are short, a sweep repeats nothing sooner than this.
     pub lull: Duration,
+    pub is_strained: bool,
     host: HostId,
     pub hosts: u32,
     local: VecDeque<Letter>,
@@ -40,7 +41,8 @@ impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
         let (local, links, remote, echoes) = Default::default();
         let (budget, round_trip) = (Budget::new(), RoundTrip::new());
-        Self { budget, round_trip, lull: Duration::ZERO, host, hosts, local, links, remote, echoes }
+        let (lull, is_strained) = Default::default();
+        Self { budget, round_trip, lull, is_strained, host, hosts, local, links, remote, echoes }
     }
 
     pub fn host(&self) -> HostId {

@@ -19,7 +19,7 @@ use std::{
 
 use amalgam_wire::{
     HostId, TxnId,
-    deadlock::{AskNeighbours, AskWaits, Neighbours, Queue, QueueId, Rank, Route, Waits},
+    deadlock::{AskNeighbours, AskWaits, Look, Neighbours, Queue, QueueId, Rank, Route, Waits},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -277,18 +277,15 @@ impl Sweep {
             self.stale = Some(self.shown().collect());
         }
         std::mem::take(&mut self.has_news).then(|| {
-            let is_doubted = self.doubts(|host, user| (host, user));
-            for queue in self.queues.values_mut().filter(|it| is_doubted(it)) {
-                Arc::make_mut(queue).is_lasting.clear();
-            }
-            // One number need not be the same person on two hosts, so that doubt only costs a place in the first look.
-            let is_doubted = self.doubts(|_, user| (0, user));
+            // A user's other servers may be honest, and one number need not be the same person on two hosts.
+            // So doubt of a user only costs a place in the first looks.
             Untangling::new(self.queues.values().cloned().collect(), self.active.clone())
-                .first_without(is_doubted)
+                .first_without(Look::BlamelessHere, self.doubts(|host, user| (host, user)))
+                .first_without(Look::Blameless, self.doubts(|_, user| (0, user)))
         })
     }
 
-    /// Tells the lasting queues of those persons who have several servers that are doubted.
+    /// Tells the queues of those persons who have several servers that are doubted.
     fn doubts(&self, person: fn(HostId, u32) -> (HostId, u32)) -> impl Fn(&Queue) -> bool + use<> {
         let mut servers = BTreeMap::<_, usize>::new();
         for (&host, visit) in &self.visits {
@@ -297,10 +294,7 @@ impl Sweep {
                 .iter()
                 .for_each(|&it| *servers.entry(person(host, it)).or_default() += 1);
         }
-        move |queue| {
-            !queue.is_lasting.is_empty()
-                && servers.get(&person(queue.id.host, queue.user())) >= Some(&DOUBTED_SERVERS_MIN)
-        }
+        move |queue| servers.get(&person(queue.id.host, queue.user())) >= Some(&DOUBTED_SERVERS_MIN)
     }
 
     /// Once the last straggler has answered, it asks again those whose waits it has already gone through.

@@ -9,7 +9,7 @@
 //! by another which it has just answered. So the first of a round sees every cycle that it touches.
 //!
 //! Two sweeps of one large knot choose different victims, and each victim refutes accusations of the other
-//! sweep. So one that needs long to choose says so, and the others wait for it, though not for long.
+//! sweep. So one that needs long to choose says so, and the others wait for it, though not for long, and not if it is far slower.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -39,6 +39,10 @@ const UNTANGLING_PAUSE: Duration = Duration::from_micros(100);
 const CHOOSING_INTERVAL: Duration = Duration::from_millis(100);
 /// After so long it lets the others begin, since its host may be slower than they, and its waits are stale.
 const CHOOSING_TIME_MAX: Duration = Duration::from_secs(1);
+/// Nobody waits for a sweep whose turns take so long, since a new one would be done first. With a core they take
+/// about 3 ms. A host that is strained itself has more patience.
+const TURN_MS_MAX: u32 = 20;
+const STRAINED_TURN_MS_MAX: u32 = 100;
 
 /// A letter has about this many claims or transactions, unless one queue is longer.
 const PART_ENTRIES: usize = 1024;
@@ -70,6 +74,7 @@ struct Gathered {
     hosts: Vec<HostId>,
     since: Time,
     told_at: Time,
+    turns: u32,
 }
 
 impl Gathered {
@@ -81,10 +86,12 @@ impl Gathered {
         if now.since(self.told_at) >= CHOOSING_INTERVAL && now.since(self.since) < CHOOSING_TIME_MAX
         {
             self.told_at = now;
+            let turn_ms = now.millis_since(self.since) as u32 / self.turns.max(1);
             for &host in &self.hosts {
-                post.send(self.routes.to(host), 0, Choosing { rank: self.rank });
+                post.send(self.routes.to(host), 0, Choosing { rank: self.rank, turn_ms });
             }
         }
+        self.turns += 1;
     }
 }
 
@@ -110,9 +117,16 @@ impl Sweeps {
     }
 
     /// That sweep has this host's waits and those of its neighbours, and so all that one from here would find.
-    pub fn handle_choosing(&mut self, now: Time, rank: Rank, post: &Post) {
-        self.untangling.take_if(|own| rank < own.rank);
-        self.make_way(now, rank, post);
+    pub fn handle_choosing(
+        &mut self,
+        now: Time,
+        Choosing { rank, turn_ms }: Choosing,
+        post: &Post,
+    ) {
+        if turn_ms < if post.is_strained { STRAINED_TURN_MS_MAX } else { TURN_MS_MAX } {
+            self.untangling.take_if(|own| rank < own.rank);
+            self.make_way(now, rank, post);
+        }
     }
 
     fn make_way(&mut self, now: Time, rank: Rank, post: &Post) {
@@ -250,6 +264,7 @@ impl Sweeps {
                     hosts: sweep.shown().collect(),
                     since: now,
                     told_at: now,
+                    turns: 0,
                 });
             }
             self.gathering.take_if(|sweep| is_complete || sweep.is_hopeless(now, post));

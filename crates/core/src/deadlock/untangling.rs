@@ -1,7 +1,7 @@
 //! Takes what a sweep has gathered to its victims, a little in each turn of the event loop.
 //!
 //! A victim is accused of one cycle. If that cannot be confirmed, it must not keep the victim's other cycles
-//! standing. So a sweep takes up to four *looks*, from the claims that are surest to be confirmed to the least
+//! standing. So a sweep takes up to five *looks*, from the claims that are surest to be confirmed to the least
 //! sure, and each leaves out the victims of those before. An earlier look's accusations also have precedence.
 
 use std::time::Duration;
@@ -35,20 +35,20 @@ const JUDGING_TIME_MAX: Duration = Duration::from_millis(1500);
 const JUDGED_WAITS_MIN: usize = KNOT_WAITS_MAX / 2;
 /// A longer turn was a pause. Others have swept meanwhile, so it is no reason to turn anybody away.
 const TURN_MAX: Duration = Duration::from_millis(100);
+/// After a pause of this length any of its waits may have ended, so it only accuses, which is confirmed.
+const STALE_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Untangling {
-    queues: Queues,
-    /// Those of the first look, if it takes that one.
-    blameless: Queues,
     /// With the milliseconds that each has left. Victims are taken out.
     active: FxHashMap<TxnId, u32>,
-    /// Those that are not finished, the present one last.
-    looks: Vec<Look>,
+    /// Those that are not finished, the present one last, and the queues of each.
+    looks: Vec<(Look, Queues)>,
     /// None between two looks.
     stage: Option<Stage>,
     turned_away: Vec<TxnId>,
     last_turn: Option<Time>,
     spent: Duration,
+    is_stale: bool,
     /// The waits in the large knots of all looks so far.
     judged_waits: usize,
     /// The last look whose knots were thinned.
@@ -72,29 +72,30 @@ impl Untangling {
     pub fn new(queues: Queues, active: FxHashMap<TxnId, u32>) -> Self {
         let overdue = queues.iter().any(|it| it.is_overdue()).then_some(Look::Overdue);
         let lasting = queues.iter().any(|it| !it.is_lasting.is_empty()).then_some(Look::Lasting);
-        let looks = [overdue, Some(Look::Usual), lasting].into_iter().flatten().collect();
-        let (blameless, stage, turned_away, last_turn, spent, judged_waits, thinned) =
+        let looks = [overdue, Some(Look::Usual), lasting].into_iter().flatten();
+        let looks = looks.map(|look| (look, queues.clone())).collect();
+        let (stage, turned_away, last_turn, spent, is_stale, judged_waits, thinned) =
             Default::default();
         Self {
-            queues,
-            blameless,
             active,
             looks,
             stage,
             turned_away,
             last_turn,
             spent,
+            is_stale,
             judged_waits,
             thinned,
         }
     }
 
-    /// Puts before the others a look without some of the lasting queues, unless those are none or all.
-    pub fn first_without(mut self, is_doubted: impl Fn(&Queue) -> bool) -> Self {
-        if self.queues.iter().any(|it| is_doubted(it)) {
-            let lasting = self.queues.iter().filter(|it| !it.is_lasting.is_empty());
-            self.blameless = lasting.filter(|it| !is_doubted(it)).cloned().collect();
-            self.looks.extend((!self.blameless.is_empty()).then_some(Look::Blameless));
+    /// Puts before the others a look without some of the first one's lasting queues, unless those are none or all.
+    pub fn first_without(mut self, look: Look, is_doubted: impl Fn(&Queue) -> bool) -> Self {
+        let first = self.looks.last().map(|(_, queues)| queues.iter()).unwrap_or_default();
+        let lasting = first.filter(|it| !it.is_lasting.is_empty());
+        if lasting.clone().any(|it| is_doubted(it)) {
+            let blameless: Queues = lasting.filter(|it| !is_doubted(it)).cloned().collect();
+            self.looks.extend((!blameless.is_empty()).then_some((look, blameless)));
         }
         self
     }
@@ -108,10 +109,10 @@ impl Untangling {
     }
 
     pub fn advance(&mut self, now: Time) -> Vec<Accusation> {
-        let Some(&look) = self.looks.last() else { return Vec::new() };
+        let Some(&(look, ref queues)) = self.looks.last() else { return Vec::new() };
         let turn = self.last_turn.replace(now).map_or(Duration::ZERO, |last| now.since(last));
         self.spent += turn.min(TURN_MAX);
-        let queues = if look == Look::Blameless { &self.blameless } else { &self.queues };
+        self.is_stale |= turn >= STALE_AFTER;
         let builder = || Builder::new(queues.clone(), self.active.clone(), look);
         match self.stage.get_or_insert_with(|| Stage::Building(builder().into())) {
             Stage::Building(builder) => {
@@ -132,6 +133,7 @@ impl Untangling {
                 accusations.iter().for_each(|it| _ = self.active.remove(&it.precedence.victim));
                 if let Some(Work::Culling(culling)) = work
                     && look != Look::Overdue
+                    && !self.is_stale
                     && self.judged_waits >= JUDGED_WAITS_MIN
                     && self.spent >= JUDGING_TIME_MAX
                 {
@@ -164,7 +166,7 @@ impl Untangling {
         self.stage = None;
         surplus.iter().for_each(|txn| _ = self.active.remove(txn));
         // The waits of a server that does not answer may be long gone.
-        if look != Look::Overdue {
+        if look != Look::Overdue && !self.is_stale {
             self.turned_away.extend(surplus);
         }
     }
@@ -342,6 +344,13 @@ mod tests {
     fn it_turns_nobody_away_for_a_pause_or_from_20_000_waits() {
         assert_eq!(timed_sweep(32_000, |turn| if turn == 50 { 10_000 } else { 3 }).1, 0);
         assert_eq!(timed_sweep(10_000, |_| 100).1, 0);
+    }
+
+    /// The waits that it has gathered may all have ended by then.
+    #[test]
+    fn nor_on_the_word_of_waits_from_before_a_long_pause() {
+        assert_eq!(timed_sweep(32_000, |turn| if turn == 50 { 10_000 } else { 9 }).1, 0);
+        assert_eq!(timed_sweep(40_000, |turn| if turn == 0 { 10_000 } else { 3 }).1, 0);
     }
 
     /// Each of the others waits four times for a pool of which it is the only holder.

@@ -172,6 +172,7 @@ impl Host {
             contention.flush(cx, txns.table(), detector);
             admission.flush(cx);
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
+            detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             txns.flush(cx);
             restart.flush(cx);

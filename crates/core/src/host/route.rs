@@ -105,6 +105,7 @@ impl Host {
             }
             Request::Hello(_) => {
                 sessions.insert(session);
+                contention.records.handle_hello(session);
                 let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
                 cx.notify(session, Welcome { host, hosts });
             }
@@ -179,7 +180,7 @@ impl Host {
                 contention.handle_call(cx, txn, marks.into());
                 txns.handle_message(cx, from, message);
                 if txns.table().age(txn).is_none() {
-                    contention.handle_ended(cx, detector, txn, None);
+                    contention.handle_ended(cx, detector, txn, None, None);
                 }
             }
             Message::Return(ref returned) => {
@@ -281,6 +282,7 @@ impl Host {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
         self.admission.handle_disconnected(session);
+        self.contention.records.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
@@ -334,15 +336,23 @@ impl Host {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {
                 self.handle_message(self.cx.config.host, message);
-            } else if let Some(txn::Event::Ended { txn, age, abort }) = self.txns.poll_event() {
-                self.contention.handle_ended(&mut self.cx, &mut self.detector, txn, abort.as_ref());
+            } else if let Some(txn::Event::Ended { txn, age, owner, abort }) =
+                self.txns.poll_event()
+            {
+                self.contention.handle_ended(
+                    &mut self.cx,
+                    &mut self.detector,
+                    txn,
+                    owner,
+                    abort.as_ref(),
+                );
                 if txn.birth == self.cx.config.host {
                     self.admission.handle_ended(self.cx.now, txn, age, abort.as_ref());
                 }
-            } else if let Some((txn, begin, asked_at)) =
-                self.admission.poll(&mut self.cx, &mut self.txns, self.contention.thrashing())
+            } else if let Some((txn, begin, asked_at, record)) =
+                self.admission.poll(&mut self.cx, &mut self.txns, &self.contention.records)
             {
-                self.contention.handle_begun(&mut self.cx, txn, begin, asked_at);
+                self.contention.handle_begun(&mut self.cx, txn, begin, asked_at, record);
             } else {
                 return any;
             }

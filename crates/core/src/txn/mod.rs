@@ -78,7 +78,7 @@ pub enum Intake {
 /// What the manager tells the rest of the host.
 pub(crate) enum Event {
     /// A branch has ended here: with an abort, or else it committed or had only read.
-    Ended { txn: TxnId, age: u64, abort: Option<Abort> },
+    Ended { txn: TxnId, age: u64, owner: Option<SessionId>, abort: Option<Abort> },
 }
 
 #[derive(Default)]
@@ -288,7 +288,8 @@ impl Manager {
                 self.aborted.insert(txn, (owner, abort.clone()));
             }
         }
-        self.events.push_back(Event::Ended { txn, age: branch.age(), abort });
+        let (age, owner) = (branch.age(), branch.last_owner());
+        self.events.push_back(Event::Ended { txn, age, owner, abort });
     }
 
     /// Validates the branches that have calls in hand through each new era, so that others may commit in it.

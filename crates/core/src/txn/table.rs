@@ -147,6 +147,11 @@ impl Table {
         self.get(txn)?.superior()
     }
 
+    /// The session that has, or last had, a transaction that was born here.
+    pub fn last_owner(&self, txn: TxnId) -> Option<crate::SessionId> {
+        self.get(txn)?.last_owner()
+    }
+
     /// When the transaction last made progress here.
     pub fn still_since(&self, txn: TxnId) -> Option<Time> {
         self.get(txn).map(Branch::moved_at)

@@ -611,9 +611,7 @@ fn a_few_stuck_chains_do_not_throttle_a_host_whose_other_work_needs_no_lock() {
     assert_bystander_is_not_throttled(0);
 }
 
-// Known issue: journal/bug-one-client-throttles-its-host.md
 #[test]
-#[should_panic(expected = "the hosts are too busy")]
 fn nor_does_one_client_whose_own_work_waits_for_locks() {
     assert_bystander_is_not_throttled(100);
 }
@@ -663,4 +661,69 @@ fn assert_bystander_is_not_throttled(waiters: usize) {
         let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= 2550).count();
         assert!(in_time == bystander.waits.len() && in_time >= asked, "{in_time} of {asked}");
     }
+}
+
+const HOG: u32 = 1000;
+
+/// For 7 s, many transactions of one user wait for a moment, two more get stuck every 400 ms, and a crowd
+/// that cannot yield asks to begin. `meanwhile` lets each 50 ms pass.
+fn hog_the_host(stage: &mut Stage, mut meanwhile: impl FnMut(&mut Stage)) {
+    let stuck = blockers(stage, 34, true);
+    let (holder, idler) = (begin(stage, 2, false), begin(stage, 3, false));
+    let mut lock = Lock::held_by(stage, 5, holder);
+    let mut last = Lock::held_by(stage, 6, idler);
+    last.block(stage, idler.1, holder);
+    let (hog, crowd) = ([stage.owner(0), stage.server(0, "own")], stage.owner(0));
+    for owner in stuck.iter().map(|it| it.0).chain([hog[0], crowd]) {
+        stage.host(0).note_user(owner.session, HOG);
+    }
+    for pair in stuck.chunks(2) {
+        wait_briefly(stage, hog, 100);
+        pair.iter().for_each(|&party| lock.block(stage, holder.1, party));
+        for step in 0..8 {
+            for tag in 0..10 {
+                stage.ask(crowd, Begin { tag, timeout_ms: 10_000, age: None, can_yield: None });
+            }
+            [&lock, &last].into_iter().for_each(|lock| lock.confirm(stage));
+            meanwhile(stage);
+            if step == 4 {
+                pair.iter().for_each(|&(owner, txn)| stage.ask(owner, Cancel { txn }));
+            }
+        }
+    }
+    assert!(stage.counter(0, "begins_held") > 100, "too tame");
+    assert!(stage.counter(0, "begins_delayed") > 50, "no limit was imposed");
+}
+
+#[test]
+fn the_limit_after_lock_thrashing_is_not_for_owners_that_meet_no_locks() {
+    for (user, wait_ms_max) in [(HOG, 2550), (HOG + 1, 5)] {
+        let mut stage = Stage::new(8);
+        let (owner, (asked_at, under_way, waits)) = (stage.owner(0), Default::default());
+        stage.host(0).note_user(owner.session, user);
+        let mut bystander = Bystander { owner, asked_at, under_way, waits };
+        hog_the_host(&mut stage, |stage| bystander.pass_ms(stage, 50));
+        let asked = bystander.asked_at.len();
+        bystander.pass_ms(&mut stage, 2600);
+        let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= wait_ms_max).count();
+        assert!(in_time == bystander.waits.len() && in_time >= asked, "{in_time} of {asked}");
+    }
+}
+
+/// The other user's work waits for locks too, but in no chain.
+#[test]
+fn the_thrashing_of_one_user_neither_holds_nor_marks_the_work_of_another() {
+    let mut stage = Stage::new(8);
+    let other @ [owner, server] = [stage.owner(0), stage.server(0, "other")];
+    stage.host(0).note_user(owner.session, HOG + 1);
+    hog_the_host(&mut stage, |stage| {
+        wait_briefly(stage, other, 10);
+        for can_yield in [Some(true), None] {
+            stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield });
+            let txn = hears!(stage, owner, Begun).txn;
+            stage.send_call(owner, None, txn, server);
+            assert!(!Marks::from(hears!(stage, server, Invoke).marks).contains(Marks::THRASHING));
+        }
+        stage.pass_ms(50);
+    });
 }

@@ -438,6 +438,13 @@ fn nor_do_those_of_one_user_beside_the_honest_servers_or_on_many_hosts() {
     assert!(late.is_empty(), "{late:?}");
 }
 
+#[test]
+fn nor_do_two_that_have_the_user_and_the_host_of_an_honest_server() {
+    for phase_ms in (0..8).map(|it| it * 430) {
+        assert!(outlasts_liars_at(&[(4, 0); 2], 40, Trick::Deny(0), phase_ms), "{phase_ms}");
+    }
+}
+
 // Known issue: journal/bug-liars-of-many-users-can-shield-a-cycle.md
 #[test]
 #[should_panic(expected = "the liars have kept the cycle standing")]

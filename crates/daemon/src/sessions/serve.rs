@@ -143,6 +143,8 @@ impl Sessions {
         }
         if let (Request::Deadlock(_), Some(session)) = (&request, self.open.get(&id)) {
             host.allow_waits(self.guard.room_for_waits(&session.client));
+        }
+        if let (Request::Hello(_), Some(session)) = (&request, self.open.get(&id)) {
             host.note_user(id, session.client.identity.uid);
         }
         host.allow_log_bytes(self.guard.log_bytes_max());

@@ -194,7 +194,22 @@ pub fn knot(seed: u64, waits: usize, degree: usize) -> Measured {
 
 /// The same on 8 hosts, each of which takes so long over a turn.
 pub fn knot_on_starved_hosts(seed: u64, waits: usize, degree: usize, turn: Duration) -> Measured {
-    let mut stage = Stagehand::new(8, Weather { turn, ..Weather::calm(NEAR_US) }, seed);
+    let weather = Weather { starved: (0..8, turn), ..Weather::calm(NEAR_US) };
+    let mut stage = Stagehand::new(8, weather, seed);
+    stage.knot(waits / degree, degree);
+    Measured::after_the_last_cycle(stage)
+}
+
+/// The same where only one host is starved.
+#[cfg(test)]
+pub fn knot_beside_a_starved_host(
+    seed: u64,
+    waits: usize,
+    degree: usize,
+    turn: Duration,
+) -> Measured {
+    let weather = Weather { starved: (0..1, turn), ..Weather::calm(NEAR_US) };
+    let mut stage = Stagehand::new(8, weather, seed);
     stage.knot(waits / degree, degree);
     Measured::after_the_last_cycle(stage)
 }

@@ -159,6 +159,8 @@ pub enum Trouble {
     DyingSweepers,
     /// What two of the detectors send takes so much longer.
     SlowHosts(Duration),
+    /// One host ends a turn only this often.
+    Starved(Duration),
 }
 
 /// The same as [`gridlock`].
@@ -178,6 +180,7 @@ pub fn troubled_gridlock(
         Trouble::Loss => weather.mishap = 0.05,
         Trouble::CutLink => weather.cut_link = Some([0, 1]),
         Trouble::SlowHosts(lag) => weather.slow = (0..2, lag),
+        Trouble::Starved(turn) => weather.starved = (0..1, turn),
     }
     let mut sweeps = vec![0; hosts as usize];
     let mut world = World::new(hosts, weather, seed);

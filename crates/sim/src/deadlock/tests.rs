@@ -153,6 +153,15 @@ fn other_hosts_do_not_sweep_a_knot_while_one_is_choosing_its_victims() {
 }
 
 #[test]
+fn but_one_starved_host_does_not_keep_the_others_from_sweeping() {
+    for seed in 1..=4 {
+        let turn = Duration::from_millis(200);
+        assert_all_broken(&cases::knot_beside_a_starved_host(seed, 16_000, 4, turn), PROMISED);
+    }
+    assert_no_cycle_lasts(4, Trouble::Starved(Duration::from_millis(50)));
+}
+
+#[test]
 fn no_cycle_lasts_in_a_gridlock_that_keeps_growing() {
     let gridlock = gridlock(1, 8, 2_400, Duration::from_millis(50), 5);
     assert!(gridlock.waits > 10_000 && gridlock.victims > 500, "too tame: {gridlock:?}");

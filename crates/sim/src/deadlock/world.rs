@@ -48,8 +48,8 @@ pub(super) struct Weather {
     pub forged: bool,
     /// All hosts keep to this lull, and none knows that a link is cut.
     pub lull: Option<Duration>,
-    /// The hosts are short of processor time, and end a turn only this often.
-    pub turn: Duration,
+    /// These hosts are short of processor time, and end a turn only this often.
+    pub starved: (Range<HostId>, Duration),
 }
 
 impl Weather {
@@ -68,7 +68,7 @@ impl Weather {
             slow: (0..0, Duration::ZERO),
             forged: false,
             lull: None,
-            turn: Duration::ZERO,
+            starved: (0..0, Duration::ZERO),
         }
     }
 }
@@ -275,7 +275,10 @@ impl World {
             }
             return;
         }
-        host.busy_until = self.now + self.weather.turn;
+        if self.weather.starved.0.contains(&id) {
+            host.busy_until = self.now + self.weather.starved.1;
+            host.detector.set_strained(true);
+        }
         if let Some(lull) = self.weather.lull {
             host.detector.set_lull(lull);
             (0..self.placement.hosts()).for_each(|peer| host.detector.note_link(peer, true));
@@ -289,7 +292,10 @@ impl World {
             self.schedule(due, Event::WakeHost(id));
         }
         while let Some(cycle) = self.hosts[id as usize].detector.poll_victim() {
-            self.kill(cycle);
+            // A starved host gets to this late, and its victim may have ended meanwhile.
+            if !self.weather.starved.0.contains(&id) || self.txns.is_active(cycle[0].waiter) {
+                self.kill(cycle);
+            }
         }
         while let Some(txn) = self.hosts[id as usize].detector.poll_turned_away() {
             self.schedule(self.now, Event::Txn(TxnEvent::Abort(txn)));

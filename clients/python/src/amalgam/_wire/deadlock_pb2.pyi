@@ -17,6 +17,7 @@ class Standing(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
 class Look(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     LOOK_BLAMELESS: _ClassVar[Look]
+    LOOK_BLAMELESS_HERE: _ClassVar[Look]
     LOOK_LASTING: _ClassVar[Look]
     LOOK_USUAL: _ClassVar[Look]
     LOOK_OVERDUE: _ClassVar[Look]
@@ -24,6 +25,7 @@ STANDING_HOLDING: Standing
 STANDING_UPGRADING: Standing
 STANDING_QUEUED: Standing
 LOOK_BLAMELESS: Look
+LOOK_BLAMELESS_HERE: Look
 LOOK_LASTING: Look
 LOOK_USUAL: Look
 LOOK_OVERDUE: Look
@@ -305,10 +307,12 @@ class Active(_message.Message):
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., left_ms: _Optional[int] = ...) -> None: ...
 
 class Choosing(_message.Message):
-    __slots__ = ("rank",)
+    __slots__ = ("rank", "turn_ms")
     RANK_FIELD_NUMBER: _ClassVar[int]
+    TURN_MS_FIELD_NUMBER: _ClassVar[int]
     rank: Rank
-    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ...) -> None: ...
+    turn_ms: int
+    def __init__(self, rank: _Optional[_Union[Rank, _Mapping]] = ..., turn_ms: _Optional[int] = ...) -> None: ...
 
 class TurnAway(_message.Message):
     __slots__ = ("txns",)

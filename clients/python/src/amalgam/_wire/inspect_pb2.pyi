@@ -177,7 +177,7 @@ class ClosedServer(_message.Message):
     def __init__(self, server: _Optional[str] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Replica(_message.Message):
-    __slots__ = ("group", "members", "epoch", "term", "last", "caught_up", "backfilling", "rebuilding", "leads", "followers", "stall", "awaited", "awaits_operator")
+    __slots__ = ("group", "members", "epoch", "term", "last", "caught_up", "backfilling", "rebuilding", "leads", "followers", "stall", "awaited", "awaits_operator", "quorum")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -191,6 +191,7 @@ class Replica(_message.Message):
     STALL_FIELD_NUMBER: _ClassVar[int]
     AWAITED_FIELD_NUMBER: _ClassVar[int]
     AWAITS_OPERATOR_FIELD_NUMBER: _ClassVar[int]
+    QUORUM_FIELD_NUMBER: _ClassVar[int]
     group: int
     members: _containers.RepeatedScalarFieldContainer[int]
     epoch: int
@@ -204,7 +205,8 @@ class Replica(_message.Message):
     stall: str
     awaited: _containers.RepeatedScalarFieldContainer[int]
     awaits_operator: bool
-    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., backfilling: _Optional[bool] = ..., rebuilding: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ..., stall: _Optional[str] = ..., awaited: _Optional[_Iterable[int]] = ..., awaits_operator: _Optional[bool] = ...) -> None: ...
+    quorum: int
+    def __init__(self, group: _Optional[int] = ..., members: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., term: _Optional[int] = ..., last: _Optional[int] = ..., caught_up: _Optional[bool] = ..., backfilling: _Optional[bool] = ..., rebuilding: _Optional[bool] = ..., leads: _Optional[bool] = ..., followers: _Optional[_Iterable[_Union[Follower, _Mapping]]] = ..., stall: _Optional[str] = ..., awaited: _Optional[_Iterable[int]] = ..., awaits_operator: _Optional[bool] = ..., quorum: _Optional[int] = ...) -> None: ...
 
 class Follower(_message.Message):
     __slots__ = ("host", "lag", "silent")
