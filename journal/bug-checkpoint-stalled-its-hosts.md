@@ -19,3 +19,6 @@ A server waits for each force of its checkpoint. So the answer is withheld once 
 
 ## Tests
 `a_checkpoint_that_does_not_fit_stops_only_its_server_and_goes_on_once_there_is_room`, `two_servers_are_not_asked_at_once_for_checkpoints_that_do_not_fit_together` and `one_guardian_with_a_small_disk_holds_no_server_back`.
+
+## An independent check
+The wait for room [could hold a server for ever](bug-diary-waited-for-its-own-garbage.md), which is fixed. And it comes too late if the records leave much of each segment unused, so [hosts can still stall](bug-no-room-for-a-checkpoint.md).

@@ -145,6 +145,9 @@ impl Streams {
     fn answer_forces(&mut self, cx: &mut Context) {
         self.withheld.retain(|&(session, tag)| {
             let Some(cursor) = self.cursors.get_mut(&session) else { return false };
+            if cursor.is_out_of_room(cx) {
+                cursor.ask_for_small_checkpoint(cx, session, self.quota);
+            }
             let must_wait = cursor.is_out_of_room(cx);
             if !must_wait {
                 cursor.forces -= 1;
@@ -329,13 +332,9 @@ impl Streams {
         Ok(())
     }
 
-    /// Asks for those checkpoints that free more than they write, and fit in the log's reserve.
     pub fn handle_short_of_space(&mut self, cx: &mut Context) {
         for (&session, cursor) in &mut self.cursors {
-            let fits = cursor.kept_bytes < u64::from(cx.config.segment_bytes);
-            if fits && cursor.bytes > 2 * cursor.kept_bytes {
-                cursor.ask_for_checkpoint(cx, session, self.quota);
-            }
+            cursor.ask_for_small_checkpoint(cx, session, self.quota);
         }
     }
 
@@ -432,7 +431,9 @@ impl Cursor {
     /// segment fits in the log's reserve.
     fn is_out_of_room(&self, cx: &Context) -> bool {
         let segment_bytes = u64::from(cx.config.segment_bytes);
-        if self.bulk_bytes <= segment_bytes {
+        // What it wrote before it was asked may be a diary, which only the checkpoint can free.
+        if self.checkpoint.as_ref().map_or(self.bulk_bytes, |it| it.written_bytes) <= segment_bytes
+        {
             return false;
         }
         let size = match self.live_bytes {
@@ -448,6 +449,14 @@ impl Cursor {
     fn ask_for_checkpoint_if_due(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
         if self.bytes.saturating_sub(self.kept_bytes.saturating_mul(2)) > cx.config.checkpoint_bytes
             || quota.is_nearly_used(self.used_bytes(), self.kept_bytes)
+        {
+            self.ask_for_checkpoint(cx, session, quota);
+        }
+    }
+
+    /// Asks for one that would free more than it writes, and fit in the log's reserve.
+    fn ask_for_small_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
+        if self.kept_bytes < u64::from(cx.config.segment_bytes) && self.bytes > 2 * self.kept_bytes
         {
             self.ask_for_checkpoint(cx, session, quota);
         }

@@ -249,3 +249,43 @@ fn assert_takes_redo(stage: &mut Stage, owner: Process, server: Process) {
     stage.ask(server, local::Reply { call, result, ..Default::default() });
     assert_eq!(stage.returned(owner), Ok(()));
 }
+
+/// All of its records are outside transactions, and garbage once it has written its small state.
+#[test]
+fn a_diary_that_has_run_out_of_room_may_write_the_checkpoint_that_frees_it() {
+    for (small, next) in [0..4, 0..1, 1..4].into_iter().flat_map(|it| [(it.clone(), 20), (it, 21)])
+    {
+        let mut stage = with_small_disks(small.clone());
+        let (diary, large) = (stage.server(0, "diary"), stage.server(0, "large"));
+        write(&mut stage, diary, 0..20, None);
+        assert!(write_while_forced(&mut stage, large, 0..200) < 200);
+        write(&mut stage, diary, 20..next, None);
+        stage.ask(diary, local::Force { tag: 0 });
+        stage.pass_ms(3000);
+        let notices = Vec::from_iter(std::iter::from_fn(|| stage.next(diary)));
+        assert!(notices.iter().any(|it| matches!(it, local::Notice::CheckpointWanted(_))));
+        assert!(notices.iter().any(|it| matches!(it, local::Notice::Forced(_))), "{small:?}");
+
+        assert_eq!(write_while_forced(&mut stage, diary, next..24), 24);
+        stage.ask(diary, local::MoveTail { lsn: next });
+        stage.pass_ms(3000);
+        assert!(has_heard_forced(&mut stage, large), "no room was freed");
+    }
+}
+
+// Known issue: journal/bug-no-room-for-a-checkpoint.md
+#[test]
+#[should_panic(expected = "the disks are full")]
+fn a_checkpoint_whose_records_leave_much_of_each_segment_unused_stops_only_its_server_too() {
+    let mut stage = on_small_disks();
+    let server = stage.server(0, "large");
+    for lsn in 0..100 {
+        stage.ask(server, local::Write { lsn, txn: None, data: vec![0; 22_000].into() });
+        stage.ask(server, local::Force { tag: 0 });
+        stage.pass_ms(100);
+        if !has_heard_forced(&mut stage, server) {
+            break;
+        }
+    }
+    assert_all_hosts_work(&mut stage);
+}
