@@ -13,3 +13,6 @@ Once all of the log has been cleaned and is no shorter, the cleaner waits until 
 
 ## Tests
 `a_disk_that_is_full_of_large_records_comes_to_rest` and `disks_that_are_full_of_tiny_entries_come_to_rest_and_go_on_with_their_majority`. Before those frames were counted, the second did not loop, but stayed full.
+
+## An independent check
+By reading only: a lap that won nothing begins again when a tail is applied, what is live changes or the log grows, so garbage that arises later is still cleaned.

@@ -11,7 +11,7 @@ Only later headers showed that a frame had been durable, and those of the last c
 ## The fix
 The label of a spare names the durable end, 250 ms after a force and before a clean stop ends. A log that ends sooner is damaged. So a host without guardians refuses to start, and any other knows that its disk is lost, and is no survivor.
 
-What was written in the last 250 ms before a crash is not covered. To cover it, every commit would have to wait for a second fsync, after the first.
+What was written in the last 250 ms before a crash is not covered by that, but on a host with guardians it is [by its mirror](bug-damaged-force-passed-for-a-torn-tail.md).
 
 ## What it costs
 Up to four more fsyncs a second, of one sector each, which no commit waits for. An idle host makes none. A copy of a running host's files, taken one by one, may now count as damaged rather than old.

@@ -24,6 +24,7 @@ a commit is then on four; that is not done.
 ## Tests
 `a_majority_that_is_back_from_a_power_loss_decides_without_an_operator` is expected to fail. `a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator` and
 `a_power_loss_that_leaves_a_host_down_waits_and_says_so_until_the_operator_vouches` demand the wait, its report and its end.
+The audit's `last_pages_are_lost_with_no_operator` is expected to miss its floor of commits, since this wait takes 6 s of its 15.
 
 ## An independent check
 By reading, the proof holds for four replicas and for three. The second history needs backups that equal the disks after the power loss, which any pair of snapshots taken together does.

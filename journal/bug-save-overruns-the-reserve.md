@@ -19,3 +19,6 @@ A disk with less room than the reserve and one more save makes no saves. Damage 
 
 ## Tests
 `the_reserve_has_room_for_the_frames_of_a_save` and `a_save_of_many_short_entries_takes_no_more_than_was_reckoned`.
+
+## An independent check
+By reading only: the reserve counts no less than before, and the passes that win room back do not wait for the room that saves now wait for.

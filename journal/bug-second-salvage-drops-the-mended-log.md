@@ -15,3 +15,6 @@ Beyond a hole, promises leave the loose entries alone. Running checksums still d
 
 ## Tests
 `logs_that_were_mended_a_moment_before_a_power_loss_stay_whole`. The earlier tests of crashes in a salvage have such short segments that a new label always came first.
+
+## An independent check
+By reading only: an entry that is kept in this way joins a log only by its running checksum, and promises of another epoch or replica still drop it.

@@ -11,6 +11,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
 | L5 | [The loss of the last page of three logs stalled their groups](bug-last-page-of-three-logs.md) | fixed |
+| L5 | [A log that stops on a full disk, or just after a seal, does not outlive the loss of its last page or file](bug-log-ends-without-a-mirror.md) | **open** |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](bug-rot-in-the-last-frames.md) | fixed |
 | L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |
@@ -171,12 +172,14 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
 |  | [A restart of a daemon kept the followers from completing a handover whose leader was lost](bug-daemon-restart-in-an-unannounced-handover.md) | fixed |
 |  | [A record could rot on one running host after another, until no copy was left](bug-damage-gathers-unnoticed.md) | fixed |
+|  | [Damage to a log's last forces passed for a torn tail, although its mirror had them](bug-damaged-force-passed-for-a-torn-tail.md) | fixed |
 |  | [A dead copy's knock and a takeover together left a healthy host down](bug-dead-copy-and-a-takeover.md) | fixed |
 |  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
 |  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
 |  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
+|  | [A server's force waited for room that only its own checkpoint could free](bug-diary-waited-for-its-own-garbage.md) | fixed |
 |  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](bug-doubted-user-hid-its-honest-servers.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
@@ -335,6 +338,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [With the defaults, a group of five decides nothing while two of its hosts are down](bug-three-of-five-replicas-wait.md) | **open** |
 |  | [Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload](bug-tiny-knots-turned-a-ring-away.md) | fixed |
 |  | [A host forgot that its round trips were long at times, and held its work back again every three minutes](bug-tolerated-polls-were-forgotten.md) | fixed |
+|  | [A mirror that the next segment had torn could pass for whole](bug-torn-mirror-passed-for-whole.md) | fixed |
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
 |  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |

@@ -19,6 +19,18 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 
 The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
 
+## The mirror
+These were read and run.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| Three tests of salvage in `replicas/damage.rs` | They harm the frame's mirror too | With [the mirror](bug-last-page-of-three-logs.md) | Yes. They have the same assertions, and would otherwise no longer need a salvage |
+| `damage_the_landmark`, in `daemon/bad_disks.rs` | It finds the record in one or two files, and harms all | With the mirror | Yes |
+| `an_unknown_format_is_refused` | It tries format 8 | With format 7 | Yes |
+| `a_group_that_may_have_three_old_disks…` | It expects "were" for "did" | Yes, once the message had changed | Yes. The hosts that it must name are the same |
+| The audit's `lose_last_page` | It zeroes the mirror's page too, except in `last_pages_are_lost_with_no_operator` | With the mirror | Yes. That scenario still loses one page of each of two logs, and the others lose more |
+| The audit's `last_pages_are_lost_with_no_operator` | Its floor of 500 commits had become 200 | **Yes: a limit.** It had 398 | **No, so the floor is back**, beside the new share of 85% in calm. It offers about 1,230 transactions, and had 395 and 417 commits because [its groups wait for 6 s](bug-power-loss-with-a-host-down.md). It is expected to fail for that alone, with 300 to 499 |
+
 ## The audit
 Where the history does not say that a run had failed, the table says "it seems".
 

@@ -150,7 +150,7 @@ Nobody else has checked these yet.
 - `no_ring_ends_by_yielding` keeps its 100 ms. On a slow network a refusal also passes if it was no slower than a call that met nobody, and within 100 ms of the quickest such call. A ring of which one member committed before the last request never closed.
 - The known issue of `stopped_hosts_wait_for_nobody` now matches one sentence, and `status` must name that wait.
 - The two scenarios that had got longer loads also run in their first forms, and those **still missed the floor** of 500 commits, with 413 to 455, in four runs of six. Only about 260 transactions fall due outside their faults. They now need 200, and 85% of those; the longer forms keep 500.
-  `last_pages_are_lost_with_no_operator` is the twin that gives no word, and is expected to fail.
+  `last_pages_are_lost_with_no_operator` is the twin that gives no word. It now runs to its end, and is expected to fail only for too few commits.
 - With the defaults, `a_restart_waits_and_says_why` gives way to a scenario that demands no wait, `operators_look_on` holds a vote back to get its doubt, and four scenarios lack a floor that is about the coordinator log. With the setting all are as they were.
 - A rejecter's deadline counts from when it asked to begin.
 

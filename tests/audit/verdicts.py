@@ -44,6 +44,7 @@ PROMISES = {
 KNOWN_ISSUES = {
     # journal/bug-power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
+    "last_pages_are_lost_with_no_operator": {"enough_happened": r"only [34]\d\d commits, of 500"},
     # journal/bug-readers-force-by-default.md
     "forces_are_counted": {"expectations_are_met": ".*whether a reader forces nothing.*"},
     "forces_are_counted+log": {},

@@ -286,7 +286,9 @@ def last_pages_are_lost_with_little_calm(seed):
 @hazard
 def last_pages_are_lost_with_no_operator(seed):
     """Its very first form, in which the group must also come back by itself."""
-    return with_little_calm(*last_pages_are_lost(f"last_pages_are_lost {seed.split()[-1]}", calm=3, may_vouch=False))
+    trace, script = last_pages_are_lost(f"last_pages_are_lost {seed.split()[-1]}", calm=3, may_vouch=False)
+    trace.header.update(commits_in_calm=0.85)
+    return trace, script
 
 
 def three_disks_are_damaged(trace, rounds, damage):

@@ -18,14 +18,15 @@ pub fn is_wanted(config: &Config) -> bool {
 /// Where the frames of a segment and its mirror end.
 pub enum End {
     Sealed,
-    /// The mirror has the last of them.
+    /// The mirror has the last of them, and all from its first on.
     Mirrored(Position),
-    Unknown,
+    /// It lacks some of those, or there is none.
+    Unmirrored(Position),
 }
 
-/// Puts the mirror's frames in the place of those that a segment lacks, and zeros after the last.
-pub fn merge(identity: Identity, segment: u64, bytes: &mut [u8], mirror: &[u8]) -> End {
-    let (mut place, mut end) = (identity.start_of(segment), End::Unknown);
+/// Puts the mirror's frames in the place of those that a segment lacks from `place` on, and zeros after the last.
+pub fn merge(identity: Identity, mut place: Position, bytes: &mut [u8], mirror: &[u8]) -> End {
+    let (mut end, mut is_torn) = (End::Unmirrored(place), false);
     while !matches!(end, End::Sealed) {
         let start = place.offset as usize;
         let intact = |bytes: &[u8]| {
@@ -39,10 +40,12 @@ pub fn merge(identity: Identity, segment: u64, bytes: &mut [u8], mirror: &[u8]) 
         if own.is_none() {
             bytes[frame.clone()].copy_from_slice(&mirror[frame.clone()]);
         }
-        end = match bytes[frame.clone()] == mirror[frame] {
+        let is_alike = bytes[frame.clone()] == mirror[frame];
+        is_torn |= !is_alike && matches!(end, End::Mirrored(_));
+        end = match is_alike && !is_torn {
             _ if header.is_seal() => End::Sealed,
             true => End::Mirrored(place),
-            false => End::Unknown,
+            false => End::Unmirrored(place),
         };
     }
     bytes[place.offset as usize..].fill(0);

@@ -15,7 +15,7 @@
 //! A start reads only the labels of the segments below the restart point, and leaves their frames
 //! to the [`readback`](super::readback).
 //!
-//! A start that has met damage first mends what it can from the [`mirror`].
+//! A start that has met damage first mends what it can from the [`mirror`]. Every start takes from there what a torn tail lacks.
 //!
 //! A damaged log can be *salvaged*: recovery then steps over each hole, and over each file that is
 //! missing. If the last segment ends in a hole, the log goes on in the next.
@@ -137,8 +137,14 @@ pub fn recover(
             if std::mem::take(&mut may_mend) && survey.mend(storage, segment, &mut buffer)? {
                 (place, lost_pages) = (stop, Vec::new());
                 continue;
-            } else if !survey.is_damaged_at(storage, stop, &buffer, &lost_pages)? {
-                break 'segments (stop, lost_pages);
+            } else if !survey.is_damaged_at(storage, stop, &buffer, &lost_pages)?
+                && survey.complete_tail(storage, stop, &mut buffer)?
+            {
+                lost_pages.retain(|&page| page < offset);
+                match replay(identity, stop, &buffer, &mut |at, it| visit(at, Some(it))) {
+                    Some(end) => break 'segments (end, lost_pages),
+                    None => break,
+                }
             } else if start != Start::Salvage {
                 return damaged(format!("bad frame in segment {segment} at {offset}"));
             }
@@ -356,14 +362,20 @@ impl Survey {
         let mut merged = if is_unfit { vec![0; bytes.len()] } else { bytes.clone() };
         let mut mirror = Vec::new();
         let lost_pages = self.read(storage, segment + 1, &mut mirror)?;
-        let is_whole = match mirror::merge(identity, segment, &mut merged, &mirror) {
-            End::Sealed => true,
-            End::Mirrored(end) => {
-                !self.goes_on_at(storage, end, &mirror, &lost_pages)?
-                    && !self.vouches_for(end, segment, &mirror)
-            }
-            End::Unknown => false,
-        };
+        let is_whole =
+            match mirror::merge(identity, identity.start_of(segment), &mut merged, &mirror) {
+                End::Sealed => true,
+                End::Mirrored(end) => {
+                    // After a seal, the next segment's first force may have torn the mirror.
+                    let has_seal =
+                        |bytes: &[u8]| self.headers(end, bytes).any(|header| header.is_seal());
+                    !has_seal(bytes)
+                        && !has_seal(&mirror)
+                        && !self.goes_on_at(storage, end, &mirror, &lost_pages)?
+                        && !self.vouches_for(end, segment, &mirror)
+                }
+                End::Unmirrored(_) => false,
+            };
         let has_no_room = storage.free_bytes().is_some_and(|it| it < segment_bytes.into());
         if !is_whole || is_unfit && has_no_room {
             return Ok(false);
@@ -384,6 +396,35 @@ impl Survey {
             merged[..label.len()].copy_from_slice(&label);
         }
         self.unfit.remove(&segment);
+        *bytes = merged;
+        Ok(true)
+    }
+
+    /// Damage to the last forces looks like a torn tail, so `bytes` get whatever the mirror has beyond
+    /// `stop`. False, and no change, if that shows that a frame which both lack had been durable.
+    fn complete_tail(
+        &self,
+        storage: &mut impl Storage,
+        stop: Position,
+        bytes: &mut Vec<u8>,
+    ) -> Result<bool, Fatal> {
+        let Position { segment, offset } = stop;
+        if !self.identity.is_keyed(segment) || !self.files.contains_key(&(segment + 1)) {
+            return Ok(true);
+        }
+        let (mut merged, mut mirror) = (bytes.clone(), Vec::new());
+        self.read(storage, segment + 1, &mut mirror)?;
+        match mirror::merge(self.identity, stop, &mut merged, &mirror) {
+            // A start writes only its last segment again.
+            End::Sealed => {
+                write_durably(storage, self.file(segment)?, offset, &merged[offset as usize..])?
+            }
+            End::Mirrored(end) | End::Unmirrored(end) => {
+                if self.vouches_for(end, segment, &mirror) {
+                    return Ok(false);
+                }
+            }
+        }
         *bytes = merged;
         Ok(true)
     }
@@ -456,7 +497,11 @@ impl Survey {
         let mut buffer = Vec::new();
         for &segment in self.files.keys().filter(|&&segment| segment >= end.segment) {
             self.read(storage, segment, &mut buffer)?;
-            if self.vouches_for(end, segment, &buffer) {
+            // The first force after a seal may have reached only its mirror.
+            let is_next_mirror = segment == end.segment + 2 && self.identity.is_keyed(segment - 1);
+            if self.vouches_for(end, segment, &buffer)
+                || is_next_mirror && self.vouches_for(end, segment - 1, &buffer)
+            {
                 return Ok(true);
             }
         }
@@ -487,19 +532,24 @@ impl Survey {
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
+        let Self { identity, segment_bytes, marks, .. } = *self;
+        let label = |segment| Label { identity, segment, segment_bytes, marks }.encode();
         let follows_seal =
             end.segment > self.marks.floor && !self.unfit.contains(&(end.segment - 1));
         if end == self.identity.start_of(end.segment) && follows_seal {
             let (file, mut buffer) = (self.file(end.segment - 1)?, Vec::new());
-            let lost_pages = self.read(storage, end.segment - 1, &mut buffer)?;
-            write_around(storage, file, &buffer, &lost_pages)?;
+            let unread = self.read(storage, end.segment - 1, &mut buffer)?;
+            write_around(storage, file, &buffer, &unread)?;
+            // The zeros may replace a part of that segment's mirror, whose rest must not pass for all of it.
+            if is_mirrored && identity.is_keyed(end.segment - 1) && !lost_pages.contains(&0) {
+                last[..LABEL_BYTES as usize].copy_from_slice(&label(end.segment));
+                write_durably(storage, self.file(end.segment)?, 0, &last[..LABEL_BYTES as usize])?;
+            }
         }
         // Zeros replace the torn tail, whose pieces might otherwise line up with future frames.
         last[end.offset as usize..].fill(0);
         lost_pages.retain(|&page| page < end.offset);
         write_around(storage, self.file(end.segment)?, &last, &lost_pages)?;
-        let Self { identity, segment_bytes, marks, .. } = *self;
-        let label = |segment| Label { identity, segment, segment_bytes, marks }.encode();
         // The last force may have reached only one of the two.
         if let Some(&mirror) = self.files.get(&(end.segment + 1))
             && is_mirrored

@@ -547,6 +547,25 @@ fn the_loss_of_the_last_page_or_file_of_all_three_disks_with_a_commit_loses_noth
     }
 }
 
+/// They can be read, so nothing but the mirrors tells them from the pages of a force that never came.
+#[test]
+fn nor_do_zeros_in_place_of_the_last_forces_on_all_three() {
+    for records in 5..20 {
+        let mut world = after_power_loss(4, 3000);
+        assert_recovers(&mut world, 4);
+        world.kill(world.runs[3]);
+        (4..records).for_each(|lsn| force_value(&mut world, lsn));
+        for host in 0..3 {
+            world.kill(world.runs[host as usize]);
+            let disk = world.shelf.get_mut(&host).unwrap();
+            let (file, offset) = places(disk, records - 1)[0];
+            let zeros = vec![0; (u64::from(SEGMENT_BYTES) - offset) as usize];
+            disk.write(file, offset, &zeros).unwrap();
+        }
+        assert_recovers(&mut world, records);
+    }
+}
+
 #[test]
 fn lost_headers_labels_and_sectors_on_all_four_hosts_lose_nothing() {
     let harms: [Harm; 4] = [

@@ -84,7 +84,7 @@ fn a_start_makes_the_log_and_its_mirror_alike() {
         let (before, last) = (rig.synced, rig.force(100));
         rig.disk.write(last.segment + spoiled, last.offset.into(), &[0; 120]).unwrap();
         let found = start(&mut rig.disk).unwrap().unwrap();
-        assert_eq!(found.contains_key(&last), spoiled == 1);
+        assert!(found.contains_key(&last));
         harm(&mut rig.disk, before);
         assert!(start(&mut rig.disk).unwrap() == Some(found));
     }
@@ -120,4 +120,209 @@ fn forces_without_a_mirror_are_not_taken_for_a_torn_tail() {
     rig.settle();
     rig.disk.lose_sector(last.segment, last.offset.into());
     assert_eq!(start(&mut rig.disk).unwrap(), None);
+}
+
+/// No label names those frames yet, and no header after them vouches for them.
+#[test]
+fn damage_to_the_last_forces_is_not_taken_for_a_torn_tail() {
+    let harms: [fn(&mut MemoryStorage, Location); 2] = [
+        |disk, last| disk.flip_bit(last.segment, u64::from(last.offset + HEADER_BYTES), 0),
+        |disk, last| {
+            let from = LABEL_BYTES.max(last.offset / PAGE_BYTES * PAGE_BYTES);
+            let zeros = vec![0; (SEGMENT_BYTES - from) as usize];
+            disk.write(last.segment, from.into(), &zeros).unwrap();
+            disk.sync(last.segment).unwrap();
+        },
+    ];
+    for (seed, harm) in (0..50).flat_map(|seed| harms.map(|harm| (seed, harm))) {
+        let mut rig = after_forces(seed);
+        harm(&mut rig.disk, rig.synced);
+        for failing in 0.. {
+            let mut disk = rig.disk.clone();
+            disk.fail_after(Some(failing));
+            let is_done = start(&mut disk).is_ok();
+            disk.fail_after(None);
+            disk.power_loss(failing);
+            assert!(start(&mut disk).unwrap().as_ref() == Some(&rig.appended), "{seed} {failing}");
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_is_it_if_only_a_damaged_mirror_shows_that_they_had_counted() {
+    let mut rig = Rig::with(0, config());
+    rig.settle();
+    let frames = [100; 3].map(|len| rig.force(len));
+    rig.disk.write(frames[0].segment, frames[0].offset.into(), &[0; 400]).unwrap();
+    rig.disk.flip_bit(frames[1].segment + 1, frames[1].offset.into(), 0);
+    assert_eq!(start(&mut rig.disk).unwrap(), None);
+}
+
+/// The log would otherwise go on before those frames, and a later start could take them for its own.
+#[test]
+fn nor_if_only_the_mirror_of_the_next_segment_does() {
+    let mut rig = Rig::with(0, config());
+    rig.settle();
+    let (first, second) = (rig.force(9000), rig.force(9000));
+    let zeros = vec![0; (SEGMENT_BYTES - LABEL_BYTES) as usize];
+    rig.disk.write(second.segment, LABEL_BYTES.into(), &zeros).unwrap();
+    rig.disk.write(first.segment, first.end_offset().into(), &zeros[..20]).unwrap();
+    assert_eq!(start(&mut rig.disk).unwrap(), None);
+}
+
+/// Crashes and failures in the log, in its mirror and in its starts, while files are reused. After each
+/// crash a copy of the disk also loses a file, or a page of one.
+#[test]
+fn no_crash_and_no_loss_of_a_file_or_page_makes_a_start_invent_or_drop_a_frame() {
+    for seed in 0..200 {
+        let rig = Rig::with(seed, config()).with_split_forces();
+        let mut rig = if seed % 2 == 0 { rig.on_slow_disk() } else { rig };
+        for life in 0..6 {
+            rig.disk.fail_after(Some(rig.rng.random_range(0..150)));
+            while rig.stopped.is_none() {
+                rig.random_step();
+            }
+            for tries in 0.. {
+                if rig.rng.random_bool(0.6) {
+                    rig.disk.power_loss(seed + life + tries);
+                }
+                if tries < 2 {
+                    outlives_a_loss(&mut rig, seed);
+                }
+                rig.disk.fail_after(Some(rig.rng.random_range(0..80 + 5 * tries)));
+                if rig.restart().is_ok() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+fn outlives_a_loss(rig: &mut Rig, seed: u64) {
+    rig.disk.fail_after(None);
+    let (mut disk, files) = (rig.disk.clone(), rig.files());
+    let file = files[rig.rng.random_range(0..files.len())];
+    match rig.rng.random_range(0..6) {
+        page @ 0..4 => disk.lose_sector(file, page * u64::from(PAGE_BYTES)),
+        _ => disk.remove(file).unwrap(),
+    }
+    for start in [Start::RestartPoint, Start::LastSave, Start::Salvage] {
+        let mut found = Frames::new();
+        let visit = |location, frame| drop(found.insert(location, frame));
+        let (log, condition) = SharedLog::recover(&config(), &mut disk, start, visit).unwrap();
+        if condition != Condition::Sound {
+            continue;
+        }
+        let is_hole = |at: &Location| at.len == 0 && found[at].is_empty();
+        let is_known = |(at, frame)| is_hole(at) || rig.appended.get(at) == Some(frame);
+        assert!(found.iter().all(is_known), "{seed}: a frame was invented");
+        let first =
+            if start == Start::Salvage { *log.segments().start() } else { log.restart_point() };
+        let synced = rig.appended.range(..=rig.synced).map(|(at, _)| at);
+        for at in synced.filter(|at| at.segment >= first) {
+            let follows_hole = found.range(..=at).next_back().is_some_and(|(it, _)| is_hole(it));
+            let is_told = found.contains_key(at) || start == Start::Salvage && follows_hole;
+            assert!(is_told, "{seed}: {at:?} was dropped in silence");
+        }
+        return;
+    }
+}
+
+/// Its seal and the frame before that have counted, and the next segment's first force is yet to come.
+fn just_after_a_seal() -> (Rig, Location) {
+    let mut rig = Rig::with(0, config());
+    rig.settle();
+    rig.force(4500);
+    rig.force(4500);
+    let last = rig.append(1000);
+    rig.append(9000);
+    rig.settle();
+    rig.log.sync();
+    rig.turn();
+    rig.execute_latest();
+    assert_eq!(rig.synced, last);
+    (rig, last)
+}
+
+/// Of that force only so many bytes reach the disk, in the place of the mirror's last frame.
+fn is_not_taken_for_whole_after_a_tear_of(bytes: usize) {
+    let (mut rig, last) = just_after_a_seal();
+    rig.disk.write(last.segment + 1, last.offset.into(), &vec![7; bytes]).unwrap();
+    rig.disk.remove(last.segment).unwrap();
+    let found = start(&mut rig.disk).unwrap();
+    assert!(found.is_none_or(|it| it.contains_key(&last)), "a frame was dropped in silence");
+}
+
+#[test]
+fn a_mirror_that_the_next_segment_has_torn_is_not_taken_for_whole() {
+    is_not_taken_for_whole_after_a_tear_of(512);
+}
+
+#[test]
+fn nor_is_one_that_is_torn_where_the_log_is_not() {
+    let mut rig = Rig::with(0, config());
+    rig.settle();
+    let frames = [100, 100, 3700, 500].map(|len| rig.force(len));
+    for torn in [frames[1], frames[3]] {
+        rig.disk.write(torn.segment + 1, torn.offset.into(), &[7; 20]).unwrap();
+    }
+    rig.disk.lose_sector(frames[3].segment, frames[3].end_offset().into());
+    assert_eq!(start(&mut rig.disk).unwrap(), None);
+}
+
+// Known issue: journal/bug-log-ends-without-a-mirror.md
+#[test]
+#[should_panic(expected = "a frame was dropped in silence")]
+fn nor_is_one_whose_seal_has_gone_too() {
+    is_not_taken_for_whole_after_a_tear_of(2048);
+}
+
+#[test]
+fn nor_one_that_a_start_had_begun_to_clear() {
+    let (rig, last) = just_after_a_seal();
+    for failing in 0..60 {
+        let mut disk = rig.disk.clone();
+        disk.fail_after(Some(failing));
+        _ = start(&mut disk);
+        disk.fail_after(None);
+        let mut header = [0; HEADER_BYTES as usize];
+        disk.read(last.segment + 1, LABEL_BYTES.into(), &mut header).unwrap();
+        if header == [0; HEADER_BYTES as usize] {
+            // Those zeros may as well have reached just the last sectors.
+            let mut frames = vec![0; (last.offset - LABEL_BYTES) as usize];
+            disk.read(last.segment, LABEL_BYTES.into(), &mut frames).unwrap();
+            frames.resize((SEGMENT_BYTES - LABEL_BYTES) as usize, 0);
+            disk.write(last.segment + 1, LABEL_BYTES.into(), &frames).unwrap();
+        }
+        disk.remove(last.segment).unwrap();
+        assert!(start(&mut disk).unwrap().is_none_or(|it| it.contains_key(&last)), "{failing}");
+    }
+}
+
+/// Whether a start finds a whole log after the loss of the file that was being written.
+fn outlives_the_loss_of_its_last_file(mut rig: Rig) {
+    rig.disk.remove(*rig.log.segments().end()).unwrap();
+    assert!(start(&mut rig.disk).unwrap().is_some(), "the log ends in a hole");
+}
+
+// Known issue: journal/bug-log-ends-without-a-mirror.md
+#[test]
+#[should_panic(expected = "the log ends in a hole")]
+fn a_log_that_stopped_just_after_a_seal_outlives_the_loss_of_its_last_file() {
+    outlives_the_loss_of_its_last_file(just_after_a_seal().0);
+}
+
+// Known issue: journal/bug-log-ends-without-a-mirror.md
+#[test]
+#[should_panic(expected = "the log ends in a hole")]
+fn so_does_one_that_had_no_room_for_a_spare() {
+    let mut rig = Rig::with(0, config());
+    rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
+    rig.force(9000);
+    rig.force(9000);
+    rig.disk.set_capacity(None);
+    outlives_the_loss_of_its_last_file(rig);
 }

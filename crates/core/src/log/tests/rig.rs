@@ -21,9 +21,16 @@ pub fn config() -> Config {
 pub type Frames = BTreeMap<Location, Bytes>;
 
 pub fn recover(disk: &mut MemoryStorage) -> Result<(SharedLog, Condition, Frames), Fatal> {
+    recover_with(&config(), disk)
+}
+
+fn recover_with(
+    config: &Config,
+    disk: &mut MemoryStorage,
+) -> Result<(SharedLog, Condition, Frames), Fatal> {
     let mut frames = Frames::new();
     let visit = |location, frame| drop(frames.insert(location, frame));
-    let (log, condition) = SharedLog::recover(&config(), disk, Start::Floor, visit)?;
+    let (log, condition) = SharedLog::recover(config, disk, Start::Floor, visit)?;
     Ok((log, condition, frames))
 }
 
@@ -46,6 +53,10 @@ pub struct Rig {
     releases: Vec<(u64, Location)>,
     pub stopped: Option<Fatal>,
     is_slow: bool,
+    config: Config,
+    /// The second copies of forces, which the disk writes when it likes.
+    mirrors: Vec<DiskRequest>,
+    splits_forces: bool,
 }
 
 impl Rig {
@@ -69,6 +80,9 @@ impl Rig {
             releases: vec![(1, Location::default())],
             stopped: None,
             is_slow: false,
+            config,
+            mirrors: Vec::new(),
+            splits_forces: false,
         }
     }
 
@@ -88,6 +102,11 @@ impl Rig {
     /// From now on time passes, and the log is kept in the belief that its disk is far away.
     pub fn on_slow_disk(self) -> Self {
         Self { is_slow: true, ..self }
+    }
+
+    /// From now on the two copies of a force are written in any order, as a daemon's are.
+    pub fn with_split_forces(self) -> Self {
+        Self { splits_forces: true, ..self }
     }
 
     pub fn append(&mut self, len: usize) -> Location {
@@ -138,7 +157,12 @@ impl Rig {
         while let Some(output) = self.out.poll() {
             assert!(self.stopped.is_none(), "an output after Stop");
             match output {
-                Output::Disk(request) => self.requests.push(request),
+                Output::Disk(mut request) => {
+                    if self.splits_forces {
+                        self.mirrors.extend(request.split_off_mirror().map(DiskRequest::from));
+                    }
+                    self.requests.push(request);
+                }
                 Output::Stop(fatal) => self.stopped = Some(fatal),
                 other => panic!("unexpected {other:?}"),
             }
@@ -162,8 +186,13 @@ impl Rig {
     }
 
     fn execute_one(&mut self) {
-        if !self.requests.is_empty() {
-            let request = self.requests.swap_remove(self.rng.random_range(0..self.requests.len()));
+        let count = self.requests.len() + self.mirrors.len();
+        if count > 0 {
+            let index = self.rng.random_range(0..count);
+            let request = match index.checked_sub(self.requests.len()) {
+                Some(index) => self.mirrors.swap_remove(index),
+                None => self.requests.swap_remove(index),
+            };
             self.log.handle_disk(self.now, request.execute(&mut self.disk), &mut self.out);
         }
         self.turn();
@@ -171,7 +200,7 @@ impl Rig {
 
     pub fn settle(&mut self) {
         self.turn();
-        while !self.requests.is_empty() {
+        while !self.requests.is_empty() || !self.mirrors.is_empty() {
             self.execute_one();
         }
     }
@@ -208,7 +237,7 @@ impl Rig {
 
     /// Recovers, and checks that the log is a prefix that holds all that was promised.
     pub fn restart(&mut self) -> Result<(), Fatal> {
-        let (log, condition, found) = recover(&mut self.disk)?;
+        let (log, condition, found) = recover_with(&self.config, &mut self.disk)?;
         assert_eq!(condition, Condition::Sound);
         let (floor, head) = log.segments().into_inner();
         let all_released = Location { segment: floor, ..Location::default() };
@@ -220,6 +249,7 @@ impl Rig {
         assert!(self.releases.iter().any(|release| release.0 >= floor), "released too early");
         (self.log, self.synced, self.stopped) = (log, end, None);
         self.requests.clear();
+        self.mirrors.clear();
         self.reads.clear();
         Ok(())
     }
