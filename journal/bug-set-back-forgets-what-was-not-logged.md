@@ -35,7 +35,7 @@ Readers force too. A prepared branch hears of an abort a round trip and a force 
 waits for another group. There is a new kind of record, and two optional fields between peers.
 
 ## Tests
-`a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one` passes unchanged. `stories::two_histories` sets each of three hosts back from every step of a commit to every earlier one, with
+`a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one` passed unchanged, and has [changed since](bug-set-back-host-forgets-a-first-call.md). `stories::two_histories` sets each of three hosts back from every step of a commit to every earlier one, with
 its processes and the messages in its buffers. `a_reader_is_not_shown_what_was_written_after_its_host_was_set_back` covers locks, and five more stories in `set_back` the other rules. Each
 rule was switched off in turn, and a story failed. With `--defaults` one seed in three of the simulator begins with this
 fault, whether or not the host has logged anything. Its owners are still stopped, since the judges know a transaction by its id. No real machine was reverted.

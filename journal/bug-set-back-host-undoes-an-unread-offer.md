@@ -16,7 +16,7 @@ To ignore the offers of a server that has not declared them would not do. It has
 
 ## What it costs
 One optional field in `Attach`. A plain server that does not set it keeps its locks for one more force after each abort, a deadlock's too, and for as long as neither its own group nor the birth group answers.
-Its next calls wait behind that end, and the host's other calls behind those. Its handlers may hear that their own calls have aborted before they are stopped.
+Its next calls wait behind that end. Its handlers may hear that their own calls have aborted before they are stopped.
 
 ## Tests
 `a_host_that_was_set_back_has_no_server_undo_an_offer_that_was_on_its_way` passes unchanged. Its server says nothing, while the stories' other servers now set the field, and so hear of aborts when they did.

@@ -90,7 +90,9 @@ impl Sql {
             return Err(self.veto("it ran SQL while votes were collected"));
         }
         let query = Query { text, parameters };
-        Ok(self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?)
+        let done = self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?;
+        self.pledge_lock().await?;
+        Ok(done)
     }
 
     /// Aborts the transaction, whether or not the handler passes the error on.

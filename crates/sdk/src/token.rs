@@ -9,10 +9,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 use futures::future::{Either, select};
 
-use crate::{
-    Caller, Error, Result,
-    link::{Link, unexpected},
-};
+use crate::{Caller, Error, Result, link::unexpected};
 
 /// The HTTP header, or gRPC metadata, in which a token goes with a request.
 pub const TOKEN_HEADER: &str = "amalgam-token";
@@ -37,8 +34,9 @@ impl Caller {
             let (txn, within) = (self.id(), self.within);
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
+            self.count_tokens(1);
             let issued = self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within });
-            let mut recalling = Recalling { link: &self.link, recall };
+            let mut recalling = Recalling { issuer: self, recall };
             let token = match issued.await {
                 Ok(Notice::Issued(issued)) => issued.token,
                 Ok(other) => return Err(unexpected(other)),
@@ -67,13 +65,14 @@ impl Caller {
 
 /// Recalls a token however its request ends.
 struct Recalling<'a> {
-    link: &'a Link,
+    issuer: &'a Caller,
     recall: Recall,
 }
 
 impl Drop for Recalling<'_> {
     fn drop(&mut self) {
-        self.link.send(std::mem::take(&mut self.recall));
+        self.issuer.link.send(std::mem::take(&mut self.recall));
+        self.issuer.count_tokens(-1);
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
 use bytes::Bytes;
 
-use super::tokens::is_same;
+use super::tokens::{dated, is_same};
 use crate::{Recipient, SessionId, Time, context::Context, servers::ServerId};
 
 #[derive(Clone, Copy)]
@@ -143,17 +143,19 @@ impl Key {
     }
 
     fn all_of(call: &Call) -> impl Iterator<Item = (Self, u64)> + use<> {
-        let to = match call.callee {
-            Callee::Peer(_) => None,
-            Callee::Server(server) => Some(Self::ToServer(server)),
-            Callee::Token(secret, _) => Some(Self::to_token(&secret)),
+        let [to, to_dated] = match call.callee {
+            Callee::Peer(_) => [None, None],
+            Callee::Server(server) => [Some(Self::ToServer(server)), None],
+            Callee::Token(secret, _) => {
+                [secret, dated(&secret, call.since)].map(|it| Some(Self::to_token(&it)))
+            }
         };
         let within = match call.caller {
             Caller::Session { within, .. } => within.map(Self::Within),
             Caller::Peer { .. } | Caller::Token(_) | Caller::Root => None,
         };
         let sequence = call.stamp.sequence;
-        [to, Some(Self::by(call.caller)), within]
+        [to, to_dated, Some(Self::by(call.caller)), within]
             .into_iter()
             .flatten()
             .map(move |key| (key, sequence))
@@ -262,10 +264,19 @@ impl Calls {
                 .any(|is_within| self.has(Key::BySession(session, is_within)))
     }
 
-    /// The call that stands for a token.
+    pub fn has_token(&self) -> bool {
+        let tokens = (Key::ToToken(0), 0)..=(Key::ToToken(u32::MAX), u64::MAX);
+        self.index.range(tokens).next().is_some()
+    }
+
+    /// The call that stands for a token, by the secret that its issuer chose or the one that its bearer shows.
     pub fn token(&mut self, secret: &Secret) -> Option<(Call, &mut Presented)> {
-        let is_it =
-            |call: &&Call| matches!(&call.callee, Callee::Token(own, _) if is_same(own, secret));
+        let is_it = |call: &&Call| match &call.callee {
+            Callee::Token(own, _) => {
+                is_same(own, secret) | is_same(&dated(own, call.since), secret)
+            }
+            Callee::Server(_) | Callee::Peer(_) => false,
+        };
         let call = *self.with(Key::to_token(secret)).find(is_it)?;
         match &mut self.by_sequence.get_mut(&call.stamp.sequence)?.callee {
             Callee::Token(_, presented) => Some((call, presented)),

@@ -6,6 +6,8 @@
 //! It is the call that is held, and not the reply. The server then holds no locks meanwhile, and can
 //! pass nothing on by calls of its own or by a transport that the daemon never sees.
 
+use std::collections::BTreeMap;
+
 use amalgam_wire::TxnId;
 
 use super::{already_ended, call::Payload, owner::refuse};
@@ -35,9 +37,13 @@ impl Invocation {
     }
 }
 
-/// Each with the force that it must wait for too, if any.
 #[derive(Default)]
-pub(super) struct HeldCalls(Awaiting<(Invocation, Option<Ticket>)>);
+pub(super) struct HeldCalls {
+    /// Each with the force that it must wait for too, if any.
+    unconfirmed: Awaiting<(Invocation, Option<Ticket>)>,
+    /// Those that wait only for that force. They stand aside, since a host that can poll may be unable to force.
+    unforced: BTreeMap<(Ticket, u64), Invocation>,
+}
 
 impl HeldCalls {
     /// Gives the call back if it may be delivered at once, and otherwise holds it.
@@ -50,29 +56,35 @@ impl HeldCalls {
         if cx.config.machines_never_freeze {
             cx.replicas.note_call(cx.now);
         }
-        if is_known_to_be_current(cx) && self.0.is_empty() && force.is_none() {
+        if is_known_to_be_current(cx) && self.unconfirmed.is_empty() && force.is_none() {
             return Some(invocation);
         }
         cx.out.count("calls_held");
-        self.0.push(cx.replicas.confirm(), (invocation, force));
+        self.unconfirmed.push(cx.replicas.confirm(), (invocation, force));
         None
     }
 
     /// The next call that may be delivered, now that the group has confirmed this host so far.
     pub fn release(&mut self, cx: &Context, confirmed: Ticket) -> Option<Invocation> {
-        if self.0.iter().next()?.1 > Some(cx.replicas.forced()) {
-            return None;
+        let forced = cx.replicas.forced();
+        if let Some(first) = self.unforced.first_entry().filter(|it| it.key().0 <= forced) {
+            return Some(first.remove());
         }
         let done = if is_known_to_be_current(cx) { Ticket(u64::MAX) } else { confirmed };
-        self.0.pop_done(done).map(|(invocation, _)| invocation)
+        loop {
+            let (invocation, force) = self.unconfirmed.pop_done(done)?;
+            let Some(force) = force.filter(|&it| it > forced) else { return Some(invocation) };
+            self.unforced.insert((force, invocation.call), invocation);
+        }
     }
 
     pub fn take_any(&mut self) -> Option<Invocation> {
-        self.0.pop_done(Ticket(u64::MAX)).map(|(invocation, _)| invocation)
+        let unforced = self.unforced.pop_first().map(|(_, invocation)| invocation);
+        unforced.or_else(|| Some(self.unconfirmed.pop_done(Ticket(u64::MAX))?.0))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.unconfirmed.is_empty() && self.unforced.is_empty()
     }
 }
 

@@ -42,7 +42,7 @@ mod validation;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::table::Table;
 use self::{
@@ -104,6 +104,8 @@ struct Shared {
     last_stamp: Stamp,
     /// The transaction of each outstanding call, by the sequence number of its stamp.
     calls: FxHashMap<u64, TxnId>,
+    /// Those of them that stand for tokens.
+    tokens: FxHashSet<u64>,
     held: HeldCalls,
     proofs: Proofs,
     pledges: Pledges,
@@ -116,6 +118,11 @@ impl Shared {
     fn next_stamp(&mut self) -> Stamp {
         self.last_stamp.sequence += 1;
         self.last_stamp
+    }
+
+    fn forget_call(&mut self, sequence: u64) {
+        self.calls.remove(&sequence);
+        self.tokens.remove(&sequence);
     }
 }
 
@@ -358,6 +365,14 @@ impl Manager {
                 self.fail(cx, invocation.txn, abort);
             }
             invocation.give_up(cx);
+        }
+        // And its handlers could wait as long for the locks of an abort that it cannot pledge.
+        if self.shared.pledges.has_untold()
+            && let Some(abort) = not_open(cx)
+        {
+            let servers = self.shared.pledges.untold_servers();
+            let may_wait = |it: &Branch| servers.iter().any(|&at| it.calls().is_calling(at));
+            self.step_all(cx, may_wait, |it, cx, shared| it.fail(cx, shared, abort.clone()));
         }
         let settled_too = self.watch_settled_at <= now;
         if settled_too {

@@ -12,6 +12,7 @@
 //! - **A voucher** is pledged, so no host forgets a lock that others rely on. So are a brief and its answer.
 //! - **Every call and return** is pledged, and so is the word that a call is over or refused, or an abort
 //!   [final](super::orphans). So no host forgets an orphan, or goes on with locks that others have freed on its word.
+//! - **What an issuer is shown while its [token](super::tokens) is out** is pledged, since its request may pass that on.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
 //!   branch takes no other word for it. And it is pledged before a local server that may have prepared hears of it, unless
 //!   that server keeps all in the log, and so is set back too.
@@ -98,6 +99,11 @@ impl Pledges {
     /// The force after which this server has heard of all aborts so far. No new call may overtake those.
     pub fn last_untold(&self, server: ServerId) -> Option<Ticket> {
         self.untold.iter().rfind(|it| it.servers.contains(server)).map(|it| it.force)
+    }
+
+    /// The servers that have yet to hear of some abort.
+    pub fn untold_servers(&self) -> BTreeSet<ServerId> {
+        self.untold.iter().flat_map(|it| it.servers.two_phase()).collect()
     }
 
     pub fn has_untold(&self) -> bool {
@@ -188,6 +194,12 @@ impl Pledges {
     pub fn is_empty(&self) -> bool {
         self.held.is_empty() && self.untold.is_empty()
     }
+}
+
+/// Pledges whatever has happened here so far. The time keeps a second history from making the same pledge of something else.
+pub(super) fn pledge_the_present(cx: &mut Context) {
+    cx.out.count("pledges");
+    cx.replicas.write(Pledge { checksum: crc32c(&cx.now.0.to_le_bytes()) }.into());
 }
 
 pub(super) fn pledge_abort(cx: &mut Context, txn: TxnId) -> Ticket {

@@ -17,7 +17,8 @@ use super::{
     branch::Branch,
     call::{Callee, Caller, Presented},
     owner::{Owner, refuse},
-    tokens::{is_same, new_token},
+    pledges::pledge_the_present,
+    tokens::{dated, is_same, new_token},
 };
 use crate::{
     SessionId, Time,
@@ -133,6 +134,14 @@ impl Manager {
     fn handle_reply(&mut self, cx: &mut Context, server: ServerId, reply: Reply) {
         if let Some(&txn) = self.shared.calls.get(&reply.call) {
             self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
+        }
+    }
+
+    /// A server asks for a force. A handler with a token out does so before it passes on what it has read from
+    /// its own data, of which this host hears nothing else.
+    pub fn note_force(&self, cx: &mut Context) {
+        if cx.config.makes_pledges() && !self.shared.tokens.is_empty() {
+            pledge_the_present(cx);
         }
     }
 
@@ -269,7 +278,8 @@ impl Manager {
     ) -> Result<(), Violation> {
         let Issue { tag, returned_tag, txn, within, .. } = issue;
         let token = new_token(cx, txn, &issue.secret)?;
-        cx.notify(session, Issued { tag, token: token.to_string() });
+        let shown = Token { secret: dated(&token.secret, cx.now), ..token };
+        cx.notify(session, Issued { tag, token: shown.to_string() });
         if let Some(caller) = self.admit_caller(cx, txn, session, returned_tag, within) {
             let callee = Callee::Token(token.secret, Presented::Never);
             self.step(cx, txn, |it, cx, shared| it.track(cx, shared, caller, callee));

@@ -9,6 +9,10 @@
 //! The transport's response proves nothing by itself: a proxy may have made it up, or have tried
 //! twice. So the call stays outstanding until the issuer recalls the token, and says whether the
 //! response came with the bearer's receipt.
+//!
+//! Nor does the transport wait for [pledges](super::pledges), so a request may be from a history that its issuer's
+//! machine has forgotten. A token is therefore good only in a history that has issued it, and all that its issuer
+//! is shown from then on is pledged.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -96,6 +100,11 @@ impl Bearers {
 pub(super) fn new_token(cx: &Context, txn: TxnId, secret: &[u8]) -> Result<Token, Violation> {
     let secret = secret.try_into().map_err(|_| Violation("a secret has 16 bytes".into()))?;
     Ok(Token { txn, issuer: cx.config.host, secret })
+}
+
+/// What a token shows of a secret. A machine that was set back may draw the same one again, but at another time.
+pub(super) fn dated(secret: &Secret, issued_at: Time) -> Secret {
+    (u128::from_be_bytes(*secret) ^ u128::from(issued_at.0)).to_be_bytes()
 }
 
 /// Compares in one piece, so that the time it takes says nothing of how close a guess was.

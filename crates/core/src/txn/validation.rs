@@ -29,7 +29,7 @@ use amalgam_wire::{
 };
 
 use super::{briefs::Briefs, call::Caller, held::Invocation};
-use crate::{Time, context::Context};
+use crate::{Time, context::Context, replica::Ticket};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that is silent towards this one counts as lost only after so many repeats by way of others.
@@ -63,8 +63,15 @@ struct Source {
 
 /// What waits for a validation.
 pub(super) enum Held {
-    Reply(Caller, CallResult),
+    /// With the force of its pledge, if it needs one.
+    Reply(Caller, CallResult, Option<Ticket>),
     Call(Invocation),
+}
+
+impl Held {
+    fn awaits_pledge(&self, cx: &Context) -> bool {
+        matches!(self, Self::Reply(.., Some(force)) if *force > cx.replicas.forced())
+    }
 }
 
 #[derive(Default)]
@@ -151,7 +158,7 @@ impl View {
     /// Whether the handler of this call has yet to be handed a reply.
     pub fn holds_reply_within(&self, call: u64) -> bool {
         self.held_for_handlers().any(
-            |held| matches!(held, Held::Reply(Caller::Session { within, .. }, _) if *within == Some(call)),
+            |held| matches!(held, Held::Reply(Caller::Session { within, .. }, ..) if *within == Some(call)),
         )
     }
 
@@ -282,7 +289,9 @@ impl View {
         validation.clearing.take_if(|&mut era| is_within(era, reached));
         let Validation { for_handlers, for_owner, .. } = &mut **validation;
         for (queue, bound) in [(for_handlers, reached), (for_owner, cleared)] {
-            while let Some((_, held)) = queue.pop_front_if(|(era, _)| is_within(*era, bound)) {
+            let is_due =
+                |(era, held): &mut (u64, Held)| is_within(*era, bound) && !held.awaits_pledge(cx);
+            while let Some((_, held)) = queue.pop_front_if(is_due) {
                 released.push(held);
             }
         }
@@ -309,7 +318,7 @@ impl View {
         let Some(validation) = self.validation.take() else { return };
         for (_, held) in validation.for_handlers.into_iter().chain(validation.for_owner) {
             match held {
-                Held::Reply(caller, _) => caller.abort(cx, abort.clone()),
+                Held::Reply(caller, ..) => caller.abort(cx, abort.clone()),
                 Held::Call(invocation) => invocation.give_up(cx),
             }
         }

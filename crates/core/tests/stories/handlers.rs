@@ -4,7 +4,7 @@
 
 use amalgam_wire::{
     Answer, Outcome, Reason, Style, TxnId, Vote,
-    local::{Cancel, Issue, Issued, Notice, Recall, Redeem, Reply},
+    local::{Cancel, Force, Issue, Issued, Notice, Recall, Redeem, Reply},
     peer::Message,
 };
 
@@ -731,9 +731,7 @@ fn a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on() {
 }
 
 /// The owner has its token. Then it reads `x` on its own host, and sends a request that tells of that.
-// Known issue: journal/bug-set-back-issuer-forgets-what-it-sent.md
 #[test]
-#[should_panic(expected = "the bearer is shown the old x beside the new y")]
 fn an_issuer_that_is_set_back_leaves_no_request_under_way_that_shows_a_mix() {
     let [(mut scene, token), (snapshot, _)] = [(); 2].map(|()| {
         let mut scene = Scene::new();
@@ -742,10 +740,106 @@ fn an_issuer_that_is_set_back_leaves_no_request_under_way_that_shows_a_mix() {
         (scene, token)
     });
     scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.write();
-    scene.commit();
+    assert_request_shows_no_mix(scene, snapshot.stage, token);
+}
+
+/// After the set-back the writer commits, unless host 0 is found out and serves it no reply. Then the request arrives.
+fn assert_request_shows_no_mix(mut scene: Scene, snapshot: Stage, token: String) {
+    scene.stage.set_back(0, snapshot);
+    scene.stage.send_call(scene.owner, None, scene.writer, scene.x);
+    scene.stage.reply_if_called(scene.x);
+    if scene.stage.next(scene.owner).is_some_and(|it| is_reply(&it)) {
+        scene.stage.call(scene.writer, &[scene.owner, scene.y]);
+        scene.stage.commit(scene.owner, scene.writer);
+        scene.stage.vote(scene.y, Vote::Recoverable);
+        scene.stage.vote(scene.x, Vote::Recoverable);
+        assert!(scene.stage.ended(scene.y));
+    }
     scene.stage.ask(scene.y, Redeem { tag: 72, token });
     let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
     assert!(!is_shown, "the bearer is shown the old x beside the new y");
+}
+
+fn is_reply(notice: &Notice) -> bool {
+    matches!(notice, Notice::Returned(it) if matches!(it.result.answer, Some(Answer::Reply(_))))
+}
+
+/// In the snapshot the call to `x` has left, so the second history has no voucher of host 4.
+#[test]
+fn nor_if_it_forgets_a_return_from_another_host() {
+    let [(mut scene, token, call), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut scene = Scene::new();
+        let token = scene.issue(scene.reader, None);
+        let call = scene.leave_call_in_hand(scene.x);
+        (scene, token, call)
+    });
+    scene.stage.reply(scene.x, call);
+    assert_eq!(scene.stage.returned(scene.reader), Ok(()));
+    scene.stage.set_back(0, snapshot.stage);
+    scene.lose_x_to_the_writer();
+    scene.stage.ask(scene.y, Redeem { tag: 72, token });
+    let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
+    assert!(!is_shown, "the bearer is shown the old x beside the new y");
+}
+
+/// The first request is complete before its token. The source of random numbers goes back with the machine.
+#[test]
+fn nor_if_it_draws_the_same_secret_again() {
+    let [mut scene, snapshot] = [(); 2].map(|()| {
+        let mut scene = Scene::new();
+        scene.x = scene.stage.server(0, "x");
+        scene
+    });
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    let stale = scene.issue(scene.reader, None);
+    scene.stage.set_back(0, snapshot.stage);
+    scene.stage.pass_ms(1);
+    scene.write();
+    scene.commit();
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    let token = scene.issue(scene.reader, None);
+    scene.stage.ask(scene.y, Redeem { tag: 72, token: stale });
+    let _ = hears!(scene.stage, scene.y, Refused);
+    scene.stage.ask(scene.y, Redeem { tag: 72, token });
+    let _ = hears!(scene.stage, scene.y, Invoke);
+}
+
+/// A handler at `x` on host 0 has its token, and is about to read.
+fn issuing_handlers() -> [(Scene, String); 2] {
+    [(); 2].map(|()| {
+        let mut scene = Scene::new();
+        scene.x = scene.stage.server(0, "x");
+        let within = Some(scene.leave_call_in_hand(scene.x));
+        let token = scene.issue(scene.x, within);
+        (scene, token)
+    })
+}
+
+#[test]
+fn nor_if_it_is_a_handler_that_forces_after_its_lock() {
+    let [(mut scene, token), (snapshot, _)] = issuing_handlers();
+    scene.stage.ask(scene.x, Force { tag: 1 });
+    let _ = hears!(scene.stage, scene.x, Forced);
+    assert_request_shows_no_mix(scene, snapshot.stage, token);
+}
+
+// Known issue: journal/bug-set-back-handler-sends-what-it-read-unpledged.md
+#[test]
+#[should_panic(expected = "the bearer is shown the old x beside the new y")]
+fn nor_if_it_is_a_handler_that_takes_its_lock_without_a_word() {
+    let [(scene, token), (snapshot, _)] = issuing_handlers();
+    assert_request_shows_no_mix(scene, snapshot.stage, token);
+}
+
+#[test]
+fn a_reply_that_waits_for_the_sake_of_a_token_ends_with_its_transaction() {
+    let mut scene = Scene::new();
+    let x = scene.stage.server(0, "x");
+    scene.issue(scene.reader, None);
+    let call = scene.leave_call_in_hand(x);
+    scene.stage.lose(|_, _, it| is_about_logs(it));
+    scene.stage.reply(x, call);
+    assert_eq!(scene.stage.next(scene.reader), None);
+    scene.stage.pass_ms(3000);
+    assert_eq!([(); 2].map(|()| scene.stage.returned(scene.reader)), [Err(Reason::Failure); 2]);
 }

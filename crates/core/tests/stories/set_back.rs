@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
-    HostId, Outcome, Style, TxnId, Vote,
+    HostId, Outcome, Reason, Style, TxnId, Vote,
     local::{Cancel, Checkpoint, Force, Notice, Write},
     peer::Message,
 };
@@ -309,6 +309,40 @@ fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one()
     assert_eq!(stage.next(other), None, "a call has left under the id of a commit");
 }
 
+/// In the snapshot a call is pledged and has yet to leave. Its callee has restarted since, and so takes it again.
+#[test]
+fn nor_is_work_that_comes_again_under_the_id_of_a_commit() {
+    let [(mut stage, owner, store, txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(8);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        let txn = stage.begin(owner);
+        stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+        stage.send_call(owner, None, txn, store);
+        (stage, owner, store, txn)
+    });
+    let unread = stage.lost.clone();
+    stage.deliver_lost();
+    stage.offer(store, txn, Vote::Recoverable);
+    stage.reply_if_called(store);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    assert!(stage.ended(store));
+    stage.pass_ms(100);
+    stage.restart(4);
+    let store = stage.server(4, "store");
+    cut_off(&mut stage, &[1, 2, 3]);
+    stage.set_back(0, snapshot);
+    stage.lost = unread;
+    stage.hop();
+    stage.offer(store, txn, Vote::Recoverable);
+    let call = hears!(stage, store, Invoke).call;
+    stage.reply(store, call);
+    stage.crash(0);
+    stage.heal();
+    stage.pass_ms(15_000);
+    assert!(!stage.ended(store), "it has done the work twice");
+}
+
 /// A transaction of host 0 that has written at a store on host 4, and a snapshot from just after `prologue`.
 fn at_work(
     prologue: impl Fn(&mut Stage, Process, Process, TxnId),
@@ -605,6 +639,42 @@ fn no_call_overtakes_an_abort_that_waits_for_its_pledge() {
     stage.deliver_lost();
     assert!(!stage.ended(server));
     assert_eq!(hears!(stage, server, Invoke).txn, next);
+}
+
+/// The host has lost a guardian and its disk hangs, so it can poll and cannot force.
+#[test]
+fn a_call_that_waits_for_such_an_abort_holds_up_none_to_other_servers() {
+    let mut stage = Stage::new(8);
+    let (owner, [server, other]) = (stage.owner(0), [DATABASE, "s"].map(|it| stage.server(0, it)));
+    let [first, next, bystander] = [(); 3].map(|()| stage.begin(owner));
+    stage.call(first, &[owner, server]);
+    stage.crash(3);
+    stage.hang_disk(0, |stage| {
+        stage.ask(owner, Cancel { txn: first });
+        stage.send_call(owner, None, next, server);
+        stage.send_call(owner, None, bystander, other);
+        stage.pass_ms(100);
+        assert_eq!(stage.next(server), None);
+        assert_eq!(hears!(stage, other, Invoke).txn, bystander);
+    });
+    assert!(!stage.ended(server));
+    assert_eq!(hears!(stage, server, Invoke).txn, next);
+}
+
+/// The two may be in a cycle there, whose victim is the holder. No group can pledge that abort.
+#[test]
+fn nobody_waits_on_a_host_without_a_majority_for_the_locks_of_an_abort() {
+    let mut stage = Stage::new(8);
+    let (local, far, server) = (stage.owner(0), stage.owner(4), stage.server(0, DATABASE));
+    let (holder, waiter) = (stage.begin(local), stage.begin(far));
+    stage.call(holder, &[local, server]);
+    stage.send_call(far, None, waiter, server);
+    let _ = hears!(stage, server, Invoke);
+    cut_off(&mut stage, &[1, 2]);
+    stage.ask(local, Cancel { txn: holder });
+    stage.pass_ms(2500);
+    assert_eq!(stage.returned(far), Err(Reason::Failure));
+    assert_eq!(hears!(stage, server, End).txn, waiter);
 }
 
 fn assert_not_told_to_undo(stage: &mut Stage, server: Process) {

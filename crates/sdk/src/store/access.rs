@@ -74,13 +74,13 @@ impl Access {
 
     /// Reads under a shared lock.
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.execute(Operation::Read(copy(key), Mode::Shared)).await
+        self.read(copy(key), Mode::Shared).await
     }
 
     /// Reads under an exclusive lock. Two that read with [`Self::get`] and then write would
     /// deadlock; two that read with this take turns.
     pub async fn get_for_update(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.execute(Operation::Read(copy(key), Mode::Exclusive)).await
+        self.read(copy(key), Mode::Exclusive).await
     }
 
     /// Gives a key a value. Together they may hold [`ENTRY_BYTES_MAX`].
@@ -109,6 +109,12 @@ impl Access {
         let offer = shared.machine.offer(self.id());
         shared.flush(&self.link);
         Afterword { offer, live_bytes: Some(shared.machine.live_bytes()), wants_last_call: false }
+    }
+
+    async fn read(&self, key: Bytes, mode: Mode) -> Result<Option<Bytes>> {
+        let value = self.execute(Operation::Read(key, mode)).await?;
+        self.pledge_lock().await?;
+        Ok(value)
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {

@@ -392,6 +392,9 @@ impl Branch {
         }
         let stamp = shared.next_stamp();
         shared.calls.insert(stamp.sequence, self.txn);
+        if let Callee::Token(..) = callee {
+            shared.tokens.insert(stamp.sequence);
+        }
         self.calls.push(Call {
             stamp,
             caller,
@@ -413,7 +416,7 @@ impl Branch {
         is_it: impl Fn(&Call) -> bool,
     ) -> Option<Caller> {
         let call = self.calls.take(sequence, is_it)?;
-        shared.calls.remove(&sequence);
+        shared.forget_call(sequence);
         self.view.briefs.remove(sequence);
         self.moved_at = cx.now;
         Some(call.caller)

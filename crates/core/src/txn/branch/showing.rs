@@ -13,9 +13,10 @@ use bytes::Bytes;
 use super::Branch;
 use crate::{
     context::Context,
+    replica::Ticket,
     txn::{
         Shared, call::Caller, era::send_back, held::Invocation, lost_its_part, not_open,
-        validation::Held,
+        pledges::pledge_the_present, validation::Held,
     },
 };
 
@@ -30,16 +31,33 @@ impl Branch {
     ) {
         let era = shared.eras.present();
         self.rest_on_handlers(cx, shared);
+        if self.is_late {
+            return self.hand_over(cx, shared, caller, result);
+        }
+        let pledge = self.pledge_for_bearers(cx, shared);
         match caller {
-            _ if self.is_late => self.hand_over(cx, shared, caller, result),
-            Caller::Session { within: None, .. } | Caller::Root if !self.view.has_cleared(era) => {
-                self.view.hold_for_owner(cx, era, Held::Reply(caller, result));
+            Caller::Session { within: None, .. } | Caller::Root
+                if pledge.is_some() || !self.view.has_cleared(era) =>
+            {
+                self.view.hold_for_owner(cx, era, Held::Reply(caller, result, pledge));
             }
-            _ if !self.view.reaches(era) => {
-                self.view.hold_for_handler(cx, era, Held::Reply(caller, result));
+            _ if pledge.is_some() || !self.view.reaches(era) => {
+                self.view.hold_for_handler(cx, era, Held::Reply(caller, result, pledge));
             }
             _ => self.hand_over(cx, shared, caller, result),
         }
+    }
+
+    /// A request with a token may pass a reply on, and outlive this host's memory of what that rests on.
+    fn pledge_for_bearers(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Ticket> {
+        if !cx.config.makes_pledges() || !self.calls.has_token() {
+            return None;
+        }
+        pledge_the_present(cx);
+        let force = cx.replicas.force();
+        shared.proofs.await_force(force, self.txn);
+        self.pledge = Some(force);
+        self.pledge
     }
 
     /// Last calls take locks like others, so the votes wait for them as an owner would.
@@ -72,7 +90,7 @@ impl Branch {
         cx.out.count("views_confirmed");
         self.moved_at = cx.now;
         self.view.demand_proof(cx, shared.next_stamp().sequence);
-        let reply = Held::Reply(caller, Answer::Reply(Bytes::new()).into());
+        let reply = Held::Reply(caller, Answer::Reply(Bytes::new()).into(), None);
         self.view.hold_for_owner(cx, shared.eras.present(), reply);
     }
 
@@ -229,8 +247,10 @@ impl Branch {
         for held in released {
             self.moved_at = cx.now;
             match (held, self.failure().or(self.end().flatten())) {
-                (Held::Reply(caller, _), Some(abort)) => caller.abort(cx, abort.clone()),
-                (Held::Reply(caller, result), None) => self.hand_over(cx, shared, caller, result),
+                (Held::Reply(caller, ..), Some(abort)) => caller.abort(cx, abort.clone()),
+                (Held::Reply(caller, result, _), None) => {
+                    self.hand_over(cx, shared, caller, result)
+                }
                 (Held::Call(invocation), _) => self.deliver(cx, shared, invocation),
             }
         }
