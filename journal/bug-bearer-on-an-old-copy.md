@@ -18,3 +18,6 @@ After a restart in the fleet, such a reply or answer waits once for the force th
 
 ## Tests
 `nor_to_a_bearer_on_an_old_copy`, of whose four cases three failed.
+
+## An independent check
+Its story fails without the fix. By reading, an issuer on the old copy sends its voucher with the call, and a stateless proxy there is called before its bearer, which is validated. Nothing was found.

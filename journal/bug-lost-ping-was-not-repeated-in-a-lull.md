@@ -16,3 +16,6 @@ At most one more ping for each link that is made anew, which is little beside it
 
 ## Tests
 `a_ping_that_was_lost_with_its_link_is_repeated_even_in_a_lull`. The seed is among those that once failed.
+
+## An independent check
+By reading only: it adds at most one ping for each loss of a link, and cannot make a silent peer seem well. Nothing was found.

@@ -19,3 +19,6 @@ Such a transaction aborts although its earlier host might have recovered. The ot
 
 ## Tests
 `a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_disk` and `nor_on_one_whose_transaction_keeps_making_other_calls`, unchanged.
+
+## An independent check
+Both stories fail without the fix. By reading, a later era cannot put off the limit, and a brief that goes unanswered meets it too. The transaction's own replies still wait for such a host until its deadline.

@@ -16,3 +16,6 @@ The replies that wait for such an abort to be final wait for one more round trip
 
 ## Tests
 `a_call_that_waits_for_its_pledge_is_not_taken_for_one_that_never_left` fails without the fix. `an_abort_that_overtakes_the_pledge_of_a_call_starts_no_era` shows that the usual case starts no era and troubles no server.
+
+## An independent check
+By reading, the call is dropped only where every host that has vouched starts an era, or where the votes were already being collected. Nothing was found.

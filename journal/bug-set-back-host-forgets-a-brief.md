@@ -16,3 +16,6 @@ One more force, at the bearer's host, whenever an issuer is shown something new 
 
 ## Tests
 `a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on`.
+
+## An independent check
+Its story fails without the fix. A request whose token has yet to be redeemed gets no brief, and so [its issuer could still forget a voucher](bug-set-back-issuer-forgets-what-it-sent.md), which is fixed.

@@ -21,3 +21,6 @@ A host without a majority now calls no other host at all, where before it could 
 - `a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one` needed the call of the second history to arrive, and demanded that its work be aborted. It now demands that the server hears nothing at all.
 - `calls_that_wait_for_their_pledges_abort_nothing_on_a_host_that_makes_none` expects the same two calls, in the order in which they were made.
 - `and_where_machines_may_be_set_back_the_call_the_return_prepare_and_the_vote_each_take_a_force` counts the new force.
+
+## An independent check
+By reading, calls keep their order, and an abort, a probe or an objection that overtakes a waiting call does no harm. The first of the changed stories had lost a path, which [has a story again](changed-tests.md#pledges).

@@ -10,7 +10,7 @@ The reverse did the same: it refused first, and after the revert took the call a
 A refusal says that the call is over, and was the one such word that was [not pledged](bug-processes-that-are-set-back.md). So the root called the abort final, and locks went without an era.
 
 ## The fix
-The caller hears of the abort at once, and that the call is over only when that is pledged. A host that cannot force, being closed, full, hung or far behind with its log, never says so, and an era takes the place of the word. So no pledges pile up.
+The caller hears of the abort at once, and that the call is over only when that is pledged. A host that cannot force, being closed, full, hung or far behind with its log, never says so, and an era takes the place of the word.
 A poll in the place of the pledge would write nothing, and so leave the second order of events unnoticed.
 
 ## What it costs
@@ -20,3 +20,6 @@ In `sim-load --hosts 32 --services 3 --rate 800 --seconds 6 --fault kill@1s+5s:0
 ## Tests
 `a_host_that_is_set_back_and_refuses_a_call_that_it_took_leaves_no_orphan_to_be_shown_a_mix` passes unchanged. `a_host_that_is_set_back_and_takes_a_call_that_it_refused_passes_on_nothing_stale` and
 `a_refusal_for_overload_starts_no_era` are new.
+
+## An independent check
+Both orders of events fail without the fix. By reading, refusals do pile up on a host that is open while its guardians' disks hang, but only to the 64 MiB that all waiting messages may hold.

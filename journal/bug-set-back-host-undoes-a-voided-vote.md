@@ -13,3 +13,6 @@ Once the votes are being collected, every plain two-phase server of a branch wai
 
 ## Tests
 `nor_a_vote_that_a_late_call_has_voided`, in `stories::set_back`.
+
+## An independent check
+Its story fails without the fix. By reading, a second history that has not heard of the votes has a server that has not prepared either.

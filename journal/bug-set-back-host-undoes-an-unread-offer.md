@@ -21,3 +21,7 @@ Its next calls wait behind that end. Its handlers may hear that their own calls 
 ## Tests
 `a_host_that_was_set_back_has_no_server_undo_an_offer_that_was_on_its_way` passes unchanged. Its server says nothing, while the stories' other servers now set the field, and so hear of aborts when they did.
 New are `only_a_server_that_prepares_when_asked_hears_of_an_abort_before_that_is_pledged`, `no_call_overtakes_an_abort_that_waits_for_its_pledge`, and with real processes `an_abort_costs_a_force_unless_the_server_prepares_only_when_asked` and its twin in Python.
+
+## An independent check
+Its story fails without the fix. New stories found two hangs that it had brought, [of all a host's calls](bug-unpledged-abort-held-up-all-calls.md) and [of those who wait for the locks](bug-waiters-hung-behind-an-unpledged-abort.md), and both are fixed.
+By reading, a handler that hears late is shown no mix, since a writer's vote there takes a later force. Every server of the SDKs and the examples that sets the field may, and the two of the guides are safe without it.

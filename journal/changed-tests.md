@@ -31,6 +31,16 @@ These were read and run.
 | The audit's `lose_last_page` | It zeroes the mirror's page too, except in `last_pages_are_lost_with_no_operator` | With the mirror | Yes. That scenario still loses one page of each of two logs, and the others lose more |
 | The audit's `last_pages_are_lost_with_no_operator` | Its floor of 500 commits had become 200 | **Yes: a limit.** It had 398 | **No, so the floor is back**, beside the new share of 85% in calm. It offers about 1,230 transactions, and had 395 and 417 commits because [its groups wait for 6 s](bug-power-loss-with-a-host-down.md). It is expected to fail for that alone, with 300 to 499 |
 
+## Pledges
+These changed with [the pledge of every call](bug-set-back-host-forgets-a-first-call.md) and [of more aborts](bug-set-back-host-undoes-an-unread-offer.md). A later check ran them.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `a_transaction_that_begins_after_a_set_back…` | The second history's call no longer leaves. It demands that the server hears nothing, in place of an abort | With the fix | Stricter for those faults. **But it no longer reached** a branch that has not voted and hears "committed", which can still happen. `nor_is_work_that_comes_again_under_the_id_of_a_commit` now does |
+| `calls_that_wait_for_their_pledges_abort_nothing…` | The same two calls, in the order in which they were made | With the fix | Yes. No call can overtake another now |
+| `and_where_machines_may_be_set_back…` | One more force at the birth host | With the fix | Yes. The counts are still exact, and the cost is recorded |
+| The stories' servers | All but one set `prepares_when_asked` | With the fix | Yes, since they hear of aborts when they did. With the field off, 395 of 398 stories pass; 30 long ones were left out. One is about the field, and in two a handler hears that its own call has aborted before its `End`, as is recorded. But no story had met [two](bug-unpledged-abort-held-up-all-calls.md) [hangs](bug-waiters-hung-behind-an-unpledged-abort.md) of such servers |
+
 ## The audit
 Where the history does not say that a run had failed, the table says "it seems".
 
