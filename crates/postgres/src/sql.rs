@@ -91,7 +91,7 @@ impl Sql {
         }
         let query = Query { text, parameters };
         let done = self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?;
-        self.pledge_lock().await?;
+        self.part.pledge_locks(&self.caller).await?;
         Ok(done)
     }
 

@@ -252,7 +252,7 @@ pub async fn connect(address: &str) -> Client {
 
 /// Runs each line as a statement, and replies with the last text that one returned. A line may also
 /// be `reject`, `lock` a name, or start with `ignoring` its error or `dropping` it while it runs, or
-/// with `unlocked`.
+/// with `carrying` a token meanwhile, or with `unlocked`.
 pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
     let mut reply = String::new();
     for line in str::from_utf8(&request).unwrap().lines() {
@@ -260,6 +260,7 @@ pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
             ("reject", _) => return Err(Error::rejected("as you wish")),
             ("lock", name) => txn.lock(name).await?,
             ("ignoring", rest) => _ = txn.execute(rest, &[]).await,
+            ("carrying", rest) => _ = txn.carry(|_| txn.execute(rest, &[]), |_, _| false).await??,
             ("dropping", rest) => {
                 _ = timeout(Duration::from_millis(50), txn.execute(rest, &[])).await
             }

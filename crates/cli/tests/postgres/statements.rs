@@ -246,3 +246,16 @@ async fn a_notification_is_vetoed_wherever_it_hides() {
     }
     assert!(sent.is_empty(), "{sent:?}");
 }
+
+/// The request could pass its rows on, and outlive a machine that is set back to before the statement.
+#[tokio::test]
+async fn a_statement_costs_a_pledge_only_while_its_handler_has_a_token_out() {
+    let fleet = Fleet::start(2).await;
+    let host = &fleet.hosts[1];
+    let pledges = async || host.status().await.unwrap().counters.get("pledges").map_or(0, |&n| n);
+    for (prefix, cost) in [("", 0), ("carrying ", 1)] {
+        let (before, txn) = (pledges().await, host.begin().await.unwrap());
+        sql(&txn, 1, &format!("{prefix}{}", get(0))).await.unwrap();
+        assert_eq!(pledges().await - before, cost, "{prefix}");
+    }
+}
