@@ -131,12 +131,20 @@ impl World {
         }
         let (reading, was_idle) = (clock.read(now), daemon.inbox.is_empty());
         daemon.busy_until = now + cpu * daemon.inbox.len() as u32;
-        daemon.inbox.drain(..).for_each(|input| daemon.host.handle(reading, input));
+        let mut was_short = false;
+        for input in daemon.inbox.drain(..) {
+            daemon.host.handle(reading, input);
+            was_short |= daemon.host.replicas().is_short_of_space();
+        }
         daemon.host.flush(reading);
         let wake_at = daemon.host.wake_at();
         let spins = was_idle && wake_at.is_some_and(|at| at <= reading);
         daemon.idle_turns = if spins { daemon.idle_turns + 1 } else { 0 };
         require!(self.truth, daemon.idle_turns < IDLE_TURNS_MAX, Conduct, "host {host} spins");
+        // A disk may reach its quota, and its host refuse calls and find room again, all within one turn.
+        if was_short && self.machines[id].quota_bytes.is_some() {
+            self.health.note_full_disk(host, now);
+        }
         self.note_progress(id);
         self.carry_out_turn(id);
         let is_done =
