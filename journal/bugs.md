@@ -201,6 +201,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
 |  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
+|  | [The simulator called a host well although its disk had just refused it a file](bug-judge-missed-a-brief-full-disk.md) | fixed |
 |  | [Last calls were still made after one of them had aborted the transaction](bug-last-call-after-an-abort.md) | fixed |
 |  | [Records that the last resort had given up could still come back, and those that it had kept could go](bug-last-resort-forgot-what-it-gave-up.md) | fixed |
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
@@ -294,6 +295,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [With short segments, saves made garbage faster than a start could read it back](bug-saves-outrun-the-readback.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
 |  | [A log that had just been mended was thrown away by the next start](bug-second-salvage-drops-the-mended-log.md) | fixed |
+|  | [A server that takes its own locks and pledges none can show a bearer a mix, if its machine is set back](bug-set-back-handler-sends-what-it-read-unpledged.md) | **open** |
 |  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](bug-set-back-host-drops-a-call-that-had-left.md) | fixed |
 |  | [A machine that was set back could forget what its bearer relied on, and that handler was then shown a mix](bug-set-back-host-forgets-a-brief.md) | fixed |
 |  | [A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix](bug-set-back-host-forgets-a-first-call.md) | fixed |
@@ -303,7 +305,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine that was set back could have a server undo a vote that a late call had voided](bug-set-back-host-undoes-a-voided-vote.md) | fixed |
 |  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
 |  | [A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | fixed |
-|  | [A machine that is set back can forget a local read that it has sent on with a token, and the bearer is then shown a mix](bug-set-back-issuer-forgets-what-it-sent.md) | **open** |
+|  | [A machine that was set back could forget a read that it had sent on with a token, and the bearer was then shown a mix](bug-set-back-issuer-forgets-what-it-sent.md) | fixed |
 |  | [With three replicas or one, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
 |  | [With five or seven replicas, a machine that was set back could replace a commit](bug-set-back-with-five-replicas.md) | fixed |
 |  | [A host without guardians took a far peer for a full network once its near peer missed a ping](bug-silent-near-peer-passed-for-a-queue.md) | fixed |
@@ -343,6 +345,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
 |  | [An old copy that restarts twice can outrank its successor by chance](bug-unheard-resumption-steps-over-a-copy.md) | **open** |
+|  | [One call that waited for the pledge of an abort held up the calls to every server of its host](bug-unpledged-abort-held-up-all-calls.md) | fixed |
+|  | [On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted](bug-waiters-hung-behind-an-unpledged-abort.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
