@@ -13,3 +13,6 @@ Both now look for those functions in the parsed code of defaults, checks and dom
 
 ## Tests
 `so_is_one_that_a_default_or_a_check_gives_to_postgres_as_text`, all five of whose cases failed before.
+
+## An independent check
+Ten more forms were tried, among them domains of domains, an array, a view's default, a partition, `SET .. = DEFAULT`, a policy's `WITH CHECK`, `schema_to_xml` and `ts_rewrite`. Each locked the table that it read.

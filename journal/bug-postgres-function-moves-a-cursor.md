@@ -17,3 +17,6 @@ One more query for each statement that is not keyed, while a cursor is open. In 
 
 ## Tests
 `nor_does_one_that_a_function_fetches_from`.
+
+## An independent check
+A function that also closed its cursor [still gave a wrong answer](bug-postgres-cursor-looked-for-too-late.md), which is fixed.

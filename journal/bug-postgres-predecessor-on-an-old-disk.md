@@ -23,3 +23,7 @@ A database from another cluster may name a host and a service that this one has 
 ## Tests
 `a_service_that_was_followed_does_not_come_back_on_a_disk_from_before_that` was the expected failure, and passes unchanged. `it_takes_a_word_for_each_time_that_it_was_followed`, `a_move_waits_until_the_former_host_has_been_told`,
 `a_predecessor_whose_log_cannot_be_marked_takes_a_word_of_its_own`, and the stories in `succession.rs`.
+
+## An independent check
+The mark outlived an empty disk, an old disk, a snapshot (`a_mark_outlives_its_hosts_disk_and_memory`) and a reopening, and a move was caught on logs that the previous version's daemons had written. Checkpoints were judged by reading, and a move of the log was not tried.
+But [any server could ask for a mark](bug-any-server-could-mark-a-log.md), which is fixed, and [a move that left none](bug-postgres-predecessor-without-a-mark.md) is open.

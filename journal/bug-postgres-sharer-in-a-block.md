@@ -5,7 +5,7 @@ New. Open.
 ## How it showed
 Several transactions share a row of PostgreSQL, and a later one took it inside a function's `BEGIN .. EXCEPTION` block, as by a foreign key. A cycle through that one stands until the earlier sharers have ended, or until a deadline.
 
-The same holds, by reading, if the service's roles may not read and lock the row's table themselves. And it holds for a writer that shares the row too, if it may move an open cursor, or waits first for such a sharer, or catches `query_canceled`, or is unlocked and took its share in that same, first statement.
+The same holds, by reading, if the service's roles may not read and lock the row's table themselves. And it holds for a writer that shares the row too, if it may move an open cursor, or waits first for such a sharer, or catches `query_canceled`, or took its share in that same statement, if that is unlocked and its first, or only locks or only writes there.
 
 ## The cause
 [The row lists its sharers](bug-postgres-sharer-without-a-key.md) by the ids of their savepoints. Such a block has a savepoint of its own, which is over before the adapter can look, and PostgreSQL has no function that gives an id's parent.

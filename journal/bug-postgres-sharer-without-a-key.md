@@ -26,3 +26,6 @@ A statement that has long waited beside sharers may run once more for each holde
 ## Tests
 `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken` was the expected failure, and passes unchanged. `so_it_is_if_that_writer_is_unlocked` and `so_is_one_through_any_kind_of_sharer_and_writer`.
 `but_a_sharer_that_is_not_in_the_way_makes_no_victim` guards the fix.
+
+## An independent check
+It [made false victims](bug-postgres-reader-waits-as-a-writer.md), [vetoed writers that had a cursor open](bug-postgres-cursor-looked-for-too-late.md) and [jammed the adapter](bug-postgres-sharers-jam-the-adapter.md), all of which is fixed. By reading, a cancellation that PostgreSQL has confirmed can hit no later statement, and an undone run returns no rows.

@@ -19,3 +19,6 @@ One more round trip for each table that a statement locks, and a look at the que
 
 ## Tests
 `so_does_an_update_that_finds_no_row` was the expected failure, and passes unchanged. `and_any_other_write_that_turns_out_to_read_its_table`.
+
+## An independent check
+Only by reading, and by running its tests on a busy machine. Nothing was found.

@@ -12,7 +12,10 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     pin::pin,
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use amalgam::{Caller, Reason, locks::Mode};
@@ -89,6 +92,10 @@ pub struct Rows {
     pub tables_asked: Mutex<Tables>,
     /// Its transaction's id, and those of the savepoints that it has released.
     pub ids: Mutex<HashSet<i64>>,
+    /// The tables in which it may have locked rows, if its last statement had a savepoint.
+    pub tables_used: Mutex<Option<Vec<u32>>>,
+    /// It has run a statement without a savepoint, which may have locked rows.
+    has_run_bare: AtomicBool,
     /// Changes when the running statement has long waited for this id, for a row that nothing shows.
     pub asked_about: watch::Sender<i64>,
     /// That row, while the part waits for it in the statement's place.
@@ -107,6 +114,12 @@ pub struct Wanted {
 impl Rows {
     pub fn shares(&self, row: &str) -> bool {
         lock(&self.held).get(row) == Some(&Mode::Shared)
+    }
+
+    /// Whether an earlier statement may have locked a row of this table.
+    pub fn may_have_used(&self, table: u32) -> bool {
+        let used = lock(&self.tables_used);
+        used.as_ref().map_or(self.has_run_bare.load(Relaxed), |it| it.contains(&table))
     }
 
     pub fn let_go(&self) {
@@ -212,7 +225,11 @@ impl Locking<'_> {
             || verb == "select" && (query.mentions("for") || query.mentions("("));
         match may_lock && self.part.activity().statements > 1 {
             true => self.persist(query, Way::Unlocked(row)).await,
-            false => self.run_as_it_is(query, row).await,
+            false => {
+                self.part.rows.has_run_bare.store(true, Relaxed);
+                *lock(&self.part.rows.tables_used) = None;
+                self.run_as_it_is(query, row).await
+            }
         }
     }
 

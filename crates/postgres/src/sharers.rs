@@ -7,10 +7,14 @@
 //! for that row in a statement of its own, before it runs the first one again. That asks for no stronger a lock than
 //! the first is known to want, or it would wait for others who are not in its way.
 
-use std::{collections::HashMap, pin::pin};
+use std::{
+    collections::{HashMap, HashSet},
+    pin::pin,
+};
 
 use amalgam::Reason;
-use tokio_postgres::{Row, error::SqlState};
+use futures::future::join_all;
+use tokio_postgres::error::SqlState;
 
 use crate::{
     adapter::Adapter,
@@ -27,8 +31,10 @@ const LOCKS: &str = "
            format('(%s,%s)', page, tuple) AS address
     FROM pg_locks WHERE pid = ANY($1)
       AND (locktype IN ('transactionid', 'tuple') OR mode IN ('RowShareLock', 'RowExclusiveLock'))";
-const RELEASE: &str = "SELECT transactionid FROM pg_locks
-                       WHERE pid = pg_backend_pid() AND locktype = 'transactionid'; RELEASE amalgam";
+const RELEASE: &str = "
+    SELECT transactionid, relation FROM pg_locks WHERE pid = pg_backend_pid()
+       AND (locktype = 'transactionid' OR mode IN ('RowShareLock', 'RowExclusiveLock'));
+    RELEASE amalgam";
 /// A policy would run its code in the adapter's role.
 const READABLE: &str = "SELECT $1::oid::regclass::text
                         WHERE has_table_privilege($1, 'SELECT') AND NOT row_security_active($1)";
@@ -84,124 +90,137 @@ fn row_in(line: &str) -> Option<(&str, String)> {
     Some((name.trim(), format!("({page},{place})")))
 }
 
-/// What the parts have locked, as far as that bears on rows.
-pub struct Survey<'a> {
-    adapter: &'a Adapter,
+/// What the parts have locked, as far as that bears on rows. A full pool may wait for one row, so nothing here
+/// goes through all the locks for each waiter.
+#[derive(Default)]
+struct Survey {
+    /// The pid that has each id. A savepoint's shows among the locks only until it is released.
+    owners: HashMap<i64, i32>,
+    /// By pid: the id that it waits for, and whether it has done so for long.
+    awaited: HashMap<i32, (i64, bool)>,
     /// By pid.
-    parts: HashMap<i32, &'a Part>,
-    locks: Vec<Row>,
-    /// Of the rows that have been looked at.
-    lists: HashMap<Address, List>,
+    targets: HashMap<i32, Target>,
+    /// For each row, the ids that its queue waits for.
+    queues: HashMap<Address, HashSet<i64>>,
+    /// By pid: the tables in which it has locked rows, and those in which it has written. One may be both.
+    tables: HashMap<i32, Vec<u32>>,
+    /// The same by table.
+    users: HashMap<u32, Vec<i32>>,
+    /// The tables in which a row may have several lockers. At most one of those has written it.
+    shared: HashSet<u32>,
 }
 
-impl<'a> Survey<'a> {
-    pub async fn take(
-        adapter: &'a Adapter,
-        parts: HashMap<i32, &'a Part>,
-    ) -> Result<Self, Trouble> {
-        let pids = Vec::from_iter(parts.keys().copied());
-        let locks = adapter.control.query(LOCKS, &[&pids]).await?;
-        Ok(Self { adapter, parts, locks, lists: HashMap::new() })
+/// For each waiter, the pids of those who keep it from its row, besides those that PostgreSQL has named.
+pub async fn find_hidden(
+    adapter: &Adapter,
+    parts: HashMap<i32, &Part>,
+    waiters: Vec<(i32, Vec<i32>)>,
+) -> Result<HashMap<i32, Vec<i32>>, Trouble> {
+    let survey = Survey::take(adapter, &parts).await?;
+    let rows = waiters.iter().filter_map(|(pid, _)| survey.targets.get(pid)).map(|it| &it.row);
+    let rows = rows.filter(|row| survey.shared.contains(&row.0) && survey.queues.contains_key(row));
+    // All of these share their round trips.
+    let read = |row| async move { (row, read_list(adapter, row).await.unwrap_or_default()) };
+    let reads = Vec::from_iter(HashSet::<_>::from_iter(rows).into_iter().map(read));
+    let lists = HashMap::<_, _>::from_iter(join_all(reads).await);
+
+    let mut hidden = HashMap::new();
+    for (waiter, named) in &waiters {
+        let is_other = |pid: &i32| pid != waiter && !named.contains(pid);
+        let may_share =
+            |table: &u32| survey.shared.contains(table) && survey.users[table].iter().any(is_other);
+        let is_in_doubt = match survey.targets.get(waiter) {
+            // Whoever has followed a row to a new version has no lock that names it either, and at a busy row that
+            // is nearly everybody. A sharer has been at the table before, or its statement both locks and writes.
+            None => {
+                let tables = survey.tables.get(waiter).map_or(&[][..], Vec::as_slice);
+                let is_twice = |table| tables.iter().filter(|&it| it == table).count() > 1;
+                let rows = &parts[waiter].rows;
+                tables.iter().any(|it| (is_twice(it) || rows.may_have_used(*it)) && may_share(it))
+            }
+            Some(target) if may_share(&target.row.0) => {
+                let list = lists.get(&target.row).filter(|it| !it.is_empty());
+                let list = list.unwrap_or(&target.list);
+                let holders = survey.in_the_way(target, list).into_iter();
+                hidden.insert(*waiter, Vec::from_iter(holders.filter(is_other)));
+                list.is_empty()
+            }
+            Some(_) => false,
+        };
+        // Its own part must find out about its row, if it has waited long.
+        if is_in_doubt && let Some(&(holder, true)) = survey.awaited.get(waiter) {
+            parts[waiter].rows.asked_about.send_replace(holder);
+        }
+    }
+    Ok(hidden)
+}
+
+impl Survey {
+    async fn take(adapter: &Adapter, parts: &HashMap<i32, &Part>) -> Result<Self, Trouble> {
+        let (mut survey, pids) = (Self::default(), Vec::from_iter(parts.keys().copied()));
+        for lock in adapter.control.query(LOCKS, &[&pids]).await? {
+            let (pid, mode) = (lock.get("pid"), lock.get("mode"));
+            match lock.get("locktype") {
+                "transactionid" if lock.get("granted") => {
+                    survey.owners.insert(lock.get("id"), pid);
+                }
+                "transactionid" => {
+                    survey.awaited.insert(pid, (lock.get("id"), lock.get("is_long")));
+                }
+                "tuple" => {
+                    let row = (lock.get("relation"), lock.get("address"));
+                    let target = Target { row, strength: strength(mode), list: List::new() };
+                    survey.targets.insert(pid, target);
+                }
+                "relation" => {
+                    let table = lock.get("relation");
+                    survey.tables.entry(pid).or_default().push(table);
+                    survey.users.entry(table).or_default().push(pid);
+                    survey.shared.extend((mode == "RowShareLock").then_some(table));
+                }
+                _ => {}
+            }
+        }
+        for (&pid, part) in parts {
+            survey.owners.extend(lock(&part.rows.ids).iter().map(|&id| (id, pid)));
+            survey.targets.extend(lock(&part.rows.target).clone().map(|it| (pid, it)));
+        }
+        for (pid, &(id, _)) in &survey.awaited {
+            if let Some(target) = survey.targets.get(pid) {
+                survey.queues.entry(target.row.clone()).or_default().insert(id);
+            }
+        }
+        Ok(survey)
     }
 
-    /// The pids of those who keep a waiter from its row, besides those that PostgreSQL has `named`.
-    pub async fn hidden_from(&mut self, waiter: i32, named: &[i32]) -> Vec<i32> {
-        let is_other = |pid: &i32| *pid != waiter && !named.contains(pid);
-        let Some(Target { row, strength: wanted, list }) = self.target_of(waiter) else {
-            if self.tables_of(waiter).any(|table| self.may_share(table, is_other)) {
-                self.ask(waiter);
-            }
-            return Vec::new();
-        };
-        if !self.may_share(row.0, is_other) {
-            return Vec::new();
-        }
-        if !self.lists.contains_key(&row) {
-            self.lists.insert(row.clone(), self.read_list(&row).await.unwrap_or_default());
-        }
-        let list = Some(&self.lists[&row]).filter(|it| !it.is_empty()).unwrap_or(&list);
-        if list.is_empty() {
-            self.ask(waiter);
-        }
+    /// The pids in a row's list whose locks conflict with the one that is wanted.
+    fn in_the_way(&self, target: &Target, list: &List) -> Vec<i32> {
+        let owner = |id: i64| self.owners.get(&id).copied();
         // Nothing says whether `xmax` numbers a list or a transaction. A list that is another row's shows by a
         // number that is a part's id, or by lacking the holder for whom the first in this row's queue waits.
         let member = |line: &Vec<String>| {
-            let is_list = self.owner_of(line[2].parse().ok()?).is_none();
+            let is_list = owner(line[2].parse().ok()?).is_none();
             is_list.then_some((line[0].parse::<i64>().ok()?, strength(&line[1])))
         };
         let members = Vec::from_iter(list.iter().filter_map(member));
-        let queue =
-            self.parts.keys().filter(|&&it| self.target_of(it).is_some_and(|it| it.row == row));
-        let mut awaited = queue.filter_map(|&pid| self.awaited_by(pid)).map(|it| it.get("id"));
-        if !awaited.any(|awaited| members.iter().any(|&(id, _)| self.are_one(id, awaited))) {
+        let are_one =
+            |id, other| id == other || owner(id).is_some_and(|it| Some(it) == owner(other));
+        let mut awaited = self.queues.get(&target.row).into_iter().flatten();
+        if !awaited.any(|&awaited| members.iter().any(|&(id, _)| are_one(id, awaited))) {
             return Vec::new();
         }
-        let conflicting = members.iter().filter(|(_, held)| held + wanted >= 3);
-        conflicting.filter_map(|&(id, _)| self.owner_of(id)).filter(is_other).collect()
+        let conflicting = members.iter().filter(|(_, held)| held + target.strength >= 3);
+        conflicting.filter_map(|&(id, _)| owner(id)).collect()
     }
+}
 
-    /// Whether one of these may be among several who have locked a row there. At most one of several has written it.
-    fn may_share(&self, table: u32, is_among: impl Fn(&i32) -> bool) -> bool {
-        let is_there = |it: &&Row| it.get::<_, Option<u32>>("relation") == Some(table);
-        let mut locks = self.locks.iter().filter(is_there);
-        locks.clone().any(|it| is_among(&it.get("pid")))
-            && locks.any(|it| it.get::<_, &str>("mode") == "RowShareLock")
-    }
-
-    /// Has a waiter's part find out about its row, if it has waited long.
-    fn ask(&self, waiter: i32) {
-        if let Some(awaited) = self.awaited_by(waiter).filter(|it| it.get("is_long")) {
-            self.parts[&waiter].rows.asked_about.send_replace(awaited.get("id"));
-        }
-    }
-
-    fn locks_of(&self, pid: i32, kind: &str) -> impl Iterator<Item = &Row> {
-        let is_its = move |it: &&Row| {
-            pid == it.get::<_, i32>("pid") && kind == it.get::<_, &str>("locktype")
-        };
-        self.locks.iter().filter(is_its)
-    }
-
-    fn tables_of(&self, pid: i32) -> impl Iterator<Item = u32> {
-        self.locks_of(pid, "relation").map(|it| it.get("relation"))
-    }
-
-    /// Its wait for a transaction.
-    fn awaited_by(&self, pid: i32) -> Option<&Row> {
-        self.locks_of(pid, "transactionid").find(|it| !it.get::<_, bool>("granted"))
-    }
-
-    fn target_of(&self, pid: i32) -> Option<Target> {
-        lock(&self.parts[&pid].rows.target).clone().or_else(|| {
-            let lock = self.locks_of(pid, "tuple").next()?;
-            let row = (lock.get("relation"), lock.get("address"));
-            Some(Target { row, strength: strength(lock.get("mode")), list: List::new() })
-        })
-    }
-
-    /// A savepoint's id shows among the locks only until it is released.
-    fn owner_of(&self, id: i64) -> Option<i32> {
-        let is_it = |it: &Row| it.get("granted") && it.get::<_, i64>("id") == id;
-        let has_it = |&(&pid, part): &(&i32, &&Part)| {
-            lock(&part.rows.ids).contains(&id) || self.locks_of(pid, "transactionid").any(is_it)
-        };
-        self.parts.iter().find(has_it).map(|(&pid, _)| pid)
-    }
-
-    fn are_one(&self, id: i64, other: i64) -> bool {
-        id == other || self.owner_of(id).is_some_and(|it| Some(it) == self.owner_of(other))
-    }
-
-    /// The detector's looks must not wait for a table.
-    async fn read_list(&self, row: &Address) -> Result<List, Trouble> {
-        let control = &self.adapter.control;
-        let [table] = &control.query(READABLE, &[&row.0]).await?[..] else {
-            return Ok(List::new());
-        };
-        control
-            .texts(&format!("SET LOCAL lock_timeout = 1; {}", list_query(table.get(0), row)))
-            .await
-    }
+/// The detector's looks must not wait for a table.
+async fn read_list(adapter: &Adapter, row: &Address) -> Result<List, Trouble> {
+    let [table] = &adapter.control.query(READABLE, &[&row.0]).await?[..] else {
+        return Ok(List::new());
+    };
+    let query = format!("SET LOCAL lock_timeout = 1; {}", list_query(table.get(0), row));
+    adapter.control.texts(&query).await
 }
 
 impl Locking<'_> {
@@ -285,10 +304,11 @@ impl Locking<'_> {
         strongest.filter(|_| members.iter().any(|&(id, _)| is_its(id)))
     }
 
-    /// Ends the savepoint, and notes its id, under which its rows stay locked.
+    /// Ends the savepoint, and notes its id, under which its rows stay locked, and their tables.
     pub async fn release(&self) -> Result<(), Trouble> {
-        let ids = self.connection.texts(RELEASE).await?;
-        lock(&self.part.rows.ids).extend(ids.iter().filter_map(|it| it[0].parse::<i64>().ok()));
+        let (locks, rows) = (self.connection.texts(RELEASE).await?, &self.part.rows);
+        lock(&rows.ids).extend(locks.iter().filter_map(|it| it[0].parse::<i64>().ok()));
+        *lock(&rows.tables_used) = Some(locks.iter().filter_map(|it| it[1].parse().ok()).collect());
         Ok(())
     }
 }

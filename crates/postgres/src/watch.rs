@@ -35,7 +35,7 @@ use crate::{
     locking::Wanted,
     names::txn_of,
     part::{Activity, Part},
-    sharers::Survey,
+    sharers,
 };
 
 /// A statement that is over sooner costs no look.
@@ -267,16 +267,12 @@ async fn find_sharers(
         let Stance { activity, awaited, .. } = &stances[&row.get(0)].1;
         age(activity) >= Some(ROW_PATIENCE) && awaited.as_ref().is_some_and(Awaited::is_for_row)
     };
-    let (waiters, mut sharers) = (Vec::from_iter(blockers.iter().filter(is_due)), HashMap::new());
-    if !waiters.is_empty() {
-        let parts = stances.iter().map(|(&pid, (part, _))| (pid, &**part));
-        let mut survey = Survey::take(adapter, parts.collect()).await?;
-        for row in waiters {
-            let (pid, named) = (row.get(0), row.get::<_, Vec<i32>>(1));
-            sharers.insert(pid, survey.hidden_from(pid, &named).await);
-        }
+    let waiters = Vec::from_iter(blockers.iter().filter(is_due).map(|it| (it.get(0), it.get(1))));
+    if waiters.is_empty() {
+        return Ok(HashMap::new());
     }
-    Ok(sharers)
+    let parts = stances.iter().map(|(&pid, (part, _))| (pid, &**part)).collect();
+    sharers::find_hidden(adapter, parts, waiters).await
 }
 
 /// By pid. One that moved on while PostgreSQL was asked counts as waiting for nothing.

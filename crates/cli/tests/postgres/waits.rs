@@ -529,6 +529,27 @@ async fn overtake_a_reader_that_waits_for(write: &str) {
     tokio::try_join!(read, overtake).expect(write);
 }
 
+/// The later of two writers follows the row to its new version, and then has no lock that names it.
+#[tokio::test]
+async fn a_waiter_that_cannot_share_its_row_is_not_cancelled() {
+    let fleet = Fleet::start(4).await;
+    let (first, reader) = (fleet.begin().await, fleet.begin().await);
+    let (writers, row) = ([fleet.begin().await, fleet.begin().await], bump(0));
+    sql(&first, 1, &row).await.unwrap();
+    sql(&reader, 1, &get(1)).await.unwrap();
+    let mut writes = FuturesUnordered::from_iter(writers.iter().map(|txn| sql(txn, 1, &row)));
+    let leave = async {
+        fleet.wait_until_blocked(1, 2).await;
+        first.commit().await.unwrap();
+    };
+    tokio::join!(writes.next(), leave).0.unwrap().unwrap();
+    let began = "SELECT query_start::text FROM pg_stat_activity WHERE wait_event = 'transactionid'";
+    eventually(async || fleet.peek(1, began).await.len() == 1).await;
+    let before = fleet.peek(1, began).await;
+    sleep(Duration::from_millis(1200)).await;
+    assert_eq!(fleet.peek(1, began).await, before);
+}
+
 /// A statement that may move a cursor cannot be run again, so it must not be cancelled either.
 #[tokio::test]
 async fn a_writer_with_an_open_cursor_is_not_vetoed_for_having_waited() {
