@@ -324,6 +324,63 @@ fn an_empty_disk_that_such_a_founder_has_misled_does_not_even_after_a_reboot() {
     assert!(world.reopen().is_none());
 }
 
+/// The last host misses commits, or all entries, and all lose power. Host 0 is back on the disk that founded its
+/// group, and the others are wiped. So those commits are gone, and the group must not go on as if they were not.
+fn lose_commits_beside_a_founder(replicas: u32, misses_all: bool, is_moved: bool) {
+    for late in 0..replicas {
+        let (mut world, laggard) = (World::new(0, replicas, replicas), replicas - 1);
+        let mut first_disk = MemoryStorage::new();
+        amalgam_core::replica::Replicas::join(&world.config(0), &mut first_disk).unwrap();
+        world.kill(world.runs[0]);
+        world.start_from(0, first_disk.clone());
+        if misses_all {
+            use amalgam_wire::replica::Body::{Append, Pulled};
+            world.weather.withholds = Some(match laggard {
+                2 => |_, to, body| to == 2 && matches!(body, Append(_) | Pulled(_)),
+                _ => |_, to, body| to == 3 && matches!(body, Append(_) | Pulled(_)),
+            });
+        }
+        world.reopen().unwrap();
+        world.force(1);
+        world.pass(ms(1000));
+        world.kill(world.runs[laggard as usize]);
+        (0..3).for_each(|_| _ = world.force(1));
+        (0..laggard).for_each(|host| world.kill(world.runs[host as usize]));
+        world.weather.withholds = None;
+
+        world.shelf.insert(0, first_disk);
+        world.shelf.extend((1..laggard).map(|host| (host, MemoryStorage::new())));
+        if is_moved {
+            world.machines.remove(&0);
+            world.newcomers.insert(0);
+        }
+        (0..replicas).filter(|&host| host != late).for_each(|host| world.start(host));
+        world.pass(ms(500));
+        world.start(late);
+        assert!(world.reopen().is_none(), "it opened when host {late} came last");
+    }
+}
+
+#[test]
+fn a_restored_founder_does_not_hide_a_lost_disk_whoever_starts_last() {
+    [false, true].into_iter().for_each(|it| lose_commits_beside_a_founder(3, false, it));
+}
+
+#[test]
+fn a_restored_founder_does_not_hide_two_lost_disks_of_four() {
+    [false, true].into_iter().for_each(|it| lose_commits_beside_a_founder(4, false, it));
+}
+
+#[test]
+fn a_restored_founder_hides_no_lost_disk_from_a_replica_that_never_had_an_entry() {
+    [3, 4].into_iter().for_each(|replicas| lose_commits_beside_a_founder(replicas, true, false));
+}
+
+#[test]
+fn nor_does_a_restored_founder_on_another_machine() {
+    [3, 4].into_iter().for_each(|replicas| lose_commits_beside_a_founder(replicas, true, true));
+}
+
 /// Neither their pulls hide that, nor reboots, in whatever order they come.
 #[test]
 fn a_group_does_not_open_on_three_bad_disks_that_the_fourth_is_ahead_of() {

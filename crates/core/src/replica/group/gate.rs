@@ -22,7 +22,8 @@
 //! That entry was on a majority, so only a minority can have missed it. If a majority is behind or lost,
 //! one more bad disk among those could have taken the last commits along, and the operator must rule that out.
 //! A disk is behind as well if it lacks an incarnation of its own that another replica has met. No sound
-//! one does, since a run says nothing before its incarnation is durable.
+//! one does, since a run says nothing before its incarnation is durable. Beside a founder that is behind,
+//! so is every disk that was empty and took its word, since that one may have been lost.
 //!
 //! All that holds within one epoch. That the epoch has not ended may take a [census](super::census). So may
 //! finding out that a reopening was begun, whose quorum is too small for two answers to overlap.
@@ -107,6 +108,9 @@ pub struct Gate {
     waited: Duration,
     /// Some replica's disk says that the group is new.
     has_met_founder: bool,
+    /// The seat that still says so, and the seats that have taken a founder's word.
+    founder: Option<Seat>,
+    believers: Vec<bool>,
     /// Its disk has forgotten nothing, so it counts towards its own majority.
     is_intact: bool,
 }
@@ -124,6 +128,8 @@ impl Gate {
             knocks: 0,
             waited: Duration::ZERO,
             has_met_founder: false,
+            founder: None,
+            believers: vec![false; seats],
             is_intact: false,
         }
     }
@@ -207,6 +213,10 @@ impl Gate {
         matches!(self.answers[seat], Some(Answer::MayBeOld(last)) if lacks_run || lacks_commit(last))
     }
 
+    fn is_believer(&self, seat: Seat) -> bool {
+        self.believers[seat] && matches!(self.answers[seat], Some(Answer::MayBeOld(_)))
+    }
+
     fn last_of(&self, seat: Seat) -> Option<Position> {
         self.answers[seat]?.last()
     }
@@ -262,12 +272,14 @@ impl Group {
             is_before_next_epoch: (self.is_current && self.store.has_handover()).then_some(true),
             found: self.found,
             forerunners: self.forerunners.clone(),
+            believed_founder: self.store.promises.believed_founder,
         };
         self.send(to, holding, turn);
     }
 
     pub(super) fn handle_holding(&mut self, from: Seat, holding: Holding, turn: &mut Turn) {
-        if holding.founding() && std::mem::take(&mut self.store.promises.rebuilding) {
+        let is_new = holding.founding() && self.may_be_new(holding.last);
+        if is_new && std::mem::take(&mut self.store.promises.rebuilding) {
             // There has been nothing to forget.
             self.store.promises.believed_founder = Some(true);
             self.store.end_salvage();
@@ -276,6 +288,9 @@ impl Group {
         }
         if let Some(gate) = &mut self.gate {
             gate.has_met_founder |= holding.founding();
+            let other_founder = gate.founder.filter(|&seat| seat != from);
+            gate.founder = holding.founding().then_some(from).or(other_founder);
+            gate.believers[from] = holding.believed_founder();
             gate.are_before_next_epoch[from] |= holding.is_before_next_epoch();
         }
         self.note_whereabouts(from, holding.whereabouts, turn);
@@ -296,6 +311,21 @@ impl Group {
         if self.gate.is_none() && holding.last > self.node.last() {
             self.start_pull(from, turn);
         }
+    }
+
+    /// Whether neither its own log nor the founder's, which ends at `last`, shows that the group has been in service.
+    fn may_be_new(&self, last: Position) -> bool {
+        let roster = self.roster();
+        roster.epoch == roster.founded
+            && last.index <= roster.after.index
+            && (roster.epoch > 0 || self.node.last().index == 0)
+    }
+
+    /// Whether the disk that says that the group is new has been found to be an old one.
+    fn is_founder_behind(&self) -> bool {
+        let (promises, Some(gate)) = (&self.store.promises, &self.gate) else { return false };
+        promises.founding && promises.was_behind() && !self.is_current
+            || gate.founder.is_some_and(|seat| gate.is_behind(seat, self.forerunners[seat]))
     }
 
     /// Newcomers lack what earlier epochs committed, which says nothing of their disks.
@@ -321,9 +351,12 @@ impl Group {
         }
     }
 
-    /// It is at the gate without proof, and has been found to lack a committed entry or a run of its own.
+    /// It is at the gate without proof, and has been found to lack a committed entry or a run of its own,
+    /// or to have believed a founder that does.
     pub fn is_behind(&self) -> bool {
-        self.store.promises.was_behind() && !self.is_current
+        let promises = &self.store.promises;
+        let is_misled = promises.believed_founder() && self.is_founder_behind();
+        (promises.was_behind() || is_misled) && !self.is_current
     }
 
     pub(super) fn note_answer(&mut self, from: Seat, answer: Answer) {
@@ -544,7 +577,10 @@ impl Group {
     fn seats_behind(&self, gate: &Gate) -> impl Iterator<Item = Seat> {
         let is_behind = move |&seat: &Seat| match seat == self.seat {
             true => self.is_behind() && !self.store.promises.rebuilding,
-            false => gate.is_behind(seat, self.forerunners[seat]),
+            false => {
+                gate.is_behind(seat, self.forerunners[seat])
+                    || gate.is_believer(seat) && self.is_founder_behind()
+            }
         };
         (0..self.seats()).filter(is_behind)
     }

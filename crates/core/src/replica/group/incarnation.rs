@@ -230,7 +230,9 @@ impl Group {
     pub(super) fn incarnate_once(&mut self, turn: &mut Turn) {
         if self.gate.as_ref().is_some_and(Gate::needs_incarnation) {
             let known = self.store.promises.incarnations[self.seat];
-            self.found = (self.is_recovered && !self.is_replacement).then_some(known);
+            // A founder says that no run came before those on its disk, whichever machine it is on.
+            let claims_all_runs = !self.is_replacement || self.store.promises.founding;
+            self.found = (self.is_recovered && claims_all_runs).then_some(known);
             self.incarnate(start_above(known, turn.now), Gate::first(self.seats()), turn);
         }
     }

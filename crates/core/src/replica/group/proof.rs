@@ -41,7 +41,7 @@ impl Group {
     /// To copy a host's directory is one way to restore it.
     pub(super) fn note_other_copy(&mut self, turn: &Turn) {
         self.is_replacement = !turn.directory.disks_are_never_restored;
-        (self.is_alone, self.found) = (false, None);
+        (self.is_alone, self.found) = (false, self.found.filter(|_| self.store.promises.founding));
     }
 
     pub(super) fn whereabouts(&self, turn: &Turn) -> Option<Whereabouts> {
