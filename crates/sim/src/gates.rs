@@ -93,13 +93,13 @@ impl World {
         let is_vouched_for = vouchers >= if member.is_intact { group.len() / 2 } else { needed };
         let rests_on_one_disk = member.is_lost && shown == needed && vouchers < needed;
         let is_in_doubt = |it: &&Member| it.is_behind || it.is_lost || self.is_removed(it.host);
-        // Only a minority can have missed a commit without a bad disk, whatever the replicas say.
+        // Only those outside its quorum can have missed a commit without a bad disk, whatever the replicas say.
         let is_explained = |it: &&Member| it.may_have_forgotten || self.is_removed(it.host);
         let in_doubt = group.iter().filter(is_in_doubt);
         let laggards = in_doubt.clone().filter(|it| !is_explained(it)).count();
         let is_majority_behind = group.iter().any(|it| it.is_behind)
             && in_doubt.count() > group.len() / 2
-            && 2 * laggards < group.len();
+            && laggards + self.quorum(group.len()) <= group.len();
         let knows_its_epoch =
             member.is_proven || vouchers > group.len() / 2 || self.reaches_most(member.host, group);
         knows_its_epoch

@@ -189,7 +189,16 @@ impl World {
                 _ => record.closed_until.max(self.leads_majority_since(host)) + GRUDGE,
             }
         };
-        let has_cause = hosts.iter().any(|host| begun_at <= troubled_until(host))
+        // A host that redeems a stray token is called, and refuses like any other.
+        let is_named = |host: &&HostId| abort.detail == format!("the disk of host {host} is full");
+        let strays = self.truth.strays_of(txn).iter().filter(is_named);
+        // Whoever knows of a removal ignores that host, which may not know yet.
+        let is_shunned = |lost| {
+            let knows = |&it: &HostId| self.machine_of(it).map.state(lost) == Some(State::Removed);
+            hosts.contains(&lost) && hosts.iter().any(knows)
+        };
+        let has_cause = hosts.iter().chain(strays).any(|host| begun_at <= troubled_until(host))
+            || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_shunned)
             || abort.reason() == Reason::Failure
                 && begun_at <= self.network.troubled_until(hosts) + GRUDGE;
         require!(self.truth, has_cause, Reasons, "{txn} was {abort}, but {hosts:?} were well");

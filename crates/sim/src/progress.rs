@@ -29,6 +29,7 @@ impl World {
 
     fn await_rest(&mut self, within: Duration) {
         let (halfway, mut limit) = (self.now() + within / 2, self.now() + within);
+        let limit_max = limit + self.longest_readback();
         loop {
             // Otherwise bad luck with its own transport could keep an errand from ever committing.
             self.truth.spares_tokens = self.now() >= halfway;
@@ -37,7 +38,7 @@ impl World {
             self.judge_timeliness();
             self.vouch_if_asked();
             if self.makes_up_for_slow_readbacks() {
-                limit = limit + LOOK_INTERVAL;
+                limit = limit_max.min(limit + LOOK_INTERVAL);
             }
             let cleans =
                 (self.cleanings() != cleanings).then(|| "a log is still being cleaned".into());
@@ -56,6 +57,13 @@ impl World {
     fn makes_up_for_slow_readbacks(&self) -> bool {
         let mut daemons = self.machines.iter().filter_map(|machine| machine.daemon.as_ref());
         !self.mix.weather.fetch_delay.is_zero() && daemons.any(|it| it.awaits_readback())
+    }
+
+    /// What a disk may take to read the longest log once. A read takes four forces' time at most.
+    fn longest_readback(&self) -> Duration {
+        let bytes = self.machines.iter().map(|machine| machine.disk.used_bytes()).max();
+        let segments = bytes.unwrap_or_default() / u64::from(self.mix.config.segment_bytes);
+        self.mix.speeds.fsync * 4 * segments as u32
     }
 
     /// Runs until no replica of a living host's group holds redo for another.

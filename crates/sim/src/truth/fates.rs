@@ -47,6 +47,8 @@ pub struct Attempt {
     pub(super) hosts: BTreeSet<HostId>,
     pub(super) can_yield: bool,
     has_mishandled_token: bool,
+    /// The hosts to which the application has sent a good token by mistake, which they may redeem.
+    strays: BTreeSet<HostId>,
     pub(super) handlers: super::views::Handlers,
     begun_at: Time,
     pub(super) timeout: Duration,
@@ -100,6 +102,14 @@ impl Truth {
 
     pub fn allow_to_yield(&mut self, txn: TxnId) {
         self.attempt(txn).can_yield = true;
+    }
+
+    pub fn misdirect_token(&mut self, txn: TxnId, to: HostId) {
+        self.attempt(self.founder(txn)).strays.insert(to);
+    }
+
+    pub fn strays_of(&self, txn: TxnId) -> &BTreeSet<HostId> {
+        &self.attempts[&self.founder(txn)].strays
     }
 
     /// The application has lost, delayed, misdirected or given up a request with a token.

@@ -1,7 +1,9 @@
 //! What the judge `Ends` allows for censuses. After a start each replica may have to ask every host whether
 //! its epoch has ended, so in a large fleet these messages alone are more than any other run may take.
 
-use amalgam_core::Placement;
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use amalgam_core::{Placement, Time};
 use amalgam_wire::{
     peer::Message,
     replica::{Body, GroupMessage},
@@ -15,6 +17,8 @@ pub struct Censuses {
     /// The questions and answers that the starts so far account for, and those that were sent.
     messages_due: u64,
     messages_sent: u64,
+    /// When those that are on their way will arrive.
+    arrivals: BinaryHeap<Reverse<Time>>,
 }
 
 impl Censuses {
@@ -24,9 +28,12 @@ impl Censuses {
         self.messages_due += 2 * self.questions_per_start;
     }
 
-    pub fn note_sent(&mut self, message: &Message) {
-        if let Message::Replica(GroupMessage { body: Some(body), .. }) = message {
-            self.messages_sent += u64::from(matches!(body, Body::AskEpoch(_) | Body::SameEpoch(_)));
+    pub fn note_sent(&mut self, message: &Message, arrives_at: Time) {
+        if let Message::Replica(GroupMessage { body: Some(body), .. }) = message
+            && matches!(body, Body::AskEpoch(_) | Body::SameEpoch(_))
+        {
+            self.messages_sent += 1;
+            self.arrivals.push(Reverse(arrives_at));
         }
     }
 
@@ -35,8 +42,11 @@ impl Censuses {
         2 * self.messages_sent.min(self.messages_due)
     }
 
-    /// All hosts may start at once.
-    pub fn pending_max(&self) -> u64 {
-        self.messages_sent.min(self.questions_per_start * self.hosts)
+    /// Only those that are still on their way count. All hosts may start at once.
+    pub fn pending_max(&mut self, now: Time) -> u64 {
+        while self.arrivals.peek().is_some_and(|&Reverse(at)| at < now) {
+            self.arrivals.pop();
+        }
+        (self.arrivals.len() as u64).min(self.questions_per_start * self.hosts)
     }
 }

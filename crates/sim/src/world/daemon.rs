@@ -246,7 +246,6 @@ impl World {
         let (now, from) = (self.now(), self.machines[id].host);
         let machine = self.route(id, to);
         self.replay_answer_to_fence(id, to, &message);
-        self.censuses.note_sent(&message);
         match self.network.carry(now, from, to, &message, &mut self.dice) {
             Passage::Arrives { mut at, repeated } => {
                 if let Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }) = message
@@ -254,6 +253,7 @@ impl World {
                     at = at + self.network.fetch_delay;
                 }
                 trace!(self, id, "sends h{to} {message:?}");
+                self.censuses.note_sent(&message, at);
                 self.agenda.at(at, Event::Arrive { from: id, to: machine, message, repeated });
             }
             Passage::Lost { noticed } => {

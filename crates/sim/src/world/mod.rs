@@ -149,7 +149,8 @@ impl World {
             }
             let (steps, pending) = (self.agenda.scheduled(), self.agenda.pending());
             let is_bounded = steps <= self.steps_max.saturating_add(self.censuses.steps())
-                && pending <= self.steps_max / PENDING_SHARE + self.censuses.pending_max();
+                && pending
+                    <= self.steps_max / PENDING_SHARE + self.censuses.pending_max(self.truth.now);
             require!(self.truth, is_bounded, Ends, "after {steps} steps, {pending} are pending");
         }
     }

@@ -21,6 +21,9 @@ impl World {
                 let is_forged = self.dice.chance(300);
                 let copy = if is_forged { self.forge(order) } else { order.clone() };
                 let to = self.dice.pick(&[to, elsewhere]);
+                if let (Address::Server(host, _), false) = (to, is_forged) {
+                    self.truth.misdirect_token(txn, host);
+                }
                 self.carry_post(txn, to, Post::Request(copy));
             }
         }
