@@ -17,3 +17,6 @@ The promises have one more field, for a moment. A replica that an earlier versio
 
 ## Tests
 `a_laggard_takes_the_operators_word_although_the_founding_disk_has_been_restored` and `an_empty_disk_that_such_a_founder_has_misled_does_not_even_after_a_reboot`.
+
+## An independent check
+Stories with three and four replicas, every host as the last to start and a founder on another machine found [an older hole beside this fix](bug-restored-founder-hides-a-lost-disk.md). The fix itself was checked by reading only, and nothing was found.
