@@ -18,3 +18,6 @@ When its rivals are gone, the copy that is left may take up to 1.2 s longer to p
 ## Tests
 `copies_of_a_host_that_meet_at_the_gate_do_not_keep_the_other_disks_busy`.
 That storm also delayed every read of a readback by 234 ms, so its logs still grow long. The judge `Rest` now allows for the time that a disk takes to read them, after such storms only.
+
+## An independent check
+By reading only: a refusal that is put off changes nothing of the run's own seat, the pause has a bound, and knocks, pulls and censuses all repeat, so the refusal comes again. The judge's allowance [had no bound, and now has one](changed-tests.md#the-simulators-excuses).

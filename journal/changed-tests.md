@@ -1,7 +1,7 @@
 # Changed tests
 
 A fault test that fails is no reason to change its limits, timing, workload or seed. One that is wrong must be replaced by one as strict, and somebody else must check that.
-These are the verdicts of an independent check on the last such changes. It read their diffs and ran nothing, so the figures and the causes of failures are their authors'.
+These are the verdicts of independent checks on the last such changes. They read the diffs and ran next to nothing, so the figures and the causes of failures are their authors'.
 Verdicts on other changes are in [the bugs' files](bugs.md).
 
 ## Stories and the simulator
@@ -57,3 +57,14 @@ Where the history does not say that a run had failed, the table says "it seems".
 | A run that gives up | It is no longer also blamed for too few commits | It seems | Yes. It still fails |
 | Known issues | Two of the three must now fail in given words. `last_pages_are_lost_with_no_operator` and `forces_are_counted` are new ones | The new ones, yes | Stricter. The new ones are expected failures, with their demands unchanged |
 | Twins | Nearly every scenario runs with and without the coordinator log. There are three new rules | No | Stricter, but `upgrade_in_a_crash` now runs only without it, and `a_restart_waits_and_says_why` only with it. `a_restart_waits_for_nobody` has the latter's place otherwise |
+
+## The simulator's excuses
+Each was added after a seed had failed. The first three were checked by somebody who had not written them, and made tighter.
+
+| judge | what it excuses | was it exact? |
+| --- | --- | --- |
+| The gate | A replica that says it is behind, in a group from which a host was removed | Yes, since a removed host is a lost disk. But the older bound on laggards was a minority, and five replicas that wait for four leave out only one. It is now what the quorum leaves out |
+| `Ends` | The messages of censuses | For steps, yes. **For pending events, no:** it counted all that had ever been sent, so one census raised the limit for the rest of the run. Only those on their way count now |
+| `Rest` | The time of readbacks, after a storm that delayed them | **No.** It had no bound, so a readback that never ended would have held off this judge for all hosts. It now ends with the time that a disk may take to read the longest log once |
+| `Reasons` | A full disk on a host to which the application sent a good token by mistake. That host redeems it, is called, and refuses | Not checked by another yet. The abort must name that host, and its disk must have been full since the transaction began |
+| `Reasons` | A failure that names a removed host which runs on, and has not heard of its removal | Not checked by another yet. That host must be one of the transaction's, and one of those must know of the removal |
