@@ -28,4 +28,4 @@ A statement that has long waited beside sharers may run once more for each holde
 `but_a_sharer_that_is_not_in_the_way_makes_no_victim` guards the fix.
 
 ## An independent check
-It [made false victims](bug-postgres-reader-waits-as-a-writer.md), [vetoed writers that had a cursor open](bug-postgres-cursor-looked-for-too-late.md) and [jammed the adapter](bug-postgres-sharers-jam-the-adapter.md), all of which is fixed. By reading, a cancellation that PostgreSQL has confirmed can hit no later statement, and an undone run returns no rows.
+It [made false victims](bug-postgres-reader-waits-as-a-writer.md) and [vetoed writers that had a cursor open](bug-postgres-cursor-looked-for-too-late.md), which is fixed. It also [slows a crowded adapter](bug-postgres-sharers-jam-the-adapter.md), which is fixed only in part. By reading, a cancellation that PostgreSQL has confirmed can hit no later statement, and an undone run returns no rows.

@@ -253,7 +253,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](bug-postgres-savepoint-shows-a-mix.md) | fixed |
 |  | [A cycle through a foreign key's share of a row is not seen behind a stronger lock, if the writer shares that row too](bug-postgres-sharer-behind-a-stronger-one.md) | **open** |
 |  | [A cycle through a row's second sharer is not seen if that took the row in a block that catches errors](bug-postgres-sharer-in-a-block.md) | **open** |
-|  | [The search for a row's sharers jammed the adapter when many waited at busy rows](bug-postgres-sharers-jam-the-adapter.md) | fixed |
+|  | [The search for a row's sharers can keep a PostgreSQL service that is short of cores from recovering after a stall](bug-postgres-sharers-jam-the-adapter.md) | **open** |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |
