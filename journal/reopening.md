@@ -33,7 +33,7 @@ The simulator found one bug. A missing host that kept its seat, for want of a su
 incarnation of the host's own group. The survivors still knew the discarded one's, which could be higher. The new replica now takes that over.
 
 Reading found another. An empty replica waits for a silent member if those that answer have restarted too, since their disks may be old. After a power loss the
-newcomer would thus have waited for the very ward that was missing. So the gate does not wait for members that a reopening has left out, until the new epoch has an entry.
+newcomer would thus have waited for the very ward that was missing. So the operator's word makes the survivors current. At first the gate did not wait for the others instead, which [could lose a commit](bug-gate-skipped-members-after-a-reopening.md).
 
 ## How it is checked
 In three seeds of a hundred the simulator cuts one survivor off while owners work, takes the other half away, and reopens whatever has stalled. Orders are late or lost, survivors lose

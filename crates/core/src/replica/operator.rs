@@ -162,7 +162,7 @@ impl Replicas {
     pub fn handle_reopening(&mut self, now: Time, order: ReopeningOrder, out: &mut Outbox) {
         if let Some(group) = find(&mut self.groups, order.group).filter(|_| self.put_off.is_none())
         {
-            group.handle_reopening(order, &mut self.shared.turn(now, out));
+            group.handle_reopening(order, self.writer.run(), &mut self.shared.turn(now, out));
         }
         self.writer.observe(&mut self.groups[OWN], &mut self.shared.turn(now, out));
     }

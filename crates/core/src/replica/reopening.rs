@@ -40,6 +40,7 @@ pub struct Reopening {
     survivors: Vec<HostId>,
     /// What was proven or vouched for. It says nothing of a survivor that goes back in time afterwards.
     first_look: States,
+    no_disk_is_old: bool,
 }
 
 /// Why a group is not reopened.
@@ -115,7 +116,7 @@ impl Reopening {
             }
             (Some(&host), _) if !no_disk_is_old => Err(Refusal::MayBeOld(host)),
             (_, Some(&host)) if !no_disk_is_old => Err(Refusal::MayBeSetBack(host)),
-            _ => Ok(Self { roster, survivors, first_look: states.clone() }),
+            _ => Ok(Self { roster, survivors, first_look: states.clone(), no_disk_is_old }),
         }
     }
 
@@ -177,7 +178,9 @@ impl Reopening {
         }
         let order = |hosts, term, step| {
             let Roster { group, epoch, .. } = self.roster;
-            Ok(Next::Order(hosts, ReopeningOrder { group, epoch, term, step: Some(step) }))
+            let runs = all().filter_map(|(_, it)| it.run.filter(|_| self.no_disk_is_old));
+            let (step, runs_vouched_for) = (Some(step), runs.collect());
+            Ok(Next::Order(hosts, ReopeningOrder { group, epoch, term, step, runs_vouched_for }))
         };
 
         let is_elected = all().all(|(_, it)| it.term == term && it.vote == Some(first));

@@ -164,7 +164,15 @@ fn the_newcomer_does_not_wait_for_the_missing_ward_although_the_survivors_have_r
     [1, 2].into_iter().for_each(|host| stage.restart(host));
     let roster = agree(&mut stage, &[1, 2], 10).unwrap();
     stage.publish(roster, &[1, 2]);
+    stage.pass_ms(500);
+    assert!(states(&mut stage, &[1, 2, 6]).values().all(|state| !state.at_gate));
+
+    // The word covers no later start. They may have made a commit with the ward, and have been restored.
+    [1, 2].into_iter().for_each(|host| stage.crash(host));
     [1, 2].into_iter().for_each(|host| stage.restart(host));
+    stage.pass_ms(2000);
+    assert!(stage.host(1).replicas().stall(0).unwrap().contains("waits for host 0"));
+    stage.vouch();
     stage.pass_ms(500);
     assert!(states(&mut stage, &[1, 2, 6]).values().all(|state| !state.at_gate));
     assert_eq!(stage.outcome(4, txn), Outcome::Committed);
@@ -912,5 +920,104 @@ fn the_last_resort_keeps_a_commit_that_a_ward_has_written_over_after_it_was_set_
         stage.pass_ms(3000);
         let copies = stage.host(2).replicas().copies_aside();
         assert!(copies.iter().any(|it| it.excess.is_some()), "{idle_ms} ms, {entries}");
+    }
+}
+
+/// Hosts 0 and 1 have agreed to give the seats of hosts 2 and 3 to hosts 6 and 7.
+fn about_to_publish() -> (Stage, Roster) {
+    let mut stage = Stage::new(8);
+    stage.lose(|from, to, _| [2, 3].contains(&from) || [2, 3].contains(&to));
+    let reopening = Reopening::begin(&states(&mut stage, &[0, 1]), true).unwrap();
+    let roster = agree_on(&mut stage, &reopening, &[0, 1, 6, 7], &[0, 1], 10).unwrap();
+    (stage, roster)
+}
+
+fn body_in_group_0(message: &Message) -> Option<&Body> {
+    let Message::Replica(GroupMessage { group: 0, body, .. }) = message else { return None };
+    body.as_ref()
+}
+
+/// Host 7 has taken its seat, but gets no entry. Host 6 is down when the survivors go back.
+#[test]
+fn two_survivors_that_are_restored_wait_for_the_member_that_has_the_commit() {
+    let (mut stage, roster) = about_to_publish();
+    let backups = [0, 1].map(|host| stage.backup(host));
+    stage.lose(|from, to, it| {
+        let is_append = matches!(body_in_group_0(it), Some(Body::Append(_)));
+        [2, 3].contains(&from) || [2, 3].contains(&to) || to == 7 && is_append
+    });
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(1000);
+    let txn = commit(&mut stage);
+    [0, 1, 6].into_iter().for_each(|host| stage.crash(host));
+    stage.heal();
+    [0, 1].into_iter().zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.pass_ms(5000);
+    assert_ne!(stage.outcome(7, txn), Outcome::Aborted);
+    stage.restart(6);
+    stage.pass_ms(3000);
+    assert_eq!(stage.outcome(7, txn), Outcome::Committed);
+}
+
+/// Host 1 gets no entry, so the commit is on just the three disks that go bad.
+#[test]
+fn newcomers_that_have_lost_their_disks_do_not_trust_a_survivor_that_may_be_old() {
+    for has_rebooted in [false, true] {
+        let (mut stage, roster) = about_to_publish();
+        let backup = stage.backup(0);
+        stage.lose(|from, to, it| {
+            let is_append = matches!(body_in_group_0(it), Some(Body::Append(_)));
+            [2, 3].contains(&from) || [2, 3].contains(&to) || to == 1 && is_append
+        });
+        stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+        stage.pass_ms(1000);
+        let txn = commit(&mut stage);
+        [0, 6, 7].into_iter().for_each(|host| stage.crash(host));
+        stage.heal();
+        if has_rebooted {
+            stage.restart(1);
+        }
+        stage.swap_disk(0, backup);
+        [6, 7].into_iter().for_each(|host| stage.swap_disk(host, MemoryStorage::new()));
+        stage.pass_ms(5000);
+        assert_ne!(stage.outcome(1, txn), Outcome::Aborted);
+        assert!(stage.host(6).replicas().stall(0).unwrap().contains("waits for an operator"));
+    }
+}
+
+/// The ward's machine is paused, and a copy of it goes on with hosts 1 and 6, if it may. Then host 1 has a bad
+/// disk, and the paused machine wakes among those who have heard of none of that.
+#[test]
+fn an_old_copy_of_a_survivor_beside_a_bad_disk_of_the_other_loses_no_commit() {
+    let is_forced = |stage: &mut Stage, data: &'static str| {
+        if !stage.status(0).open {
+            return false;
+        }
+        let server = stage.server(0, data);
+        stage.ask(server, Write { lsn: 0, txn: None, data: data.into() });
+        stage.ask(server, Force { tag: 1 });
+        stage.pass_ms(100);
+        matches!(stage.next(server), Some(Notice::Forced(_)))
+    };
+    for is_wiped in [true, false] {
+        let ((mut stage, roster), (paused, _)) = (about_to_publish(), about_to_publish());
+        let (backup, map) = (stage.backup(1), stage.config(1).placement.clone());
+        stage.lose(|from, to, _| [2, 3, 7].contains(&from) || [2, 3, 7].contains(&to));
+        stage.relocate(0);
+        stage.publish(roster, &[0, 1, 4, 5, 6]);
+        stage.pass_ms(1000);
+        let is_first_forced = is_forced(&mut stage, "first");
+
+        let is_cut = |from, to| [4, 5, 6].contains(&from) != [4, 5, 6].contains(&to);
+        // Host 1 passes the gate before anybody is elected and commits the handover.
+        let is_canvass = |it: &Message| matches!(body_in_group_0(it), Some(Body::Canvass(_)));
+        stage.lose(move |from, to, it| is_cut(from, to) || is_canvass(it));
+        stage.crash(1);
+        stage.set_back(0, paused);
+        stage.restore_directory(1, if is_wiped { MemoryStorage::new() } else { backup }, map);
+        stage.pass_ms(1000);
+        stage.lose(move |from, to, _| is_cut(from, to));
+        stage.pass_ms(5000);
+        assert!(!(is_first_forced && is_forced(&mut stage, "second")), "wiped: {is_wiped}");
     }
 }

@@ -166,6 +166,13 @@ impl Stage {
         self.settle();
     }
 
+    /// The host starts from a copy of its directory on another machine, and knows that.
+    pub fn relocate(&mut self, host: HostId) {
+        self.boot(host);
+        self.host(host).recall(None, true).unwrap();
+        self.settle();
+    }
+
     /// All hosts lose power, and start again with their clocks set to `now`.
     pub fn restart_all_at(&mut self, now: Time) {
         let hosts = 0..self.hosts.len() as HostId;

@@ -101,6 +101,8 @@ pub struct Gate {
     found: Vec<Option<u64>>,
     /// The seats that have proof that they have been in no later epoch.
     are_before_next_epoch: Vec<bool>,
+    /// By seat, the earliest incarnation that a survivor of a reopening has answered.
+    pub(super) first_answered: Vec<u64>,
     /// None while all the others are known to be current.
     knock_at: Option<Time>,
     knocks: u32,
@@ -124,6 +126,7 @@ impl Gate {
             applied: None,
             found: vec![None; seats],
             are_before_next_epoch: vec![false; seats],
+            first_answered: vec![u64::MAX; seats],
             knock_at: Some(Time::default()),
             knocks: 0,
             waited: Duration::ZERO,
@@ -217,7 +220,7 @@ impl Gate {
         self.believers[seat] && matches!(self.answers[seat], Some(Answer::MayBeOld(_)))
     }
 
-    fn last_of(&self, seat: Seat) -> Option<Position> {
+    pub(super) fn last_of(&self, seat: Seat) -> Option<Position> {
         self.answers[seat]?.last()
     }
 
@@ -259,6 +262,7 @@ impl Group {
         if self.store.promises.rebuilding {
             return self.tell_rebuilding(to, turn);
         }
+        self.note_answered(to, turn);
         let holding = Holding {
             last: self.node.last(),
             founding: self.store.promises.founding.then_some(true),
@@ -270,6 +274,7 @@ impl Group {
             was_behind: self.store.promises.was_behind,
             involvement: turn.directory.involvement(self.roster(), self.roster().members[to]),
             is_before_next_epoch: (self.is_current && self.store.has_handover()).then_some(true),
+            first_answered: self.store.promises.first_answered.clone(),
             found: self.found,
             forerunners: self.forerunners.clone(),
             believed_founder: self.store.promises.believed_founder,
@@ -292,6 +297,8 @@ impl Group {
             gate.founder = holding.founding().then_some(from).or(other_founder);
             gate.believers[from] = holding.believed_founder();
             gate.are_before_next_epoch[from] |= holding.is_before_next_epoch();
+            let told = gate.first_answered.iter_mut().zip(&holding.first_answered);
+            told.filter(|(_, it)| **it != 0).for_each(|(known, &it)| *known = it.min(*known));
         }
         self.note_whereabouts(from, holding.whereabouts, turn);
         if self.notes_skipped_run(&holding.forerunners, turn)
@@ -561,7 +568,7 @@ impl Group {
     pub(super) fn silent(&self, gate: &Gate, directory: &Directory) -> Vec<HostId> {
         let is_removed = |host| directory.map.state(host) == Some(State::Removed);
         let mut hosts = self.hosts_that_said(gate, |answer| answer.is_none());
-        hosts.retain(|&host| !is_removed(host) && !self.has_just_left_out(host));
+        hosts.retain(|&host| !is_removed(host));
         hosts
     }
 
@@ -592,13 +599,12 @@ impl Group {
         behind > 0 && behind + lost >= self.majority() && !directory.disks_are_never_restored
     }
 
-    /// Whether a commit may be on only one of the logs that it has heard of, and that one be old. For
-    /// the survivors of a reopening the operator has vouched already.
+    /// Whether a commit may be on only one of the logs that it has heard of, and that one be old.
     fn rests_on_one_disk(&self, gate: &Gate, directory: &Directory) -> bool {
         self.store.promises.rebuilding
             && gate.logs_shown() == self.answers_needed()
             && gate.answers.iter().any(|it| matches!(it, Some(Answer::MayBeOld(_))))
-            && !self.is_just_reopened()
+            && !self.is_unused_since_reopening(gate)
             && !directory.disks_are_never_restored
     }
 

@@ -9,7 +9,7 @@ use amalgam_wire::{
     replica::{Mark, Whereabouts},
 };
 
-use super::{Disk, Group};
+use super::{Disk, Gate, Group};
 use crate::replica::{Seat, Turn};
 
 impl Group {
@@ -105,22 +105,28 @@ impl Group {
             self.outbid_rival(turn);
             return self.assure(Assurance { no_disk_was_restored: false, ..word }, turn);
         }
-        let (is_bad, is_unused) = (self.knows_own_disk_is_bad(), self.is_unused());
+        let is_unused = self.is_unused();
         let is_heard_by_all =
             self.gate.as_ref().is_some_and(|gate| self.silent(gate, turn.directory).is_empty());
-        let Some(gate) = &mut self.gate else { return false };
+        if self.gate.is_none() {
+            return false;
+        }
         let is_alone = word.old_machines_are_off
             || word.no_disk_was_restored && (is_unused || is_heard_by_all);
         self.is_alone |= word.old_machines_are_off;
         let was_replacement = is_alone && std::mem::take(&mut self.is_replacement);
         let is_vouched_for = word.no_disk_was_restored
-            && !(is_bad || self.store.promises.amnesic || self.is_replacement)
-            && gate.note_intact();
+            && self.may_be_vouched_for()
+            && self.gate.as_mut().is_some_and(Gate::note_intact);
         if is_vouched_for {
             self.note_current();
         }
         turn.out.add("assurances_taken", (was_replacement || is_vouched_for).into());
         was_replacement || is_vouched_for
+    }
+
+    pub(super) fn may_be_vouched_for(&self) -> bool {
+        !(self.knows_own_disk_is_bad() || self.store.promises.amnesic || self.is_replacement)
     }
 
     pub(super) fn note_current(&mut self) {

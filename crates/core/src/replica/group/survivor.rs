@@ -1,15 +1,12 @@
 //! A replica's part in a [reopening](crate::replica::reopening). The operator stands in for a
 //! candidate's messages, and each order is held to the rule that Raft has for that message.
 
-use amalgam_wire::{
-    HostId,
-    replica::{Append, Proposal, ReopeningOrder, ReplicaState, Roster, Step},
-};
+use amalgam_wire::replica::{Append, Proposal, ReopeningOrder, ReplicaState, Roster, Step};
 use bytes::Bytes;
 
-use super::Group;
+use super::{Gate, Group};
 use crate::replica::{
-    Turn,
+    Seat, Turn,
     consensus::NUMBER_MAX,
     directory::{Directory, bare, is_sensible},
     disk::Disk,
@@ -35,12 +32,18 @@ impl Group {
         }
     }
 
-    pub fn handle_reopening(&mut self, order: ReopeningOrder, turn: &mut Turn) {
-        let ReopeningOrder { epoch, term, step: Some(step), .. } = order else { return };
+    pub fn handle_reopening(&mut self, order: ReopeningOrder, run: u64, turn: &mut Turn) {
+        let ReopeningOrder { epoch, term, step: Some(step), runs_vouched_for, .. } = order else {
+            return;
+        };
         let is_current =
             epoch == self.roster().epoch && (self.node.term()..NUMBER_MAX).contains(&term);
         if !is_current || self.is_apprentice() {
             return;
+        }
+        if runs_vouched_for.contains(&run) && self.may_be_vouched_for() {
+            // The next epoch's gates would otherwise wait for a missing member that keeps its seat.
+            self.note_current();
         }
         if term > self.node.term() {
             self.node.stand_down(term);
@@ -57,15 +60,35 @@ impl Group {
         self.settle(turn);
     }
 
-    /// Whether the group was reopened without this member, and has logged nothing since. Its disk
-    /// then counts as lost, so the gate need not wait to hear it.
-    pub(super) fn has_just_left_out(&self, host: HostId) -> bool {
-        self.is_just_reopened() && !self.roster().survivors.contains(&host)
-    }
-
-    pub(super) fn is_just_reopened(&self) -> bool {
+    /// Whether the group was reopened, and this replica has logged nothing since.
+    fn is_just_reopened(&self) -> bool {
         let Roster { epoch, founded, after, survivors, .. } = self.roster();
         epoch == founded && !survivors.is_empty() && self.last() == *after
+    }
+
+    fn has_survived(&self, seat: Seat) -> bool {
+        self.roster().survivors.contains(&self.roster().members[seat])
+    }
+
+    /// The first of the other members to be rebuilt needs the answer of every survivor.
+    pub(super) fn note_answered(&mut self, to: Seat, turn: &mut Turn) {
+        let is_new = self.store.promises.first_answered.get(to).is_none_or(|&it| it == 0);
+        if is_new && self.is_just_reopened() && self.has_survived(self.seat) {
+            let (seats, promises) = (self.seats(), &mut self.store.promises);
+            promises.first_answered.resize(seats, 0);
+            promises.first_answered[to] = promises.incarnations[to];
+            self.write_promises(turn);
+        }
+    }
+
+    /// Whether no member can have been rebuilt since a reopening, so that nothing has been committed.
+    /// Only the survivors show logs, and none has answered an earlier run of the others.
+    pub(super) fn is_unused_since_reopening(&self, gate: &Gate) -> bool {
+        let is_as_reopened = |seat: Seat| match self.has_survived(seat) {
+            true => gate.last_of(seat).is_some(),
+            false => gate.first_answered[seat] >= self.store.promises.incarnations[seat],
+        };
+        self.is_just_reopened() && (0..self.seats()).all(is_as_reopened)
     }
 
     fn append_handover(
