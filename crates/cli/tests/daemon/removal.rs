@@ -129,6 +129,18 @@ fn a_host_is_not_removed_while_its_own_log_needs_it_for_a_majority() {
     assert_eq!(eventually(|| decided(cluster.probe(6).outcome(txn)?)), Outcome::Committed);
 }
 
+/// With the defaults it takes four of five.
+#[test]
+fn nor_while_a_group_of_five_would_be_left_with_three() {
+    let cluster = with_replicas(8, 5, None);
+    let directory = cluster.directory();
+    fleet(directory, "show --wait");
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(directory, "remove 0 --yes", "would have no majority without it");
+    fleet(directory, "move 0 --from 3");
+    fleet(directory, "remove 0 --yes");
+}
+
 #[test]
 fn a_host_that_never_ran_leaves_nothing_behind_whenever_its_guardians_restart() {
     let cluster = Fixture::plain(4);

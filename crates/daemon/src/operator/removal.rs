@@ -67,7 +67,7 @@ impl Fleet {
         if let Some(own) = self.group(host).ok().filter(|it| own_too && it.members.len() > 2) {
             let others = own.members.iter().filter(|&&it| it != host && self.reply(it).is_some());
             ensure!(
-                2 * others.count() > own.members.len(),
+                others.count() >= own.quorum,
                 "the log of host {host} would have no majority without it; bring its guardians back, \
                  or give their seats to others with `amalgam fleet move`"
             );

@@ -75,7 +75,7 @@ pub struct GroupView {
     pub leader: Option<HostId>,
     /// How many it takes to go on.
     #[serde(skip)]
-    quorum: usize,
+    pub(super) quorum: usize,
 }
 
 impl GroupView {
