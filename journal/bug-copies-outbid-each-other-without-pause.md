@@ -21,3 +21,4 @@ That storm also delayed every read of a readback by 234 ms, so its logs still gr
 
 ## An independent check
 By reading only: a refusal that is put off changes nothing of the run's own seat, the pause has a bound, and knocks, pulls and censuses all repeat, so the refusal comes again. The judge's allowance [had no bound, and now has one](changed-tests.md#the-simulators-excuses).
+By reading only: a run that puts a bid off still drops the message, so it counts no answer that was meant for its rival.

@@ -17,3 +17,6 @@ One more frame of promises on each follower in a move, with an optional field.
 
 ## Tests
 `restarts_of_the_daemons_that_stay_delay_no_handover_that_was_never_announced`. The model `completion` has the new rule, and disks that are restored to the moment at which they took the handover.
+
+## An independent check
+By reading only: a restart or a lost disk of the leader, a taker or the leaver, a reopening in between, and hosts whose quorums differ. Whoever passes a gate first makes enough others unable to take the handover, so none undoes a completion.

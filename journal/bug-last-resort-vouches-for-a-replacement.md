@@ -13,3 +13,6 @@ This word is ignored too. The command repeats it until the group has a majority.
 
 ## Tests
 `the_word_of_a_last_resort_does_not_spare_a_replacement_on_a_full_disk_from_being_heard_by_all`.
+
+## An independent check
+By reading only: the orders of a reopening, which now carry the operator's word too, are ignored during that time as well.

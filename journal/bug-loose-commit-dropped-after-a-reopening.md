@@ -13,3 +13,6 @@ Loose entries are compared too.
 
 ## Tests
 `a_commit_that_was_written_over_is_kept_by_one_who_returns_with_a_hole_before_it`, which also demands no alert if the ward was not set back.
+
+## An independent check
+By reading only: the change can only keep more copies. Loose entries of an earlier term that reach beyond the reopened log may now raise the alert needlessly.

@@ -19,3 +19,6 @@ Two optional fields in answers at the gate.
 
 ## Tests
 `a_group_does_not_open_on_three_old_disks_whose_later_runs_the_fourth_has_met`. `a_replacement_beside_a_laggard_is_not_behind_for_lack_of_its_old_copys_runs`. `power_losses_and_cuts_alone_never_ask_for_an_operator` passes unchanged.
+
+## An independent check
+By reading only: the rule adds a wait and removes none, and every message that carries a new incarnation waits for the disk.

@@ -17,3 +17,6 @@ With that setting, an old copy that is cut off from its own guardians and reache
 
 ## Tests
 `a_guardian_outbids_a_dead_copy_without_its_own_group_where_no_disk_is_restored` and `a_guardian_outbids_a_dead_copy_without_its_own_group_on_the_operators_word`. The judge is unchanged. Seed 2199233262179 no longer draws that history, with or without the fix.
+
+## An independent check
+By reading only: the 1.5 s decide when a guardian bids, and no answer. It then counts as a disk that may be old, and passes the gate as the same copy would after a restart.

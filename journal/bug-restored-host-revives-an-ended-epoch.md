@@ -33,3 +33,4 @@ Since their power losses keep the marker, which gives the old disk away, copies 
 ## An independent check
 The four reproducers were run again, and lose nothing. The judge's new excuse matches the rule, by reading, and is a real loss of promise 2: [a group that reboots whole waits too](bug-whole-group-waits-for-the-fleet.md).
 New stories revived an epoch in three ways: [from first disks](bug-first-disks-revive-an-ended-epoch.md), and [from a smaller map or a ward that is set back](bug-epoch-revived-without-a-census.md).
+A later run of the four lost nothing either. Two had to be copied, to give `fleet reopen` the word that it now asks for, and to bear a socket that was closed already.

@@ -20,3 +20,6 @@ Five replicas [bear one dead host and not two](bug-three-of-five-replicas-wait.m
 
 Two tests demanded progress from three of five, and go on doing so under the setting: `followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its_disk`, whose twin with the defaults demands a wait and its end, and
 `beside_a_dead_host_all_other_daemons_may_restart_at_once`, which has a further case with four. With the defaults the simulator's judges owe a decision to four of five, which is weaker than promise 2.
+
+## An independent check
+Real fleets of four, five and seven replicas made a commit on a bare majority with bc0829a9, lost power, and started with this build and an empty ward. The larger two had the setting on every second host, and were then reopened beside dead hosts. Nothing was lost, but [`fleet remove` still counted a majority](bug-removal-leaves-three-of-five.md), which is fixed.

@@ -17,3 +17,6 @@ If a survivor restarts during the command, that must be run again, even if the d
 
 ## Tests
 `a_survivor_that_goes_back_in_time_after_the_first_look_loses_no_commit`, and on real processes `the_word_covers_no_survivor_that_reboots_after_the_command_has_begun`.
+
+## An independent check
+By reading, the refusal holds. Survivors that were restored after the command had ended [still lost a commit](bug-gate-skipped-members-after-a-reopening.md), [in two ways](bug-newcomers-trusted-an-old-survivor.md), which are fixed.

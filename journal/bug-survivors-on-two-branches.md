@@ -17,3 +17,6 @@ An optional field in the replicas' reports.
 
 ## Tests
 `survivors_on_two_branches_of_a_ward_that_was_set_back_lose_no_commit` tries either survivor on the false branch, with shorter, equal and longer ones.
+
+## An independent check
+By reading only: the comparison comes before every order, and only refuses.

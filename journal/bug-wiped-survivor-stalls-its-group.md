@@ -17,3 +17,6 @@ An optional field in answers at the gate.
 
 ## Tests
 `a_survivor_that_is_wiped_after_the_handover_was_proposed_stalls_nothing` passes unchanged. `a_wiped_survivor_is_not_spared_on_the_answer_of_one_that_may_be_old` bounds the rule. No model covers reopenings.
+
+## An independent check
+An old copy of the other survivor gives the same answer after the epoch has begun, and a story lost a forced record that way. It did with a restored disk too, since [the gate spared that copy's successor from being heard by all](bug-gate-skipped-members-after-a-reopening.md). That is fixed, and the rule stays: at worst it takes a lost disk for an old one.

@@ -16,6 +16,12 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 | `the_cluster_reaches_the_rarer_paths` | Its body is the same, but in the fuzzers' cluster [stores now die alone too](bug-fuzzers-met-no-objection.md) | **Yes**, the cluster's workload and dice | Yes, with one more kind of fault |
 | `cancel_the_wait_for_a_standby`, for PostgreSQL | It waits until synchronous replication is on, in place of repeating its transaction until then | It seems | Yes. It must still cancel the `PREPARE`, and then see an abort. A later check ran it too: without the fix for [warnings that are off](bug-postgres-silent-standby.md), it fails |
 | `with_the_defaults::the_same_network_carries_the_same_load`, an expected failure | It offers 130 a second in place of 100, and still asks for nine tenths. Its twin with the setting runs both | **Yes: workload.** It had begun to pass | Yes, it demands more. This one was run: at 100 a second ten seeds gave 533 to 583 commits of the 540 asked, so two failed, and the first form cannot be a plain test. At 130 they gave 532 to 579 of 702. Neither form would notice a collapse, so `but_it_gets_back_to_what_it_can_carry` now asks for 480 at both loads |
+| `the_newcomer_does_not_wait_for_the_missing_ward…` | After the survivors' second reboot it demands a wait, and gives the operator's word | **Yes**, with [a fix](bug-gate-skipped-members-after-a-reopening.md) that shows the former demand to be unsafe | Not yet checked |
+| `followers_do_not_count_the_copy_of_a_leader…`, `beside_a_dead_host_all_other_daemons…` | Their cases with three of five run under `machines_are_never_set_back`, and each has a new one with the defaults | **Yes**, with [the fix for five replicas](bug-set-back-with-five-replicas.md) | Under the setting, yes: the faults and assertions are the same. With the defaults the first no longer depends on the rule that it was written for |
+| The simulator's judges of progress, and its harassments | With the defaults, a group of five is owed a decision only with four in reach | With the same fix | **No, weaker than promise 2**, which [an expected failure](bug-three-of-five-replicas-wait.md) records. The number is the judge's own and not the system's. Groups of five are now set back too |
+| The judge of who is well | A spell of a full disk lasts while any running copy of the host is short of space | **Yes: a limit**, in seed 641 | Nearly. It only prolongs a spell that a fault began. But while such an old copy is paused, its successor is excused too |
+| The model `completion` | A follower that has taken a handover takes part from then on, and disks may be restored | No | Stricter, with the same property and sizes |
+| `rival-never-ruled-out`, `agree_on`, `a_group_that_may_have_three_old_disks…` | They follow the code, or the new words of a stall | The last, yes | Yes |
 
 The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
 
@@ -49,6 +55,7 @@ Where the history does not say that a run had failed, the table says "it seems".
 | `no_ring_ends_by_yielding` | It excuses a ring of which a member committed before the last request. On a slow network, a refusal may take as long as a call that met nobody, up to 100 ms more than the quickest | **It seems: a limit** | The first excuse is sound, since that ring never closed. **The second is looser** than the former 100 ms, which a call over such a network could not meet. It has a test of its own |
 | `deadlines_are_kept` | For Python owners that are rejected, an early timeout is measured from the call, or from the end of the try before | **It seems: a limit** | **A little looser.** The wait to begin rightly counts, but so now does the pause between tries. Late timeouts are judged as before |
 | `two_restored_beside_a_silent_third` | The same faults. It now demands the wait, and gives the operator's word | **Yes** | For data, yes. **It no longer demands that the group recover by itself**, which it does not |
+| `former_members_start_empty` | The same faults. If a group asks for an operator, it must have two bad disks, and its sound members get the word | **Yes** | For data, yes, since the word is true. **It no longer demands that such a group recover by itself**, which [an expected failure](bug-two-bad-disks-beside-a-laggard.md) does. Nor does it look whether that group has a laggard |
 | `learners_outlive_replicas`, `birth_host_and_participant_lost`, and both forms of `blackout_leaves_one_down` | With the defaults, one commit or waiter must be hit by the fault, in place of 50 or 100, and 1,000 must commit | **It seems: limits** | With the coordinator log, for which they were written, yes. **With the defaults they show much less** |
 | The two scenarios `…with_little_calm` | They bring back earlier, shorter forms. Their floor of 500 commits then became 200, and 85% of what is due in calm | **Yes: a limit.** They had 413 to 455 | **Not in the count**, but they add a share. The longer forms keep the floor of 500 |
 | `newest_frames_rot_on_three_disks`, which is new | Its three values are in three transactions, not one | **Yes: workload** | Yes. The first form could rot one record on all three disks, which nothing could mend |
