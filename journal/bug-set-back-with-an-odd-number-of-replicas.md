@@ -18,7 +18,7 @@ although it may never have heard that the branch was committed. A ward that has 
 But a guardian can tell only while the two logs can be compared. If the other branch has gone on so far that it comes as a snapshot, the first is still dropped. And the ward may fetch a record from the branch that loses.
 
 It was tried to keep in each snapshot the checksums of the last 16 entries, of every second one of the last 32, and so on. Branches of 30 to 200 entries were then kept aside, but not one of a single entry against 2,000.
-That was left out, since a simulated host with segments of 2 kB then kept too much on its disk (seed 2199023256091), probably for the larger snapshots.
+That was left out, since a simulated host with segments of 2 kB then kept too much on its disk (seed 2199023256091). Whether the larger snapshots were the cause was not found out.
 
 ## Tests
 `a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `so_is_one_that_gives_way_to_a_snapshot` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.

@@ -192,6 +192,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A full disk could be cleaned without end](bug-full-disk-cleaned-in-vain.md) | fixed |
 |  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
 |  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
+|  | [After a reopening, two bad disks lost a commit without a wait](bug-gate-skipped-members-after-a-reopening.md) | fixed |
 |  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
 |  | [In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s](bug-gridlock-beside-slow-hosts.md) | fixed |
 |  | [A busy ward asks its resting guardian whenever a replica comes to the end of a segment](bug-hedges-at-the-end-of-a-segment.md) | **open** |
@@ -207,6 +208,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
+|  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](bug-late-replacement-in-a-reopened-group.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](bug-leaving-leader-was-counted.md) | fixed |
 |  | [The last copy of a commit was dropped in silence after a reopening if its log was damaged further back](bug-loose-commit-dropped-after-a-reopening.md) | fixed |
 |  | [A healthy peer was taken for down, because a ping that its link had lost was not repeated](bug-lost-ping-was-not-repeated-in-a-lull.md) | fixed |
@@ -214,6 +216,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host with `machines_are_never_set_back` aborted calls of hosts without it](bug-mixed-settings-aborted-overtaken-calls.md) | fixed |
 |  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
 |  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
+|  | [After a reopening, two lost disks were rebuilt from one that was old](bug-newcomers-trusted-an-old-survivor.md) | fixed |
 |  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
 |  | [One client whose work waited for locks could have its host refuse the work of others](bug-one-client-throttles-its-host.md) | fixed |
 |  | [One handler that could not be validated kept everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | fixed |
@@ -278,6 +281,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
 |  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](bug-removal-forgot-smaller-fleets.md) | fixed |
+|  | [`fleet remove` left a group of five with too few replicas to go on](bug-removal-leaves-three-of-five.md) | fixed |
 |  | [Removing a running host while one of its guardians was down left its log without a majority](bug-removal-stalled-its-own-log.md) | fixed |
 |  | [A removed host that ran on could be told that its commit was forgotten, and abort its part](bug-removed-host-aborts-its-part.md) | fixed |
 |  | [A reopening lost a commit if a survivor's machine had been set back with its memory](bug-reopening-from-a-set-back-survivor.md) | fixed |

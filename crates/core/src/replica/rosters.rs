@@ -299,9 +299,7 @@ impl Replicas {
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
             group.begin_with(incarnation, turn);
         }
-        // A reopening does without members that are down, so it cannot wait for them to hear.
-        let is_reopened = !group.roster().survivors.is_empty();
-        if self.has_forerunner && !is_reopened || self.groups.iter().any(Group::is_replacement) {
+        if self.has_forerunner || self.groups.iter().any(Group::is_replacement) {
             group.begin_as_replacement(turn);
         }
         turn.out.count(if is_member { "replicas_made_late" } else { "apprentices" });

@@ -1021,3 +1021,31 @@ fn an_old_copy_of_a_survivor_beside_a_bad_disk_of_the_other_loses_no_commit() {
         assert!(!(is_first_forced && is_forced(&mut stage, "second")), "wiped: {is_wiped}");
     }
 }
+
+/// Its old copy would otherwise vouch for a lost disk, together with the member that has not heard.
+#[test]
+fn a_replacement_that_learns_late_of_its_seat_in_a_reopened_group_must_be_heard_by_all() {
+    let mut stage = Stage::new(14);
+    stage.lose(|from, to, it| body_in_group_0(it).is_some() && (from > 1 || to > 1));
+    let reopening = Reopening::begin(&states(&mut stage, &[0, 1]), true).unwrap();
+    let roster = agree_on(&mut stage, &reopening, &[0, 1, 6, 10], &[0, 1], 10).unwrap();
+    stage.heal();
+    stage.publish(roster, &[0, 1, 6]);
+    stage.pass_ms(1000);
+    commit(&mut stage);
+    assert!(stage.host(10).replicas().state(0).is_some_and(|it| !it.at_gate));
+
+    stage.crash(6);
+    stage.lose(|_, to, it| to == 10 && body_in_group_0(it).is_some());
+    stage.supplant(10, |stage| {
+        stage.pass_ms(1000);
+        assert!(!stage.host(10).replicas().is_replacement(), "it has passed all that it knows");
+        stage.heal();
+        stage.pass_ms(20_000);
+        let stall = stage.host(10).replicas().stall(0).expect("it waits");
+        assert!(stall.contains("waits for host 6"), "{stall}");
+        stage.restart(6);
+        stage.pass_ms(1000);
+        assert!(stage.host(10).replicas().is_caught_up());
+    });
+}
