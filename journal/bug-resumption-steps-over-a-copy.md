@@ -12,7 +12,7 @@ So the step took the old copy above its successor. Nobody refused it, and it cou
 
 ## The fix
 Every answer at the gate says which incarnation came before the present one. If that is later than the one from which the run resumed, the run starts over as a replacement, and hears everybody.
-[A narrower case remains](bug-unheard-resumption-steps-over-a-copy.md).
+[A narrower case](bug-unheard-resumption-steps-over-a-copy.md) was fixed later.
 
 ## Tests
 `a_run_that_resumes_above_another_copy_does_not_take_its_disk_for_whole`.

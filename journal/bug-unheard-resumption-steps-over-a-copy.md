@@ -1,18 +1,22 @@
-# An old copy that restarts twice can outrank its successor by chance
+# An old copy that restarted twice could outrank its successor by chance
 
-New. Open.
+New. Fixed.
 
 ## How it showed
-Two copies of a host run at once, and their incarnations differ only by a little in the random bits. If the older restarts twice before it hears anybody, it may take its disk for whole, and with an odd number of replicas lose commits of the other.
-
-Only a story has shown it. The counts are equal only if both start within 2 ms, or have clocks behind the last incarnation. The bits are then near enough once in some thousands of times.
+Two copies of a host ran at once, and their incarnations differed only by a little in the random bits. If the older restarted twice before it heard anybody, it could take its disk for whole, and with three replicas lose commits of the other.
+Only a story has shown it.
 
 ## The cause
-The [check at the gate](bug-resumption-steps-over-a-copy.md) knows only the last step. It also misses the copy if the guardians that answer have restarted since they noted the new incarnation, since they keep the one before only in memory.
+The [check at the gate](bug-resumption-steps-over-a-copy.md) knew only the last step, and the guardians kept that only in memory.
 
 ## The fix
-The check was built for one step. To compare with the last incarnation that passed the gate would take every run that died at the gate for a rival, so a loop of crashes beside a dead host would stall the group.
-Left to try: an incarnation whose resumptions have bits of their own, below all the random ones. That needs a wider number in the log and in every message.
+A knock names its *origin*, the incarnation that was drawn anew and from which the run has come by resumptions. Each replica keeps the highest origin of every seat on its disk, and its answer names it.
+A run that has resumed, and hears of a higher origin with its own count, starts over as a replacement. Runs that died at the gate share its origin, so a loop of crashes stalls nothing.
+
+Two copies that draw the very same count and the same 19 random bits still cannot be told apart by their numbers.
+
+## What it costs
+Eight bytes for each seat in a replica's promises, and one more such frame when a member starts anew.
 
 ## Tests
-`nor_does_it_if_an_earlier_run_took_that_step_unheard` is expected to fail.
+`nor_does_it_if_an_earlier_run_took_that_step_unheard`, which was expected to fail, and `nor_after_many_such_steps`.

@@ -195,9 +195,12 @@ fn a_run_that_resumes_above_another_copy_does_not_take_its_disk_for_whole() {
     assert_notices_the_copy_below(0);
 }
 
-// Known issue: journal/bug-unheard-resumption-steps-over-a-copy.md
 #[test]
-#[should_panic(expected = "it has opened on the word of host 1")]
 fn nor_does_it_if_an_earlier_run_took_that_step_unheard() {
     assert_notices_the_copy_below(1);
+}
+
+#[test]
+fn nor_after_many_such_steps() {
+    assert_notices_the_copy_below(5);
 }

@@ -250,7 +250,8 @@ impl Group {
             {
                 tracing::warn!(group = self.store.group, "a replica is at the gate: {stall}");
             }
-            let knock = Knock { whereabouts: self.whereabouts(turn) };
+            let knock =
+                Knock { whereabouts: self.whereabouts(turn), origin: self.resumed_origin() };
             asked.into_iter().for_each(|seat| self.send(seat, knock, turn));
             self.tell_of_handover(turn);
         }
@@ -278,6 +279,7 @@ impl Group {
             found: self.found,
             forerunners: self.forerunners.clone(),
             believed_founder: self.store.promises.believed_founder,
+            your_origin: Some(self.origin_in(to)).filter(|&origin| origin != 0),
         };
         self.send(to, holding, turn);
     }
@@ -301,9 +303,7 @@ impl Group {
             told.filter(|(_, it)| **it != 0).for_each(|(known, &it)| *known = it.min(*known));
         }
         self.note_whereabouts(from, holding.whereabouts, turn);
-        if self.notes_skipped_run(&holding.forerunners, turn)
-            || self.notes_move(holding.your_machine, turn)
-        {
+        if self.notes_skipped_run(&holding, turn) || self.notes_move(holding.your_machine, turn) {
             return;
         }
         self.note_forerunner(&holding, turn.now);

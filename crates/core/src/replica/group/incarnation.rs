@@ -29,7 +29,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{Body, Outdated};
+use amalgam_wire::replica::{Body, Holding, Outdated};
 use rand::Rng;
 
 use super::{Gate, Group, RETRY, backoff, gate::SILENCE_TIMEOUT, post::Word};
@@ -169,16 +169,47 @@ impl Group {
 
     /// Another copy may have drawn the same count and nearly the same random bits, so that a resumption has
     /// stepped over it. The run then starts over as if that copy ranked higher, and says whether it did.
-    pub(super) fn notes_skipped_run(&mut self, forerunners: &[u64], turn: &mut Turn) -> bool {
-        let forerunner = forerunners.get(self.seat).copied().unwrap_or_default();
-        let has_skipped = self.gate.as_ref().is_some_and(|gate| gate.has_skipped(forerunner));
+    ///
+    /// The origin shows such a copy however many steps ago it was passed. The forerunner shows only the last
+    /// step, but is also known to a replica at which that copy never knocked.
+    pub(super) fn notes_skipped_run(&mut self, holding: &Holding, turn: &mut Turn) -> bool {
+        let own = self.store.promises.incarnations[self.seat];
+        let (forerunner, origin) = (holding.forerunners.get(self.seat), holding.your_origin());
+        let is_foreign = origin > self.origin_in(self.seat) && count_of(origin) == count_of(own);
+        let has_skipped = self.gate.as_ref().is_some_and(|gate| {
+            gate.is_resumed() && is_foreign || forerunner.is_some_and(|&it| gate.has_skipped(it))
+        });
         if has_skipped {
             turn.out.count("resumptions_given_up");
             self.note_other_copy(turn);
-            let own = self.store.promises.incarnations[self.seat];
             self.start_over(start_above(own, turn.now), turn);
         }
         has_skipped
+    }
+
+    /// The last incarnation in this seat that is known to have been drawn anew, or 0.
+    pub(super) fn origin_in(&self, seat: Seat) -> u64 {
+        self.store.promises.origins.get(seat).copied().unwrap_or(0)
+    }
+
+    /// Its own origin, unless that is its present incarnation.
+    pub(super) fn resumed_origin(&self) -> Option<u64> {
+        let own = self.store.promises.incarnations[self.seat];
+        Some(self.origin_in(self.seat)).filter(|&origin| origin != own)
+    }
+
+    pub(super) fn note_origin(&mut self, from: Seat, told: Option<u64>, turn: &mut Turn) {
+        let origin = told.unwrap_or(self.store.promises.incarnations[from]);
+        if origin > self.origin_in(from) {
+            self.set_origin(from, origin);
+            self.write_promises(turn);
+        }
+    }
+
+    fn set_origin(&mut self, seat: Seat, origin: u64) {
+        let seats = self.seats();
+        self.store.promises.origins.resize(seats, 0);
+        self.store.promises.origins[seat] = origin;
     }
 
     pub fn rival_heard_at(&self) -> Option<Time> {
@@ -326,7 +357,9 @@ impl Group {
 
     fn incarnate(&mut self, count: u64, gate: Gate, turn: &mut Turn) {
         let random = turn.rng.random_range(0..1 << (RANDOM_BITS - 1));
-        self.take_incarnation(count << RANDOM_BITS | random, gate, turn);
+        let incarnation = count << RANDOM_BITS | random;
+        self.set_origin(self.seat, incarnation);
+        self.take_incarnation(incarnation, gate, turn);
     }
 
     fn take_incarnation(&mut self, incarnation: u64, gate: Gate, turn: &mut Turn) {

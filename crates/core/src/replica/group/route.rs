@@ -71,6 +71,7 @@ impl Group {
             Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}
             Body::Knock(knock) => {
                 self.note_whereabouts(from, knock.whereabouts, turn);
+                self.note_origin(from, knock.origin, turn);
                 self.tell_holding(from, turn);
             }
             Body::Holding(holding) => self.handle_holding(from, holding, turn),
