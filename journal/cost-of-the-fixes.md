@@ -23,6 +23,23 @@ Its host was busy at times, most of all in the first run of `7223469` and the th
 at the brief's 150 transactions a second for each host. A quarter to two fifths of all tries are then turned away as `overload`, and their owners wait for seconds. One transaction of one run never committed.
 The fix stays, since without it one reverted machine loses commits.
 
+### The mirror, and a pledge for every call
+The same, for `bc0829a9` and `0a941c9a`. Between them came [the mirror of each force](bug-last-page-of-three-logs.md), [a pledge for every call and return](bug-set-back-host-forgets-a-first-call.md) and
+[the end of holds in chronic thrashing](bug-holds-fed-the-thrashing.md), which were not measured apart. The machine's host was busy in the first two runs of `bc0829a9`.
+
+| | build | p50, ms | p99, ms | commits per core-second | tries turned away |
+| --- | --- | --- | --- | --- | --- |
+| `--hosts 8 --rate 3000 --seconds 10 --ordered` | before | 21, 21, 20 | 1,050, 943, 647 | 323, 332, 336 | 10 to 11% |
+| | after | 29, 26, 24 | 4,410, 2,460, 1,830 | 307, 323, 330 | 13 to 17% |
+| the same, with the setting | before | 6.3, 5.9, 5.8 | 13, 12, 12 | 431, 450, 445 | under 0.1% |
+| | after | 6.5, 6.8, 6.0 | 14, 16, 13 | 427, 417, 446 | under 0.1% |
+| `--hosts 40 --rate 6000 --seconds 8 --warm-up 3` | before | 109, 150, 38 | 13,130, 13,300, 6,770 | 162, 162, 200 | 26 to 41% |
+| | after | 115, 135, 114 | 18,320, 18,930, 18,980 | 136, 140, 138 | 49 to 50% |
+| the same, with the setting | before | 8.4, 5.1, 4.5 | 25, 16, 10 | 359, 348, 351 | under 0.3% |
+| | after | 9.6, 8.1, 8.9 | 29, 22, 26 | 341, 339, 350 | under 0.8% |
+
+So with the defaults the hottest keys are further past their limit. With the setting the mirror shows most where 40 hosts share one disk.
+
 ### Before pledges
 The same, for `7223469` and `1cb8555`.
 
@@ -60,8 +77,10 @@ Simulation shows that nearly all of that was [the poll before each call](bug-fro
 | a birth group loses its majority during a commit | the owner could still be told of an abort | it hears `unknown`, and prepared branches wait |
 | two bad disks beside a member that has rebooted and lags | it went on, with a false alert at times | it [waits for the operator](bug-three-bad-disks-across-reboots.md) |
 | a service is new to a database in PostgreSQL | it started | it needs [an operator's word](../docs/postgres.md) |
+| two of five replicas are dead | the other three went on | with the defaults they [wait](bug-three-of-five-replicas-wait.md) |
+| a service in PostgreSQL moves while its former host is down | it moved on the operator's word | it [waits](bug-postgres-predecessor-on-an-old-disk.md) until that host is back or removed |
 | a host falls silent while others wait for its locks | they were free after 0.1 s | after about 1 s |
 
 ## Formats
-The log's format and the peers' protocol are both at version 6, and [all hosts upgrade at once](../docs/installing.md#upgrading-and-removing). The stores' checkpoints and the records of the
+The log's format and the peers' protocol are both at version 7, and [all hosts upgrade at once](../docs/installing.md#upgrading-and-removing). The stores' checkpoints and the records of the
 adapter for PostgreSQL have changed too. Each reads what the last version wrote, but there is no way back.
