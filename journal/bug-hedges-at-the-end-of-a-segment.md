@@ -14,4 +14,4 @@ Tried: leaving out the ends where they would begin a segment, which gave 452. An
 That would also leave an idle log in a segment without a frame, whose [mirror](bug-last-page-of-three-logs.md) shows nothing. Left to try: letting the two forces overlap, which needs another rule for what a header vouches for.
 
 ## Tests
-`a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too` is expected to fail. It is the first form of `a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow`, with its workload and limit.
+`a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too` is expected to fail. It is the first form of `a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow`, with its workload and limit, and fifteen more seeds.

@@ -120,10 +120,14 @@ fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
 
 // Known issue: journal/bug-hedges-at-the-end-of-a-segment.md
 #[test]
-#[should_panic(expected = "messages")]
+#[should_panic(expected = "across the ends")]
 fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
-    for (host, are_steady) in (0..4).flat_map(|host| [(host, false), (host, true)]) {
-        let mut world = open(0, 4);
+    // The count depends on where the segments happen to end, so one seed may pass by chance.
+    let cases = (0..4).flat_map(|host| [(host, false), (host, true)]);
+    for (seed, (host, are_steady)) in
+        (0..16).flat_map(|seed| cases.clone().map(move |it| (seed, it)))
+    {
+        let mut world = open(seed, 4);
         if are_steady {
             world.weather.slow_disks.extend((0..4).map(|host| (host, ms(1))));
         }
@@ -132,7 +136,7 @@ fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
         (0..100).for_each(|_| _ = world.force(1));
         assert!(
             world.messages_sent - before < 100 * 9 / 2,
-            "{} messages",
+            "{} messages across the ends",
             world.messages_sent - before
         );
 
@@ -140,7 +144,7 @@ fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
         assert!(world.force(1) < usual * 3, "host {host}");
         // Among disks that take random times, any fifty forces may set a record by chance.
         let limit = if are_steady { usual } else { usual * 3 / 2 };
-        assert!((0..50).all(|_| world.force(1) <= limit), "host {host}");
+        assert!((0..50).all(|_| world.force(1) <= limit), "slow across the ends: host {host}");
     }
 }
 
@@ -399,9 +403,13 @@ fn the_cleaner_does_not_keep_a_disk_full_that_has_room_again() {
     world.pass(ms(200));
     world.weather.slow_disks.insert(0, ms(10));
     world.turn(run, |it, _| it.storage.set_capacity(Some(it.storage.used_bytes())));
-    while !is_short(&world) {
+    for forces in 0.. {
+        if is_short(&world) {
+            break;
+        }
+        // The cleaner may keep up with empty forces for ever, but records stay.
+        world.start_force(if forces < 1000 { 0 } else { 1 });
         // The force that finds the disk full may have to wait for room.
-        world.start_force(0);
         world.pass_until(ms(5000), |it| is_short(it) || !it.process(0).ward.is_waiting()).unwrap();
     }
     take_many_turns(&mut world);
