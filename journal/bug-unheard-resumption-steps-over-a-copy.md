@@ -21,5 +21,5 @@ Eight bytes for each seat in a replica's promises, and one more such frame when 
 ## Tests
 `nor_does_it_if_an_earlier_run_took_that_step_unheard`, which was expected to fail, and `nor_after_many_such_steps`.
 
-The larger promises moved two tests that rested on the layout of the log. `the_cleaner_does_not_keep_a_disk_full_that_has_room_again` never got its disk full, since the cleaner kept up, so after 1,000 empty forces it now writes records.
-The expected failure of [the hedges](bug-hedges-at-the-end-of-a-segment.md) passed by chance, and now runs sixteen seeds.
+The larger promises brought out [a full disk that did not show](bug-full-disk-did-not-show.md).
+They also let the expected failure of [the hedges](bug-hedges-at-the-end-of-a-segment.md) pass by chance. It now runs sixteen seeds, and may fail for a slow force as well as for the count.

@@ -190,6 +190,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
 |  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
 |  | [A full disk could be cleaned without end](bug-full-disk-cleaned-in-vain.md) | fixed |
+|  | [A full disk did not show if the cleaner's reserve was more than the spares hold](bug-full-disk-did-not-show.md) | fixed |
 |  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
 |  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
 |  | [After a reopening, two bad disks lost a commit without a wait](bug-gate-skipped-members-after-a-reopening.md) | fixed |
@@ -350,7 +351,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
 |  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
-|  | [An old copy that restarts twice can outrank its successor by chance](bug-unheard-resumption-steps-over-a-copy.md) | **open** |
+|  | [An old copy that restarted twice could outrank its successor by chance](bug-unheard-resumption-steps-over-a-copy.md) | fixed |
 |  | [One call that waited for the pledge of an abort held up the calls to every server of its host](bug-unpledged-abort-held-up-all-calls.md) | fixed |
 |  | [On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted](bug-waiters-hung-behind-an-unpledged-abort.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |

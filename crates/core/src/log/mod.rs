@@ -365,7 +365,8 @@ impl SharedLog {
     pub fn set_reserve(&mut self, bytes: u64) {
         let segment_bytes = u64::from(self.segments.segment_bytes());
         self.reserve_bytes = bytes;
-        self.segments.want_spares(self.reserve_bytes.div_ceil(segment_bytes) + 1, self.head());
+        let spares = self.reserve_bytes.div_ceil(segment_bytes) + 1;
+        self.segments.want_spares(spares, self.head(), self.is_cramped(0));
     }
 
     /// Whether so many more bytes would reach into the reserve. Frames reach the disk in order, so

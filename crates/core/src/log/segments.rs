@@ -90,10 +90,10 @@ impl Segments {
         self.short_of_space
     }
 
-    /// Keeps so many spares from now on, within the bounds.
-    pub fn want_spares(&mut self, spares: u64, head: u64) {
+    /// Keeps so many spares from now on, within the bounds. A log may be cramped with all of them.
+    pub fn want_spares(&mut self, spares: u64, head: u64, is_cramped: bool) {
         self.extra_spares = spares.clamp(SPARES_MIN, SPARES_MAX) - SPARES_MIN;
-        self.short_of_space &= self.busy || self.end() <= head + self.spares();
+        self.short_of_space &= self.busy || is_cramped || self.end() <= head + self.spares();
     }
 
     fn spares(&self) -> u64 {

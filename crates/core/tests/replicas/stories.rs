@@ -403,13 +403,10 @@ fn the_cleaner_does_not_keep_a_disk_full_that_has_room_again() {
     world.pass(ms(200));
     world.weather.slow_disks.insert(0, ms(10));
     world.turn(run, |it, _| it.storage.set_capacity(Some(it.storage.used_bytes())));
-    for forces in 0.. {
-        if is_short(&world) {
-            break;
-        }
-        // The cleaner may keep up with empty forces for ever, but records stay.
-        world.start_force(if forces < 1000 { 0 } else { 1 });
+    while !is_short(&world) {
+        assert!(world.count("log_disk_full") < 10, "the disk refuses room, and nothing says so");
         // The force that finds the disk full may have to wait for room.
+        world.start_force(0);
         world.pass_until(ms(5000), |it| is_short(it) || !it.process(0).ward.is_waiting()).unwrap();
     }
     take_many_turns(&mut world);
