@@ -294,6 +294,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A restored founding disk hid a lost one, and commits vanished without a word](bug-restored-founder-hides-a-lost-disk.md) | fixed |
 |  | [Beside a restored founding disk, no replica took the operator's word](bug-restored-founder-voids-every-word.md) | fixed |
 |  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
+|  | [A survivor that is restored before the newcomers are rebuilt can leave a reopened group to the last resort](bug-restored-survivor-stalls-its-newcomers.md) | **open** |
 |  | [A run that resumed could outrank another copy of its host by chance, and lose that copy's commits](bug-resumption-steps-over-a-copy.md) | fixed |
 |  | [Damage to the promises that three disks had just made stalled their group](bug-rot-in-fresh-promises.md) | fixed |
 |  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |

@@ -126,6 +126,32 @@ impl World {
         {
             self.count("sim_words_asked_for", 1);
             self.vouch();
+            (0..self.mix.hosts()).for_each(|ward| self.refound_if_asked(ward));
+        }
+    }
+
+    /// No word is true of a restored survivor. So if it leaves two newcomers with one sound copy, and they
+    /// ask for the operator, only the last resort is left. It must lose nothing.
+    fn refound_if_asked(&mut self, ward: HostId) {
+        let members = self.members(ward);
+        let group = Vec::from_iter(members.iter().map(|&host| self.member(host, ward)));
+        let is_restored = |it: &Member| self.machine_of(it.host).is_restored;
+        let is_asking_newcomer = |it: &&Member| {
+            let Some(daemon) = &self.machine_of(it.host).daemon else { return false };
+            let replicas = daemon.host.replicas();
+            let survivors = replicas.state(ward).map(|it| it.roster.survivors).unwrap_or_default();
+            let is_new = !survivors.is_empty() && !survivors.contains(&it.host);
+            is_new && it.is_lost && replicas.awaits_operator()
+        };
+        let is_stuck = !self.is_any_excused()
+            && group.len() == 4
+            && group.iter().filter(is_asking_newcomer).count() == 2
+            && group.iter().any(|it| is_restored(it) && !it.is_lost && !it.is_proven);
+        let sound = group.iter().find(|it| it.is_proven && !is_restored(it));
+        if let Some(sound) = sound.filter(|_| is_stuck) {
+            self.count("sim_last_resorts_asked_for", 1);
+            let id = self.current[sound.host as usize];
+            self.command(id, |host, now| host.refound(now, ward, members).is_ok());
         }
     }
 

@@ -985,6 +985,27 @@ fn newcomers_that_have_lost_their_disks_do_not_trust_a_survivor_that_may_be_old(
     }
 }
 
+/// Host 7 has never been rebuilt, so nothing can have been committed without host 1.
+// Known issue: journal/bug-restored-survivor-stalls-its-newcomers.md
+#[test]
+#[should_panic(expected = "waits for an operator")]
+fn a_newcomer_that_restarts_beside_a_restored_survivor_needs_no_last_resort() {
+    let (mut stage, roster) = about_to_publish();
+    let backup = stage.backup(0);
+    stage.lose(|from, to, it| {
+        let is_pull = matches!(body_in_group_0(it), Some(Body::Pull(_)));
+        [2, 3].contains(&from) || [2, 3].contains(&to) || is_pull
+    });
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(1000);
+    stage.restart(6);
+    stage.swap_disk(0, backup);
+    stage.pass_ms(500);
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_eq!(stage.host(7).replicas().stall(0), None);
+}
+
 /// The ward's machine is paused, and a copy of it goes on with hosts 1 and 6, if it may. Then host 1 has a bad
 /// disk, and the paused machine wakes among those who have heard of none of that.
 #[test]
