@@ -7,6 +7,7 @@ ONLY_WITH_THE_LOG = {"a_restart_waits_and_says_why"}  # With the defaults nothin
 ONLY_WITH_THE_DEFAULTS = {
     "a_restart_waits_for_nobody",
     "upgrade_in_a_crash",  # The earlier build may not know the setting.
+    "upgrade_of_three_replicas_of_five",
     "harms_with_six_replicas",  # It turns the coordinator log off.
     "first_commands_work",
     "mistakes_are_refused",

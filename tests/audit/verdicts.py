@@ -48,6 +48,9 @@ KNOWN_ISSUES = {
     # journal/bug-readers-force-by-default.md
     "forces_are_counted": {"expectations_are_met": ".*whether a reader forces nothing.*"},
     "forces_are_counted+log": {},
+    # journal/bug-three-of-five-replicas-wait.md
+    "five_replicas_lose_two_hosts": {"expectations_are_met": ".*whether three of five commit in 5 s.*"},
+    "five_replicas_lose_two_hosts+log": {},
     # journal/bug-whole-group-waits-for-the-fleet.md
     "stopped_hosts_wait_for_nobody": {
         "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"

@@ -145,5 +145,28 @@ def upgrade_in_a_crash(seed):
     return trace, script
 
 
+def upgrade_of_three_replicas_of_five(seed):
+    """Only three have the earlier build's last commits. This one starts on two of those and the two laggards, and the third comes last."""
+    trace = loaded(seed, 5, replicas=5)
+
+    async def prepare(cluster):
+        cluster.later, cluster.binary = cluster.binary, Path(os.environ["AUDIT_EARLIER"]).resolve()
+
+    async def script(cluster):
+        await asyncio.sleep(3)
+        outage = await lose_power(cluster, [3, 4])
+        await asyncio.sleep(4)
+        await outage.begin([0, 1, 2])
+        cluster.binary = cluster.later
+        outage.start([1, 2, 3, 4])
+        await asyncio.sleep(4)
+        await outage.end()
+        await asyncio.sleep(8)
+
+    script.prepare = prepare
+    return trace, script
+
+
 if "AUDIT_EARLIER" in os.environ:
     hazard(upgrade_in_a_crash)
+    hazard(upgrade_of_three_replicas_of_five)

@@ -51,6 +51,9 @@ async fn main() -> Result<()> {
         ));
     };
     let database = Database::new(database)?.with_connections(CONNECTIONS);
-    let database = database.adopted_by(&format!("{name}@{home}"));
+    let mut database = database.adopted_by(&format!("{name}@{home}"));
+    if let Ok(tenure) = std::env::var("TAKEN_OVER_FROM") {
+        database = database.taken_over_from(&tenure);
+    }
     match amalgam_postgres::serve(socket, name, database, handle).await? {}
 }
