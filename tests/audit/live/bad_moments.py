@@ -133,6 +133,11 @@ def a_survivor_restarts_while_its_log_is_reopened(seed):
     return trace, script
 
 
+def with_the_word(refusal):
+    """The environment of a service whose operator says what this refusal asks for."""
+    return os.environ | {"TAKEN_OVER_FROM": re.search(r'taken_over_from\(\\*"(.*?)\\*"\)', refusal)[1]}
+
+
 @scenario
 def postgres_service_moves(seed):
     """It moves with the operator's word. Then the database goes back to before the move, and the first service starts after all."""
@@ -165,14 +170,13 @@ def postgres_service_moves(seed):
         await asyncio.sleep(3)
         cluster.expect("what the first service's commit replaced", 0, await alone(cluster, 2, add(cell, 1)))
         await asyncio.sleep(1)
-        cluster.note("kill_service", 0, service=SQL)
+        fault = cluster.note("kill_service", 0, service=SQL)
         await machine.kill([SQL])
         machine.parts.remove(SQL)
         await swap(["cp", "-a", postgres.directory, backup])
         refusal = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=20)
-        [word] = re.findall(r'taken_over_from\(\\*"(.*?)\\*"\)', refusal.stderr)
         away = asyncio.create_task(cluster.strike("kill", 0, 2))  # So the move has to wait for the former host.
-        with subprocess.Popen(command, env=os.environ | {"TAKEN_OVER_FROM": word}) as successor:
+        with subprocess.Popen(command, env=with_the_word(refusal.stderr)) as successor:
             await away
             began = cluster.now()
             while (replaced := await add_through_the_successor()) is None and cluster.now() - began < 10 * SECOND:
@@ -190,7 +194,11 @@ def postgres_service_moves(seed):
                     await asyncio.sleep(0.1)
                     seen.add(await alone(cluster, 2, read(cell), timeout=1))
                 first.kill()
-                cluster.expect("whether the first service says why it is refused", True, "taken_over_from" in first.stderr.read())
+                cluster.expect("whether the first service says why it is refused", True, "taken_over_from" in (said := first.stderr.read()))
             cluster.expect("the stale values that the first service told", [], [*seen - {None}])
+        machine.processes[SQL] = subprocess.Popen([*map(str, machine.command(SQL))], env=with_the_word(said))
+        await asyncio.sleep(2)
+        cluster.expect("what is left once the successor's commit is given up", 1, await alone(cluster, 2, read(cell)))
+        cluster.end(fault)
 
     return trace, script
