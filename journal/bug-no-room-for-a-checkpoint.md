@@ -19,3 +19,4 @@ Left to try: wards that tell their guardians what their checkpoints still need, 
 ## Tests
 `a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody` is expected to fail. Its ward writes all of a checkpoint before one force.
 So is `a_checkpoint_whose_records_leave_much_of_each_segment_unused_stops_only_its_server_too`.
+On real processes, the audit's three scenarios `small_disk*` [meet it in about half of their runs](promise-checks.md).

@@ -6,6 +6,7 @@ New. Open.
 If two disks of a group are restored or lost, and a third replica has rebooted and lacks the last commits, the group decides nothing until `amalgam fleet vouch --no-disk-was-restored --on` names that host. A guardian that rests is such a laggard, so a power loss is enough.
 
 An independent check met it with one restored and one empty disk. That group had come back by itself at 094eee6.
+With three replicas one old disk beside such a laggard is enough, which the audit's `storm_3` meets with seed 21.
 
 ## The cause
 It is the price of [not opening on three old disks](bug-three-old-disks-in-silence.md). The laggard's disk may be the third, and a later commit may have been on just those three. To lose that in silence was the worse bug, so the fix stays.

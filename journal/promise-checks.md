@@ -6,43 +6,43 @@
 sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give a verdict for each number
 ```
 
-All runs had one busy machine of 32 cores, with builds of the profile `quick`. Findings about time are therefore weak both ways.
+All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, and debug builds since. Findings about time are therefore weak both ways.
 A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before 094eee6 only the second way existed.
 
 ## Verdicts
-63 held, 21 are broken, and 4 were not checked. They rest on one pass over all 229 scenarios, spread over 631d18e, 26030a2 and b8921c9, and on shorter ones up to 0b30915. Later commits were not checked.
+60 held, 26 are broken, and 4 were not checked. They rest on one pass over all 248 scenarios, spread over 0a941c9a and 13b8ca06, and on 80 runs at 1b719c1c and 8b60b61a. Later commits were not checked.
 "Held" means only that nothing was seen. A promise with a known issue is broken, whether or not a run here met it; "seen" says that one did.
 
 | | verdict | evidence |
 | --- | --- | --- |
-| P1 | **broken** | No run lost or mixed a commit, and neither an owner nor any of 140,000 doomed handlers saw a mix. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [set back host refuses a call that it took](bug-set-back-host-refuses-a-call-that-it-took.md) |
-| P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bug-power-loss-with-a-host-down.md); and the waits of P42 and P44. Also [restart in an unannounced handover](bug-restart-in-an-unannounced-handover.md), [outbid guardian waits for its own group](bug-outbid-guardian-waits-for-its-own-group.md) |
-| P3 | **broken** | Seen: `larger_gridlock` and the knot's reproducer, [knots on starved hosts](bug-knots-on-starved-hosts.md); a cycle of 3.7 s in `postgres_scans_and_absent_rows`, by reading [postgres sharer without a key](bug-postgres-sharer-without-a-key.md); cycles of 3.1 to 3.8 s in the reproducers of a collapse. Also [cycles in a rush](bug-cycles-in-a-rush.md), [slow hosts delay their cycles](bug-slow-hosts-delay-their-cycles.md), [gridlock beside slow hosts](bug-gridlock-beside-slow-hosts.md) |
-| P4 | held | none of 90,000 victims was false |
-| P5 | **broken** | None of 3.7 million answers was stale. Known issues: those of P7 |
-| P6 | held | no kill, pause, cut or restart cost an answer; `values_look_like_the_log` |
-| P7 | **broken** | Held for two bad disks of every kind, and for a successor on an old database. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md), [postgres predecessor on an old disk](bug-postgres-predecessor-on-an-old-disk.md) |
-| P8 | **broken** | No run lost a commit. Known issues: those of P7 |
+| P1 | **broken** | No run lost or mixed a commit, and neither an owner nor any of 85,000 doomed handlers saw a mix. Known issues: those of P7, and [set back handler sends what it read unpledged](bug-set-back-handler-sends-what-it-read-unpledged.md) |
+| P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bug-power-loss-with-a-host-down.md); `five_replicas_lose_two_hosts`, [three of five replicas wait](bug-three-of-five-replicas-wait.md); the waits of P42 and P44; and decisions of 5 to 10 s on starved cores. Also [restart in an unannounced handover](bug-restart-in-an-unannounced-handover.md), [outbid guardian waits for its own group](bug-outbid-guardian-waits-for-its-own-group.md), [decision waits behind a servers records](bug-decision-waits-behind-a-servers-records.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md) |
+| P3 | **broken** | Seen: `larger_gridlock+log`, [knots on starved hosts](bug-knots-on-starved-hosts.md); PostgreSQL on starved cores, [postgres sharers jam the adapter](bug-postgres-sharers-jam-the-adapter.md). Also [cycles in a rush](bug-cycles-in-a-rush.md), [slow hosts delay their cycles](bug-slow-hosts-delay-their-cycles.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md), and those of P36 |
+| P4 | held | none of 67,000 victims was false |
+| P5 | **broken** | None of 2.8 million answers was stale. Known issues: those of P7 |
+| P6 | held | no kill, pause, cut or restart cost an answer |
+| P7 | **broken** | Held for two bad disks of every kind, with three to six replicas. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md), [unheard resumption steps over a copy](bug-unheard-resumption-steps-over-a-copy.md), [postgres predecessor without a mark](bug-postgres-predecessor-without-a-mark.md) |
+| P8 | **broken** | No run lost a commit. Known issues: those of P7 and P79 |
 | P9 | held | `servers_of_every_style`, `own_servers_recover`. Neither the sharing of forces nor the shape of the tree was tried |
-| P10 | not checked | the largest cluster had 48 hosts. The documents say that the aim is missed |
+| P10 | not checked | the largest cluster under load had 48 hosts. The documents say that the aim is missed |
 | P11 | held | in every scenario |
-| P12 | held | 6,000 attempts ran on after losing a lock, and none saw a mix |
-| P13 | held | 5,000 rejections |
-| P14 | held | 4,600 unknown outcomes, and every attempt of the audit's own driver was asked about again. The day was not waited for |
+| P12 | held | 3,900 attempts ran on after losing a lock, and none saw a mix |
+| P13 | held | 3,500 rejections |
+| P14 | held | 2,900 unknown outcomes, and every attempt of the audit's own driver was asked about again. The day was not waited for |
 | P15 | held | `transact_under_kills`, in Python only |
 | P16 | held | abandoned owners in the storms; `an_owner_forks_and_dies` |
-| P17 | held | `deadlines_are_kept`, but for `one_client_floods` while its driver was starved. A daemon that stands still was not timed |
+| P17 | held | `deadlines_are_kept` failed in two ways, which are told below: votes that took their 3 s, and aborts that a starved driver heard of late. A daemon that stands still was not timed |
 | P18 | held | every restart |
-| P19 | **broken** | Seen: in the wait of P2, and in `one_client_floods` on starved cores, as at 094eee6. `larger_gridlock` meets the limit on a connection's requests, also as before |
-| P20 | **broken** | Seen with the defaults: `healthy_contention`, and on starved cores `healthy` and the convoys; [defaults carry less load](bug-defaults-carry-less-load.md). It held with the setting |
-| P21 | held | `retries_at_a_busy_key`. Owners still wait long to begin on starved cores |
+| P19 | **broken** | Seen: in the wait of P2, in PostgreSQL's collapse, and an `unknown` on a swamped disk |
+| P20 | **broken** | Seen: both convoys with the defaults on crowded cores, and `birth_hosts_lost` both ways; [defaults carry less load](bug-defaults-carry-less-load.md). `healthy` and `healthy_contention` now pass both ways |
+| P21 | held | `retries_at_a_busy_key` |
 | P22 | not checked | |
-| P23 | held | 950 heirs |
+| P23 | held | 460 heirs |
 | P24 | held | `python_under_kills` |
 | P25 | held | the storms, `oddities`, and the reproducer of a wide transaction |
 | P26 | held | `volatile_only`, `one_client_floods`. The report of a loss was not checked |
 | P27 | held | `handlers_reject_after_nested_writes`, in both SDKs |
-| P28 | held | `sizes_at_their_limits`. On starved cores a store in Python once did not answer in time after a restart |
+| P28 | held | `sizes_at_their_limits` |
 | P29 | held | `servers_of_every_style`. That a delayed server hears last was not timed |
 | P30 | held | `own_servers_recover`, with and without offers and the coordinator log |
 | P31 | held | the same, with lost and old disks, and `retire`. Pinning the log and retiring beside a doubt were not tried |
@@ -50,34 +50,34 @@ A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_se
 | P33 | held | Python owners and stores in most of the audit's own scenarios, with the exceptions of P1 to P5 |
 | P34 | held | `python_under_kills`, `tower_under_kills`, `responses_are_cached_or_cut` |
 | P35 | held | kills, roles, an old disk and deferred constraints |
-| P36 | **broken** | No read was stale, and a stall at busy rows passes. The cycle of P3 was seen, and an insert that waited 10 s for its table: [postgres writer queues twice](bug-postgres-writer-queues-twice.md) |
-| P37 | held | 4,000 faults |
-| P38 | held | `harms_*`, `two_bad_disks`, `*_three_disks`, `old_copies_wake`, and the reproducers of a machine that is set back; but see P7 |
-| P39 | **broken** | as P2. `one_disk_hangs` holds |
-| P40 | held | `no_majority`, `a_power_loss_takes_two_disks`, once survivors no longer said that too few copies were left |
+| P36 | **broken** | No read was stale. Seen on starved cores, **and worse than at bc0829a9:** [postgres sharers jam the adapter](bug-postgres-sharers-jam-the-adapter.md). Also [postgres sharer in a block](bug-postgres-sharer-in-a-block.md), [postgres sharer behind a stronger one](bug-postgres-sharer-behind-a-stronger-one.md) |
+| P37 | held | 2,800 faults |
+| P38 | **broken** | `harms_*`, `two_bad_disks`, `*_three_disks` and `old_copies_wake` hold. Known issues: [unheard resumption steps over a copy](bug-unheard-resumption-steps-over-a-copy.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md) |
+| P39 | **broken** | as P2. Beside a hung disk all was decided in time |
+| P40 | held | `no_majority`, `a_power_loss_takes_two_disks` |
 | P41 | **broken** | The wait and its report hold with the setting, and the defaults do not have it. But a start also waits as in P2 |
 | P42 | **broken** | Seen: `stopped_hosts_wait_for_nobody`, [whole group waits for the fleet](bug-whole-group-waits-for-the-fleet.md) |
 | P43 | held | in effect; the round trip was not timed |
-| P44 | **broken** | Seen: `former_members_start_empty`, [two bad disks beside a laggard](bug-two-bad-disks-beside-a-laggard.md); and `last_pages_are_lost_with_no_operator`, as in P2. Also [last page of three logs](bug-last-page-of-three-logs.md), [newcomer without its copy](bug-newcomer-without-its-copy.md), [wiped survivor stalls its group](bug-wiped-survivor-stalls-its-group.md), and that of P47 |
+| P44 | **broken** | Seen: the stalls of P47 and P49. Also [two bad disks beside a laggard](bug-two-bad-disks-beside-a-laggard.md), [newcomer without its copy](bug-newcomer-without-its-copy.md), [survivor wiped in the next epoch](bug-survivor-wiped-in-the-next-epoch.md) |
 | P45 | held | `old_copies_wake`, `old_copy_beside_an_empty_disk`, and the reproducers |
 | P46 | held | `bits_rot_on_every_disk`, `another_clusters_files`, `last_pages_are_lost`. A failed fsync was not tried |
-| P47 | **broken** | `the_log_fills_its_disks` holds. Known issue: [no room for a checkpoint](bug-no-room-for-a-checkpoint.md) |
+| P47 | **broken** | Seen: `small_disk*`, in which hosts stay full at rest, [no room for a checkpoint](bug-no-room-for-a-checkpoint.md). Also [quota met in a rush](bug-quota-met-in-a-rush.md) |
 | P48 | held | `harms_with_wrong_clocks`, and the reproducer of a frozen clock |
-| P49 | held | `storm_1` to `storm_3`, and harms with three and six replicas. With three, one lost disk beside one reboot now needs an operator's word |
+| P49 | **broken** | Seen: `storm_3` waited for an operator after one old disk and a reboot, [two bad disks beside a laggard](bug-two-bad-disks-beside-a-laggard.md). One, two and six replicas hold |
 | P50 | held | `logs_and_memory_stop_growing`, for 50 s |
 | P51 | **broken** | Seen: [readers force by default](bug-readers-force-by-default.md). With the setting `forces_are_counted` finds one force for a commit and none for a reader. Round trips were not counted |
 | P52 | held | `fleet_grows_and_shrinks`, `machines_are_replaced`, `guardians_move_in_a_storm`, with the exceptions of P1 to P5 |
 | P53 | held | `fleet_grows_and_shrinks` |
-| P54 | held | `machines_are_replaced` |
+| P54 | **broken** | `machines_are_replaced` holds. Known issue: [dead ward and dead guardian](bug-dead-ward-and-dead-guardian.md) |
 | P55 | held | the same; `debian_package`, `one_disk_hangs` |
 | P56 | held | a rotation under load; a missing and a foreign certificate. An expired one was not tried |
 | P57 | held | restored directories and another cluster's decrees. Two operators at once were not tried |
-| P58 | **broken** | Its scenarios and reproducers hold, though with the defaults it now takes the operator's word. Known issue: [wiped survivor stalls its group](bug-wiped-survivor-stalls-its-group.md) |
+| P58 | **broken** | Its scenarios hold, also with a restart in mid-command, and so do its reproducers once they give the operator's word. Known issue: [survivor wiped in the next epoch](bug-survivor-wiped-in-the-next-epoch.md) |
 | P59 | held | `last_resort`, `last_resort_beside_empty_replicas` |
 | P60 | held | `mistakes_are_refused`. Edge hosts were not tried |
 | P61 | held | the same. A member that poses as another was not tried |
 | P62 | held | `local_users_knock` |
-| P63 | **broken** | The reproducers of invented waits pass. Known issue: [many liars can shield a cycle](bug-many-liars-can-shield-a-cycle.md) |
+| P63 | **broken** | The reproducers of invented waits pass. Known issue: [liars of many users can shield a cycle](bug-liars-of-many-users-can-shield-a-cycle.md) |
 | P64 | held | only by the reproducers of three limits, and of a store at `log_mib` |
 | P65 | held | `mistakes_are_refused`. The refusal was not tried |
 | P66 | held | `one_client_floods`, `strangers_pester_a_daemon`. Versions were not tried |
@@ -89,13 +89,13 @@ A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_se
 | P72 | held | `debian_package`: built, installed, upgraded, purged and installed again under load. No systemd ran, and no filter of system calls |
 | P73 | not checked | |
 | P74 | held | the last resort, rotten bits and wrong files destroyed nothing |
-| P75 | **broken** | `upgrade_in_a_crash` reads the logs of 7223469 with nothing lost. But that upgrade cannot go host by host, since the peers' protocol has changed |
-| P76 | **broken** | As in P2. On starved cores 16 probes of `birth_host_and_participant_lost` were late too, and in a reproducer of a collapse a lock stayed for 5.3 s |
+| P75 | **broken** | `upgrade_*` read the logs of bc0829a9 with nothing lost. But that upgrade cannot go host by host, since the peers' protocol has changed. Older logs were not tried this time |
+| P76 | **broken** | As in P2. On eight cores 17 probes of `birth_hosts_lost` were late too, and 12 at bc0829a9 |
 | P77 | held | `values_look_like_the_log`, `strangers_pester_a_daemon`, and the reproducers of strangers |
 | P78 | **broken** | The reproducers pass, though that of a removed key speaks an old version and shows nothing. Known issue: [stale host believes removed keys](bug-stale-host-believes-removed-keys.md) |
-| P79 | **broken** | `bits_rot_on_every_disk` and `*_three_disks` hold. Known issue: [last page of three logs](bug-last-page-of-three-logs.md) |
+| P79 | **broken** | `bits_rot_on_every_disk` and `*_three_disks` hold, now with the last page or file too. Known issue: [log ends without a mirror](bug-log-ends-without-a-mirror.md) |
 | P80 | held | an ignored `ROLLBACK`. A dropped statement was not tried |
-| P81 | held | an old disk, a second service and a successor, as no superuser. A standby was not tried |
+| P81 | held | an old disk, a second service, a successor and a move, as no superuser. A standby was not tried |
 | P82 | held | `postgres_scans_and_absent_rows`, `postgres_plain_reads` |
 | P83 | held | `handlers_fail_or_dawdle`, in both stores, called and over HTTP |
 | P84 | held | `servers_of_every_style`, for five reasons |
@@ -103,8 +103,69 @@ A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_se
 | P86 | not checked | |
 | P87 | held | `debian_package`, and the reproducer of a running host. Restarts by systemd were not tried |
 | P88 | held | three seeds gave the same traces twice. `scripts/test` was not run on two cores |
+| P89 | **broken** | The two reproducers of a reverted machine pass; the audit has no such fault. Known issues: [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md) |
+| P90 | **broken** | `postgres_service_moves` holds. Known issue: [postgres predecessor without a mark](bug-postgres-predecessor-without-a-mark.md) |
 
-## Since 094eee6
+## Since bc0829a9
+The check had 8 cores and then 16, beside other work at a load average of 40 to 220. Each control is a debug build of bc0829a9, with its own PostgreSQL adapter.
+P89 and P90 are new. P38 and P54 now count as broken for their known issues, and P49 for a wait that bc0829a9 has too. No existing scenario, rule or limit was changed by this check.
+
+### What is worse than at bc0829a9
+- **PostgreSQL on few cores.** On two cores of its own, `postgres_stalls_at_busy_rows` failed both runs at 0a941c9a, with 334 and 387 commits. The control passed both, with 876 and 1,082, and so did the new daemon with the old adapter.
+  After eff6d75a, on a busier machine, it failed all eight runs, with 233 to 538 commits, and the control all five, with 638 to 880. So [that bug](bug-postgres-sharers-jam-the-adapter.md) is smaller, and stands. Two clusters on eight cores showed no difference.
+- **A slower return from one jam.** With the defaults the second reproducer of a collapse committed 33% of its load, and the control 81%, in one run each. But the control had a late cycle and a late decision, and this build had none.
+- **Perhaps a swamped disk.** With eight runs of `one_disk_hangs` at once, an owner on a sound host heard `unknown` in three, and in none of the control's. Beside eight more clusters it did in all. The mirror's second write is a suspect, and was not shown to be the cause.
+
+### The new scenarios
+| scenario | at bc0829a9 | now |
+| --- | --- | --- |
+| `last_writes_vanish_from_three_disks` | the group never came back | passes |
+| `small_disk_on_one_guardian` | that host stayed full | so it did in one run of four |
+| `small_disks_on_all_guardians` | they stayed full | so they did in three runs of four. In one that was looked at, a store with a checkpoint of 30 MB pinned 71 MB of 90 |
+| `small_disks_under_four_writers` | all stayed full | so they did in two runs of three |
+| `five_replicas_lose_two_hosts` | not run | fails with the defaults, [as expected](bug-three-of-five-replicas-wait.md) |
+| `five_replicas_lose_each_host`, `harms_with_five_replicas`, `upgrade_of_three_replicas_of_five`, `a_survivor_restarts_while_its_log_is_reopened`, `postgres_service_moves` | not run, so they have not been shown to fail for a bug | pass, but for the last on starved cores |
+
+The small disks do not fail in every run, so `verdicts.py` cannot list them, and the audit exits with 1 when they do.
+
+### Runs of the audit
+No run had a lost, mixed or stale value, or a false victim. The full pass had 1,850,814 attempts, 963,686 commits and 2,840 faults. The known issues of `verdicts.py` failed whenever they were listed and ran, and are left out below.
+
+| commit | seed | scenarios | what failed, and why |
+| --- | --- | --- | --- |
+| 939ca9a2 | 21 | 8 new ones, and 2 once mended | **The test was wrong:** the first form of `postgres_service_moves` left a service down |
+| 0a941c9a | 21 | 66, five at a time on eight cores, beside reproducers | Five of the six with small disks. **A new bug:** 15 with PostgreSQL failed, some only by their floors and the others with late cycles and decisions, PostgreSQL's own deadlocks, and aborts that were heard of over 2 s late; one never ended. Beside those, `a_host_returns_with_little_calm` both ways. `one_disk_hangs`, see below |
+| 0a941c9a | 21 | 23 | nothing |
+| 0a941c9a | 21, 22 | 4 with PostgreSQL, each with a control, on eight cores and on two | On two, the stall as above, and once the floor of `postgres_comes_back_old` |
+| 13b8ca06 | 21 | the 16 heaviest, each on eight cores | `larger_gridlock+log`, a late cycle. `birth_hosts_lost` both ways: honest work was refused, and with the defaults probes were late. The control fails alike |
+| 13b8ca06 | 21 | 65, four at a time on six cores | `python_under_kills`, four late decisions while the driver was 22 s behind. **The rig:** a hangup from the shell that had started it killed paused processes of `operators_look_on` and `one_client_floods`. All three then passed alone, which does not clear the first |
+| 13b8ca06 | 21 | 78, three at a time on ten cores | Both convoys with the defaults, 6 and 23 `overload`s; alone they pass, as the control does. `storm_3` waited for an operator; at f39720f4 it never ended in three more runs, one of them with the setting, nor in two of the control |
+| 13b8ca06 | 21, 22 | 5 with small disks | one; they are counted above |
+| f39720f4 | 21 to 24 | the stall of PostgreSQL, 8 times | all, as above |
+| 1b719c1c | 22 | 48, eight at a time | `one_disk_hangs` |
+| 1b719c1c | 12, 21 | the two that had missed their floors | nothing |
+| 8b60b61a | 23 | 32 with bad disks, moves and reopenings | nothing |
+| 8b60b61a | 23 to 33 | `one_disk_hangs`, 19 times | all |
+
+**`one_disk_hangs`** breaks `deadlines_are_kept` with the defaults, as it did in 10 of 11 runs of the control. A vote that waits for the hung disk ends its transaction as `timeout` after 3 s, [as documented](../docs/guarantees.md), and the rule knows only of deadlines.
+The rule was left as it is. One run of the control also had two calls that waited for each other for 8 s. That is not explained, and no later run had it.
+
+**The floors of `learners_outlive_replicas+log` and `news_is_held_up+log`** were met in every run, also with the seed that had missed them: that gave 294 waiters and 154 lost locks, where 100 are needed.
+Both count what must happen within some 150 ms around a fault, and only 8 or 9 of the second's 21 rounds lose a lock at all. The runs that missed had many more `overload`s, 3,904 and 121 against 85 and none.
+So their work was probably held back past those moments, on starved cores. That is an inference, since their histories are gone.
+
+### Runs of the first reproducers
+All 73 ran with the defaults, at 0a941c9a, 13b8ca06 or 1b719c1c, and 65 passed as they are.
+
+| case | what it gave |
+| --- | --- |
+| the knot of 64,000 waits | It now passes: the longest cycle took 1.8 s |
+| the three collapses | **All three exited with 1** at 13b8ca06. In further runs the second was only too slow to return, as above, the third passed, and so did both with the setting. The control had late decisions in both. The first could not start within its 3 s in three more runs, nor in one of the control's two; the other got 48% of its load. See [a herd](bug-herd-jams-a-narrow-network.md) and [the defaults](bug-defaults-carry-less-load.md) |
+| three that reopen a log | They are refused for want of the operator's word, and pass with it |
+| the hung disk, the large outage | Their scripts break, as before |
+
+## From 094eee6 to bc0829a9
+These runs ended with 63 promises held, 21 broken and 4 not checked.
 The check had 16 cores. Until b8921c9 other work took much of them, at a load average of 100 to 200, and the driver was up to two minutes behind; "starved" means that.
 
 ### The new scenarios on 094eee6

@@ -7,7 +7,7 @@ from fnmatch import fnmatch
 
 from twins import base
 
-COUNT = 88
+COUNT = 90
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -107,6 +107,7 @@ TRIED = {
     85: ("handlers_fail_or_dawdle", AS_TOLD),
     87: ("debian_package", f"{WHOLE} runs_to_its_end"),
     88: ("simulations_are_replayed", AS_TOLD),
+    90: ("postgres_service_moves", AS_TOLD),
 }
 
 
