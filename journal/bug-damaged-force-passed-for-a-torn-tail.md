@@ -18,3 +18,7 @@ A start reads one segment more, and searches two more for headers.
 ## Tests
 `nor_do_zeros_in_place_of_the_last_forces_on_all_three`, `damage_to_the_last_forces_is_not_taken_for_a_torn_tail`, `nor_is_it_if_only_a_damaged_mirror_shows_that_they_had_counted` and `nor_if_only_the_mirror_of_the_next_segment_does`.
 `a_start_makes_the_log_and_its_mirror_alike` demanded that a force which only the mirror has is dropped, and now demands that it is kept.
+
+## An independent check
+By reading, and nothing was run. No way was found to lose or invent a frame. What is taken from the mirror is on the log's disk before the start goes on, also if it ends in a seal.
+A page of the mirror that cannot be read counts as holding nothing. So a tail of zeros in the log beside such a page still passes for torn, but that takes harm to both copies.

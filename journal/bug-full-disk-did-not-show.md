@@ -13,3 +13,7 @@ A refusal is not forgotten in that way while the log is cramped.
 
 ## Tests
 `the_cleaner_does_not_keep_a_disk_full_that_has_room_again` waited for ever for the disk to show as full. It now also fails if ten refusals go unnoticed.
+
+## An independent check
+By reading, and nothing was run. No data is at stake, and the mark still goes once the log is no longer cramped.
+A file that is labelled anew clears the mark without asking whether the log is cramped. So it may lapse until the next refusal, which comes within 200 ms.

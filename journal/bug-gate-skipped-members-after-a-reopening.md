@@ -21,3 +21,7 @@ If a member is down, the gate now waits after a reopening as it does at any time
 
 `the_newcomer_does_not_wait_for_the_missing_ward_although_the_survivors_have_restarted` rebooted both survivors before the command and again after it, and demanded progress. After the second reboot the replicas see what they would if the ward had returned,
 had made a commit with the survivors, and those had been restored. It now demands progress before that reboot, the wait after it, and progress again on the operator's word.
+
+## An independent check
+By reading, and nothing was run. No way to lose a commit was found. The word reaches only the runs that the command first saw, and no replacement or disk that is known to be bad, so it grants no more than `fleet vouch`.
+The argument for the wait holds: the ward and both survivors are a majority. [The changed story](changed-tests.md) demands less progress than it did.

@@ -21,3 +21,8 @@ With every guardian's disk lost as well, nothing is left that could tell a resto
 ## Tests
 `a_restored_founder_does_not_hide_a_lost_disk_whoever_starts_last`, `a_restored_founder_hides_no_lost_disk_from_a_replica_that_never_had_an_entry` and `nor_does_a_restored_founder_on_another_machine` each lose a commit without the fix.
 `a_restored_founder_does_not_hide_two_lost_disks_of_four` passed before too.
+
+## An independent check
+By reading, and nothing was run. The rules hold in every order of answers that was traced, and a believer's mark and a founder's lag both outlive a restart.
+**A narrow gap seems to be left.** If the laggard has no entry, only its memory of the founder's earlier run gives the founder away, and forerunners are not on the disk.
+If it notes the new run and restarts before any answer of its own has arrived, nobody can find the founder behind, and the wiped replica counts as sound again.

@@ -17,4 +17,4 @@ Left to try: until something is committed in the new epoch, a newcomer must hear
 
 ## Tests
 `a_newcomer_that_restarts_beside_a_restored_survivor_needs_no_last_resort` is expected to fail.
-The simulator's operator now takes the last resort in just this state, once both newcomers ask for it. No judge has changed, so nothing may be lost by that, and all must come to rest in time.
+The simulator's operator now takes the last resort once both newcomers ask for it beside a restored survivor, whether or not one has restarted. No judge has changed, so nothing may be lost by that, and all must come to rest in time.

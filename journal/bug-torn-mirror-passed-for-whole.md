@@ -16,3 +16,6 @@ A log that loses its last page or file after a crash has torn its sealing force 
 
 ## Tests
 `a_mirror_that_the_next_segment_has_torn_is_not_taken_for_whole`, `nor_is_one_that_is_torn_where_the_log_is_not` and `nor_one_that_a_start_had_begun_to_clear`.
+
+## An independent check
+By reading, and nothing was run. Nothing was found beyond the part that is left open. Each new condition only refuses to mend, and the label that names the end is written after the sealed segment is durable and before the zeros.

@@ -23,3 +23,10 @@ Eight bytes for each seat in a replica's promises, and one more such frame when 
 
 The larger promises brought out [a full disk that did not show](bug-full-disk-did-not-show.md).
 They also let the expected failure of [the hedges](bug-hedges-at-the-end-of-a-segment.md) pass by chance. It now runs sixteen seeds, and may fail for a slow force as well as for the count.
+
+## An independent check
+By reading, and nothing was run. A daemon that merely restarts is not taken for another copy after an upgrade, a rebuilt disk, a last resort, or a move or reopening through which it keeps its replica.
+Its own origin is durable before it knocks, and goes with it into the next epoch. One that it does not know is told as 0, which nobody notes.
+
+**One false alarm was found.** A guardian whose replica is voided in a seat that it keeps, as after a reopening without a successor for it, goes on with its incarnation but without its origin. The others still have that.
+So its daemon's next restart starts over as a replacement, once, and waits for every member. That costs time and no data. `begin_with` should be given the origin too.

@@ -16,7 +16,7 @@ Verdicts on other changes are in [the bugs' files](bugs.md).
 | `the_cluster_reaches_the_rarer_paths` | Its body is the same, but in the fuzzers' cluster [stores now die alone too](bug-fuzzers-met-no-objection.md) | **Yes**, the cluster's workload and dice | Yes, with one more kind of fault |
 | `cancel_the_wait_for_a_standby`, for PostgreSQL | It waits until synchronous replication is on, in place of repeating its transaction until then | It seems | Yes. It must still cancel the `PREPARE`, and then see an abort. A later check ran it too: without the fix for [warnings that are off](bug-postgres-silent-standby.md), it fails |
 | `with_the_defaults::the_same_network_carries_the_same_load`, an expected failure | It offers 130 a second in place of 100, and still asks for nine tenths. Its twin with the setting runs both | **Yes: workload.** It had begun to pass | Yes, it demands more. This one was run: at 100 a second ten seeds gave 533 to 583 commits of the 540 asked, so two failed, and the first form cannot be a plain test. At 130 they gave 532 to 579 of 702. Neither form would notice a collapse, so `but_it_gets_back_to_what_it_can_carry` now asks for 480 at both loads |
-| `the_newcomer_does_not_wait_for_the_missing_ward…` | After the survivors' second reboot it demands a wait, and gives the operator's word | **Yes**, with [a fix](bug-gate-skipped-members-after-a-reopening.md) that shows the former demand to be unsafe | Not yet checked |
+| `the_newcomer_does_not_wait_for_the_missing_ward…` | After the survivors' second reboot it demands a wait, and gives the operator's word | **Yes**, with [a fix](bug-gate-skipped-members-after-a-reopening.md) that shows the former demand to be unsafe | For data, yes, and the former demand was indeed unsafe. **It no longer demands that the group recover by itself.** The reboots also come 500 ms later, once the newcomer has caught up, so its first case is no longer run |
 | `followers_do_not_count_the_copy_of_a_leader…`, `beside_a_dead_host_all_other_daemons…` | Their cases with three of five run under `machines_are_never_set_back`, and each has a new one with the defaults | **Yes**, with [the fix for five replicas](bug-set-back-with-five-replicas.md) | Under the setting, yes: the faults and assertions are the same. With the defaults the first no longer depends on the rule that it was written for |
 | The simulator's judges of progress, and its harassments | With the defaults, a group of five is owed a decision only with four in reach | With the same fix | **No, weaker than promise 2**, which [an expected failure](bug-three-of-five-replicas-wait.md) records. The number is the judge's own and not the system's. Groups of five are now set back too |
 | The judge of who is well | A spell of a full disk lasts while any running copy of the host is short of space | **Yes: a limit**, in seed 641 | Nearly. It only prolongs a spell that a fault began. But while such an old copy is paused, its successor is excused too |
@@ -73,5 +73,21 @@ Each was added after a seed had failed. The first three were checked by somebody
 | The gate | A replica that says it is behind, in a group from which a host was removed | Yes, since a removed host is a lost disk. But the older bound on laggards was a minority, and five replicas that wait for four leave out only one. It is now what the quorum leaves out |
 | `Ends` | The messages of censuses | For steps, yes. **For pending events, no:** it counted all that had ever been sent, so one census raised the limit for the rest of the run. Only those on their way count now |
 | `Rest` | The time of readbacks, after a storm that delayed them | **No.** It had no bound, so a readback that never ended would have held off this judge for all hosts. It now ends with the time that a disk may take to read the longest log once |
-| `Reasons` | A full disk on a host to which the application sent a good token by mistake. That host redeems it, is called, and refuses | Not checked by another yet. The abort must name that host, and its disk must have been full since the transaction began |
-| `Reasons` | A failure that names a removed host which runs on, and has not heard of its removal | Not checked by another yet. That host must be one of the transaction's, and one of those must know of the removal |
+| `Reasons` | A full disk on a host to which the application sent a good token by mistake. That host redeems it, is called, and refuses | Yes, by a later reading. The abort must name that host, the token must not have been forged, and the disk must have been full at some time since the transaction began |
+| `Reasons` | A failure that names a removed host which runs on, and has not heard of its removal | Yes, by a later reading. That host must be one of the transaction's, and one of those must know of the removal. It has no end in time, but nor has a removal |
+
+## The latest changes
+These were only read.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `a_start_makes_the_log_and_its_mirror_alike` | A force that only the mirror has must be kept, and no longer dropped | With [the fix](bug-damaged-force-passed-for-a-torn-tail.md) | Yes. The former demand was the bug |
+| `an_issuer_that_is_set_back_leaves_no_request…`, once an expected failure | The writer commits only if it is served | With its fix, so it did not pass unchanged | Yes, with the same faults and last assertion. An expected failure shares its helper and still reaches the mix. Nothing there demands that the writer ever gets on |
+| The judge of who is well | A disk with a quota counts as full if it was short after any input of a turn | **Yes: a judge**, in seed 2199023256928 | Yes. It is the same condition, looked at more often. As before, it takes the host's own word |
+| `nor_does_one_client_whose_own_work…`, `full_network_of_six` | One is no longer expected to fail, and the other is split | No | Yes, unchanged |
+| `other_hosts_do_not_sweep_a_knot…` | Its starved hosts now count as strained, and a victim that has ended is skipped | With the fix. Its turns of 25 ms are over the 20 ms that an unstrained host now tolerates | **Nearly.** The limits are the same, and a real host that is so late is strained. But the test now hands the detector the flag that it needs to pass, and a skipped victim is not judged |
+| `nor_does_it_if_an_earlier_run_took_that_step_unheard` | It is no longer expected to fail | No | Yes, unchanged |
+| `a_busy_ward_asks_only_a_majority_across_the_ends…`, an expected failure | Sixteen seeds in place of one, and a slow force counts as its failure too | **Yes: seeds and the accepted reason.** It had begun to pass | As a demand, stricter. **As a witness, weaker:** one miss of either kind in 128 cases satisfies it, so it no longer shows that the count of messages is still too high, nor that the end of a segment is the cause |
+| `the_cleaner_does_not_keep_a_disk_full…` | Its forces were first given records, to make it end. That was undone, and it now also bounds the refusals that go unnoticed | **Yes: workload**, and that hid [a bug](bug-full-disk-did-not-show.md) for one commit | Stricter now. The workload is the first one, and the system was fixed |
+| The simulator's operator | It takes the last resort where two newcomers of a reopened group ask for it beside a restored survivor | **Yes**, in seed 545 | For data, yes. **For progress, no:** no judge changed, but `Rest` now passes where the group cannot recover without a last resort. [An expected failure](bug-restored-survivor-stalls-its-newcomers.md) records that. The rescue is also wider than that bug, since it does not ask whether a newcomer has restarted |
+| The audit's `postgres_service_moves`, which is new | At its end the first service comes back on the operator's word, and its fault ends | It seems | Stricter. Every expectation stays, and there is one more |
