@@ -21,4 +21,4 @@ A survivor forces its promises once more for each member. If a newcomer restarts
 ## An independent check
 By reading, and nothing was run. The proof holds while every other member is heard. **It does not hold for one that is removed**, whose incarnation never rises and for which the gate does not wait.
 Let one newcomer be rebuilt from both survivors, and the second from the first and one survivor, unheard by the other. Those three commit. Then that survivor is restored, the second newcomer is wiped, and the first is removed as dead.
-The sound survivor has answered only the last known run of each, so the group would open without the commit and without asking. A member that was once answered must have answered this gate, or the proof must fail.
+The sound survivor has answered only the last known run of each, so the group would open without the commit and without asking. That [was then reproduced and fixed](bug-removed-newcomer-passed-for-unused.md).

@@ -285,6 +285,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`fleet remove` left a group of five with too few replicas to go on](bug-removal-leaves-three-of-five.md) | fixed |
 |  | [Removing a running host while one of its guardians was down left its log without a majority](bug-removal-stalled-its-own-log.md) | fixed |
 |  | [A removed host that ran on could be told that its commit was forgotten, and abort its part](bug-removed-host-aborts-its-part.md) | fixed |
+|  | [A reopened group lost a commit if a newcomer that had been rebuilt was removed](bug-removed-newcomer-passed-for-unused.md) | fixed |
 |  | [A reopening lost a commit if a survivor's machine had been set back with its memory](bug-reopening-from-a-set-back-survivor.md) | fixed |
 |  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |
 |  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |

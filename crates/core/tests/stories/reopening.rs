@@ -985,6 +985,31 @@ fn newcomers_that_have_lost_their_disks_do_not_trust_a_survivor_that_may_be_old(
     }
 }
 
+/// Host 6 is rebuilt from both survivors, and helps to rebuild host 7, of which host 1 hears nothing.
+#[test]
+fn nor_does_one_whose_fellow_newcomer_was_removed() {
+    let (mut stage, roster) = about_to_publish();
+    let backup = stage.backup(0);
+    stage.lose(|from, to, it| {
+        let is_append = matches!(body_in_group_0(it), Some(Body::Append(_)));
+        let is_cut = [(1, 7), (7, 1)].contains(&(from, to));
+        [2, 3].contains(&from) || [2, 3].contains(&to) || to == 1 && is_append || is_cut
+    });
+    stage.publish(roster.clone(), &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(2000);
+    let txn = commit(&mut stage);
+    [0, 6, 7].into_iter().for_each(|host| stage.crash(host));
+    stage.heal();
+    stage.swap_disk(0, backup);
+    stage.swap_disk(7, MemoryStorage::new());
+    let mut sites = stage.config(1).placement.sites().to_vec();
+    sites[6].state = amalgam_core::State::Removed;
+    stage.give_map(Placement::of(sites).with_rosters(vec![roster]), &[0, 1, 2, 3, 4, 5, 7]);
+    stage.pass_ms(5000);
+    assert_ne!(stage.outcome(1, txn), Outcome::Aborted);
+    assert!(stage.host(7).replicas().stall(0).unwrap().contains("waits for an operator"));
+}
+
 /// Host 7 has never been rebuilt, so nothing can have been committed without host 1.
 // Known issue: journal/bug-restored-survivor-stalls-its-newcomers.md
 #[test]

@@ -220,6 +220,10 @@ impl Gate {
         self.believers[seat] && matches!(self.answers[seat], Some(Answer::MayBeOld(_)))
     }
 
+    pub(super) fn has_answered(&self, seat: Seat) -> bool {
+        self.answers[seat].is_some()
+    }
+
     pub(super) fn last_of(&self, seat: Seat) -> Option<Position> {
         self.answers[seat]?.last()
     }

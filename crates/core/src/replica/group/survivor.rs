@@ -86,7 +86,12 @@ impl Group {
     pub(super) fn is_unused_since_reopening(&self, gate: &Gate) -> bool {
         let is_as_reopened = |seat: Seat| match self.has_survived(seat) {
             true => gate.last_of(seat).is_some(),
-            false => gate.first_answered[seat] >= self.store.promises.incarnations[seat],
+            false if gate.first_answered[seat] == u64::MAX => true,
+            // One that was removed is not waited for, and cannot say that it is still being rebuilt.
+            false => {
+                (seat == self.seat || gate.has_answered(seat))
+                    && gate.first_answered[seat] >= self.store.promises.incarnations[seat]
+            }
         };
         self.is_just_reopened() && (0..self.seats()).all(is_as_reopened)
     }
