@@ -11,10 +11,10 @@ And in a database with a function that names `FETCH` or `MOVE`, a writer with an
 The adapter [looked for open cursors](bug-postgres-function-moves-a-cursor.md) only once it had undone the statement. A closed cursor does not come back then, and a [cancelled](bug-postgres-sharer-without-a-key.md) statement can only be run again or refused.
 
 ## The fix
-It looks beforehand, in the round trip that makes the savepoint. A statement that may move a cursor is then neither cancelled nor run again.
+It looks beforehand, in the round trip that makes the savepoint. A statement that may move a cursor is then not run again. None is cancelled any more, since that search was undone.
 
 ## What it costs
-While a cursor is open, each statement that is not keyed takes one more query, and one that is run again takes none. One that may move a cursor cannot [learn its row's other sharers](bug-postgres-sharer-in-a-block.md) by a cancellation.
+While a cursor is open, each statement that is not keyed takes one more query, and one that is run again takes none.
 
 ## Tests
 `nor_one_that_a_function_fetches_from_and_closes` and `a_writer_with_an_open_cursor_is_not_vetoed_for_having_waited`.

@@ -9,10 +9,7 @@ A transaction shared a row by a foreign key, and then waited over 250 ms to read
 [A statement that is cancelled to name its row](bug-postgres-sharer-without-a-key.md) was replaced by one that locks that row exclusively, whatever the first had asked for.
 
 ## The fix
-The replacement takes the weakest lock that conflicts with the holder's, which the first statement must have wanted at least. A lock in the row's list that is nobody's counts as the holder's.
-If the holder has written the row, or is not in the list, there is no replacement. So no statement is cancelled twice for one holder any more.
-
-The row's place is now also found in the Korean and Chinese forms of the error, where a cycle had stood until a deadline.
+The replacement was first made to take the weakest lock that conflicts with the holder's. Then the whole search was undone, so no statement is cancelled or replaced.
 
 ## Tests
-`nor_does_a_reader_that_had_to_find_out_which_row_it_waits_for`, and `a_row_is_found_in_every_form_that_a_translation_gives_it`, whose forms are those of PostgreSQL 15's catalogs.
+`nor_does_a_reader_that_had_to_find_out_which_row_it_waits_for`.

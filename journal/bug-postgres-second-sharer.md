@@ -10,7 +10,7 @@ PostgreSQL waits for the sharers one after the other, and `pg_blocking_pids` nam
 
 ## The fix
 The adapter notes the rows that keyed statements share and want, and adds the other sharers to such a wait. The audit then found the same cycle with an unlocked
-`UPDATE .. FROM (SELECT .. FOR UPDATE)`, so unlocked statements that lock a row by its key are noted too. [Rows that no key names](bug-postgres-sharer-without-a-key.md) have a fix of their own.
+`UPDATE .. FROM (SELECT .. FOR UPDATE)`, so unlocked statements that lock a row by its key are noted too. [Rows that no key names](bug-postgres-sharer-without-a-key.md) are still open.
 
 ## What it costs
 One more round trip for such an unlocked statement.

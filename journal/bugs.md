@@ -114,7 +114,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
 | H10 | [A cycle through a row's second sharer was not seen](bug-postgres-second-sharer.md) | fixed |
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](bug-postgres-sharer-behind-a-scan.md) | fixed |
-| H10 | [A cycle through a row's second sharer was not seen if no key named the row](bug-postgres-sharer-without-a-key.md) | fixed |
+| H10 | [A cycle through a row's second sharer is not seen if no key names the row](bug-postgres-sharer-without-a-key.md) | **open** |
 | H11 | [After a cut from its database, an aborted transaction kept its rows](bug-postgres-cut-keeps-rows.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](bug-letters-behind-bulk.md) | fixed |
 | H13 | [A long log used up the open files](bug-open-files.md) | fixed |
@@ -255,9 +255,6 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A database that went back to before any service was taken as it was by a new one](bug-postgres-restored-to-before-any-service.md) | fixed |
 |  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](bug-postgres-rows-thrash.md) | fixed |
 |  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](bug-postgres-savepoint-shows-a-mix.md) | fixed |
-|  | [A cycle through a foreign key's share of a row is not seen behind a stronger lock, if the writer shares that row too](bug-postgres-sharer-behind-a-stronger-one.md) | **open** |
-|  | [A cycle through a row's second sharer is not seen if that took the row in a block that catches errors](bug-postgres-sharer-in-a-block.md) | **open** |
-|  | [The search for a row's sharers can keep a PostgreSQL service that is short of cores from recovering after a stall](bug-postgres-sharers-jam-the-adapter.md) | **open** |
 |  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |
 |  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |

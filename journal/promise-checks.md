@@ -17,7 +17,7 @@ A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_se
 | --- | --- | --- |
 | P1 | **broken** | No run lost or mixed a commit, and neither an owner nor any of 85,000 doomed handlers saw a mix. Known issues: those of P7, and [set back handler sends what it read unpledged](bug-set-back-handler-sends-what-it-read-unpledged.md) |
 | P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bug-power-loss-with-a-host-down.md); `five_replicas_lose_two_hosts`, [three of five replicas wait](bug-three-of-five-replicas-wait.md); the waits of P42 and P44; and decisions of 5 to 10 s on starved cores. Also [restart in an unannounced handover](bug-restart-in-an-unannounced-handover.md), [outbid guardian waits for its own group](bug-outbid-guardian-waits-for-its-own-group.md), [decision waits behind a servers records](bug-decision-waits-behind-a-servers-records.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md) |
-| P3 | **broken** | Seen: `larger_gridlock+log`, [knots on starved hosts](bug-knots-on-starved-hosts.md); PostgreSQL on starved cores, [postgres sharers jam the adapter](bug-postgres-sharers-jam-the-adapter.md). Also [cycles in a rush](bug-cycles-in-a-rush.md), [slow hosts delay their cycles](bug-slow-hosts-delay-their-cycles.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md), and those of P36 |
+| P3 | **broken** | Seen: `larger_gridlock+log`, [knots on starved hosts](bug-knots-on-starved-hosts.md); PostgreSQL on starved cores, [the search for sharers](bug-postgres-sharer-without-a-key.md). Also [cycles in a rush](bug-cycles-in-a-rush.md), [slow hosts delay their cycles](bug-slow-hosts-delay-their-cycles.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md), and those of P36 |
 | P4 | held | none of 67,000 victims was false |
 | P5 | **broken** | None of 2.8 million answers was stale. Known issues: those of P7 |
 | P6 | held | no kill, pause, cut or restart cost an answer |
@@ -50,7 +50,7 @@ A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_se
 | P33 | held | Python owners and stores in most of the audit's own scenarios, with the exceptions of P1 to P5 |
 | P34 | held | `python_under_kills`, `tower_under_kills`, `responses_are_cached_or_cut` |
 | P35 | held | kills, roles, an old disk and deferred constraints |
-| P36 | **broken** | No read was stale. Seen on starved cores, **and worse than at bc0829a9:** [postgres sharers jam the adapter](bug-postgres-sharers-jam-the-adapter.md). Also [postgres sharer in a block](bug-postgres-sharer-in-a-block.md), [postgres sharer behind a stronger one](bug-postgres-sharer-behind-a-stronger-one.md) |
+| P36 | **broken** | No read was stale. Seen on starved cores, **and worse than at bc0829a9:** [the search for sharers](bug-postgres-sharer-without-a-key.md). That search has since been undone, so cycles through later sharers stand again |
 | P37 | held | 2,800 faults |
 | P38 | **broken** | `harms_*`, `two_bad_disks`, `*_three_disks` and `old_copies_wake` hold. Known issues: [unheard resumption steps over a copy](bug-unheard-resumption-steps-over-a-copy.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md) |
 | P39 | **broken** | as P2. Beside a hung disk all was decided in time |
@@ -112,7 +112,7 @@ P89 and P90 are new. P38 and P54 now count as broken for their known issues, and
 
 ### What is worse than at bc0829a9
 - **PostgreSQL on few cores.** On two cores of its own, `postgres_stalls_at_busy_rows` failed both runs at 0a941c9a, with 334 and 387 commits. The control passed both, with 876 and 1,082, and so did the new daemon with the old adapter.
-  After eff6d75a, on a busier machine, it failed all eight runs, with 233 to 538 commits, and the control all five, with 638 to 880. So [that bug](bug-postgres-sharers-jam-the-adapter.md) is smaller, and stands. Two clusters on eight cores showed no difference.
+  After eff6d75a, on a busier machine, it failed all eight runs, with 233 to 538 commits, and the control all five, with 638 to 880. So [that bug](bug-postgres-sharer-without-a-key.md) was smaller, and stood. The search was then undone, which did not make the scenario pass there. Two clusters on eight cores showed no difference.
 - **A slower return from one jam.** With the defaults the second reproducer of a collapse committed 33% of its load, and the control 81%, in one run each. But the control had a late cycle and a late decision, and this build had none.
 - **Perhaps a swamped disk.** With eight runs of `one_disk_hangs` at once, an owner on a sound host heard `unknown` in three, and in none of the control's. Beside eight more clusters it did in all. The mirror's second write is a suspect, and was not shown to be the cause.
 

@@ -26,22 +26,6 @@ impl Control {
         rows
     }
 
-    pub async fn texts(&self, text: &str) -> Result<Vec<Vec<String>>, Trouble> {
-        let connection = self.connection().await?;
-        let rows = promptly(connection.texts(text)).await;
-        if let Err(Trouble::Away(_)) = rows {
-            self.discard(&connection).await;
-        }
-        rows
-    }
-
-    /// Cancels whatever statement a backend is running when this returns, or has been until then.
-    pub async fn cancel(&self, Backend { pid, started }: Backend) -> Result<(), Trouble> {
-        let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_get_activity($1)
-                      WHERE backend_start = $2";
-        self.query(cancel, &[&pid, &started]).await.map(drop)
-    }
-
     pub async fn discard(&self, connection: &Arc<Connection>) {
         self.connection.lock().await.take_if(|kept| Arc::ptr_eq(kept, connection));
     }

@@ -11,7 +11,7 @@
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `rivals`, `succession` | refuse a database that lacks a commit, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
-//! | `watch`, `sharers` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
+//! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod adapter;
 mod connection;
@@ -28,7 +28,6 @@ mod reasons;
 mod recovery;
 mod rivals;
 mod scans;
-mod sharers;
 mod sql;
 mod succession;
 mod tables;

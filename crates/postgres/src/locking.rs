@@ -10,17 +10,13 @@
 //! statement waits for all that has been voted for, and runs once more.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     pin::pin,
-    sync::{
-        Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Mutex,
 };
 
 use amalgam::{Caller, Reason, locks::Mode};
 use futures::TryStreamExt;
-use tokio::sync::watch;
 use tokio_postgres::{Row, error::SqlState, types::Type};
 
 use crate::{
@@ -31,7 +27,6 @@ use crate::{
     part::Part,
     reasons::reason,
     scans::{self, Scans},
-    sharers::Target,
     sql::first_word,
     tables::Tables,
     tokens::{self, Token},
@@ -42,9 +37,6 @@ const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
 /// A handler cannot roll back to a savepoint, so its own would have one effect: an error would free the
 /// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
 const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
-
-/// These may change rows.
-const WRITERS: [&str; 7] = ["call", "delete", "do", "insert", "merge", "update", "with"];
 
 /// These may read a row by its address: its name, a name with escapes, and functions that run a query.
 const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
@@ -90,16 +82,6 @@ pub struct Rows {
     wanted: Mutex<Option<Wanted>>,
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
-    /// Its transaction's id, and those of the savepoints that it has released.
-    pub ids: Mutex<HashSet<i64>>,
-    /// The tables in which it may have locked rows, if its last statement had a savepoint.
-    pub tables_used: Mutex<Option<Vec<u32>>>,
-    /// It has run a statement without a savepoint, which may have locked rows.
-    has_run_bare: AtomicBool,
-    /// Changes when the running statement has long waited for this id, for a row that nothing shows.
-    pub asked_about: watch::Sender<i64>,
-    /// That row, while the part waits for it in the statement's place.
-    pub target: Mutex<Option<Target>>,
 }
 
 /// The row that the running statement locks.
@@ -116,15 +98,8 @@ impl Rows {
         lock(&self.held).get(row) == Some(&Mode::Shared)
     }
 
-    /// Whether an earlier statement may have locked a row of this table.
-    pub fn may_have_used(&self, table: u32) -> bool {
-        let used = lock(&self.tables_used);
-        used.as_ref().map_or(self.has_run_bare.load(Relaxed), |it| it.contains(&table))
-    }
-
     pub fn let_go(&self) {
         lock(&self.held).clear();
-        lock(&self.ids).clear();
     }
 
     pub fn wanted(&self) -> Option<Wanted> {
@@ -177,12 +152,10 @@ enum Way<'a> {
     Scanning,
     /// It takes them by itself.
     Own,
-    /// It needs none but its own, and has waited for all votes. The first that it takes may be a row's.
-    Unlocked(Option<(&'a Shape, &'a Key)>),
 }
 
 /// A statement's result, and the tables that it should have locked first.
-pub type Trial = (Result<Done, Trouble>, Tables);
+type Trial = (Result<Done, Trouble>, Tables);
 
 impl Locking<'_> {
     pub async fn run(&self, query: Query<'_>) -> Result<Done, Trouble> {
@@ -213,35 +186,12 @@ impl Locking<'_> {
     /// Adds no lock to those that the statement takes by itself.
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
         let (tokens, _) = tokens::split(query.text).unwrap_or_default();
-        let shape = Shape::of_first_lock(&tokens);
-        let key = match &shape {
-            Some(shape) => shape.find_key(self.connection).await?,
-            None => None,
-        };
-        let row = shape.as_ref().zip(key.as_ref());
-        // One that may want a row which its part shares needs a savepoint: see `sharers`.
-        let verb = first_word(query.text).to_ascii_lowercase();
-        let may_lock = WRITERS.contains(&&*verb)
-            || verb == "select" && (query.mentions("for") || query.mentions("("));
-        match may_lock && self.part.activity().statements > 1 {
-            true => self.persist(query, Way::Unlocked(row)).await,
-            false => {
-                self.part.rows.has_run_bare.store(true, Relaxed);
-                *lock(&self.part.rows.tables_used) = None;
-                self.run_as_it_is(query, row).await
-            }
+        if let Some(shape) = Shape::of_first_lock(&tokens)
+            && let Some(key) = shape.find_key(self.connection).await?
+        {
+            return self.run_on_row(query, &shape, &key).await;
         }
-    }
-
-    async fn run_as_it_is(
-        &self,
-        query: Query<'_>,
-        row: Option<(&Shape, &Key)>,
-    ) -> Result<Done, Trouble> {
-        match row {
-            Some((shape, key)) => self.run_on_row(query, shape, key).await,
-            None => query.run(self.connection).await,
-        }
+        query.run(self.connection).await
     }
 
     /// Nothing if no check can have been deferred. True if that may be a trigger of the user's.
@@ -289,11 +239,9 @@ impl Locking<'_> {
         Ok(())
     }
 
-    /// Each round but one locks another table or outwaits a row's holder, so they come to an end.
+    /// Each round but one locks another table, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
-        let mut is_caught_up =
-            matches!(way, Way::Unlocked(_)) || self.adapter.promises.is_caught_up();
-        let mut asked = Vec::new();
+        let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             // This must be known beforehand, since a cursor that the trial closes stays closed.
             let may_move_cursor = match way {
@@ -303,25 +251,17 @@ impl Locking<'_> {
                         && self.may_move_cursor(query).await?
                 }
             };
-            let trial = async {
-                Ok(match way {
-                    Way::Keyed(shape, key, text) => {
-                        self.try_keyed(Query { text, ..query }, shape, key).await
-                    }
-                    Way::Scanning => self.try_scanning(query).await?,
-                    Way::Own => (query.run(self.connection).await, BTreeMap::new()),
-                    Way::Unlocked(row) => (self.run_as_it_is(query, row).await, BTreeMap::new()),
-                })
+            let (done, unlocked) = match way {
+                Way::Keyed(shape, key, text) => {
+                    self.try_keyed(Query { text, ..query }, shape, key).await
+                }
+                Way::Scanning => self.try_scanning(query).await?,
+                Way::Own => (query.run(self.connection).await, BTreeMap::new()),
             };
-            let tried = match may_move_cursor {
-                true => Some(trial.await?),
-                false => self.unless_asked(&mut asked, trial).await?,
-            };
-            let Some((done, unlocked)) = tried else { continue };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
                 let done = done?;
-                return self.release().await.map(|()| done);
+                return self.command("RELEASE amalgam").await.map(|()| done);
             }
             if may_move_cursor {
                 let why = format!(

@@ -26,7 +26,6 @@ use tokio::{
     sync::{Mutex, Notify},
     time::Instant,
 };
-use tokio_postgres::Row;
 
 use crate::{
     adapter::Adapter,
@@ -35,16 +34,12 @@ use crate::{
     locking::Wanted,
     names::txn_of,
     part::{Activity, Part},
-    sharers,
 };
 
 /// A statement that is over sooner costs no look.
 const TICK: Duration = Duration::from_millis(10);
 /// Looks grow rarer as statements grow older, down to this.
 const INTERVAL_MAX: Duration = Duration::from_millis(100);
-
-/// A statement that is over sooner costs no look at the row that it waits for.
-const ROW_PATIENCE: Duration = Duration::from_millis(100);
 
 /// A wait that has only just begun has no `waitstart`.
 const AWAITED: &str = "
@@ -99,12 +94,6 @@ struct Stance {
 struct Awaited {
     since: SystemTime,
     lock: String,
-}
-
-impl Awaited {
-    fn is_for_row(&self) -> bool {
-        self.lock.starts_with("transactionid") || self.lock.starts_with("tuple")
-    }
 }
 
 type Sighted = (Arc<Part>, Stance);
@@ -224,7 +213,6 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         return Ok(Vec::new());
     }
     let rows = adapter.control.query(BLOCKERS, &[&waiters]).await?;
-    let sharers = find_sharers(adapter, &before, &rows).await?;
     let after = read_stances(adapter).await?;
     // A part has one backend, once, so it had that between the readings too.
     let part_at = |pid: &i32| {
@@ -237,9 +225,8 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         let waiter =
             before.get(&pid).filter(|it| after.get(&pid).is_some_and(|now| now.1 == it.1))?;
         let mut blockers = Vec::from_iter(row.get::<_, Vec<i32>>(1).iter().filter_map(part_at));
-        blockers.extend(sharers.get(&pid).into_iter().flatten().filter_map(part_at));
-        let awaited = waiter.1.awaited.as_ref()?;
-        let (lock, is_for_row) = (&awaited.lock, awaited.is_for_row());
+        let lock = &waiter.1.awaited.as_ref()?.lock;
+        let is_for_row = lock.starts_with("transactionid") || lock.starts_with("tuple");
         let wanted = waiter.0.rows.wanted().filter(|_| waiter.0.activity() == waiter.1.activity);
         // PostgreSQL names only the holders of the table, and then the row's sharers one after the other.
         if let Some(Wanted { row, mode: Mode::Exclusive, is_sure }) = &wanted
@@ -255,24 +242,6 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         (!blockers.is_empty()).then(|| Blocked { waiter: waiter.clone(), key, blockers })
     });
     Ok(blocked.collect())
-}
-
-/// By pid: those in the way of each waiter for a row that PostgreSQL has not named among its `blockers`.
-async fn find_sharers(
-    adapter: &Adapter,
-    stances: &HashMap<i32, Sighted>,
-    blockers: &[Row],
-) -> Result<HashMap<i32, Vec<i32>>, Trouble> {
-    let is_due = |row: &&Row| {
-        let Stance { activity, awaited, .. } = &stances[&row.get(0)].1;
-        age(activity) >= Some(ROW_PATIENCE) && awaited.as_ref().is_some_and(Awaited::is_for_row)
-    };
-    let waiters = Vec::from_iter(blockers.iter().filter(is_due).map(|it| (it.get(0), it.get(1))));
-    if waiters.is_empty() {
-        return Ok(HashMap::new());
-    }
-    let parts = stances.iter().map(|(&pid, (part, _))| (pid, &**part)).collect();
-    sharers::find_hidden(adapter, parts, waiters).await
 }
 
 /// By pid. One that moved on while PostgreSQL was asked counts as waiting for nothing.
