@@ -25,4 +25,4 @@ With every guardian's disk lost as well, nothing is left that could tell a resto
 ## An independent check
 By reading, and nothing was run. The rules hold in every order of answers that was traced, and a believer's mark and a founder's lag both outlive a restart.
 **A narrow gap seems to be left.** If the laggard has no entry, only its memory of the founder's earlier run gives the founder away, and forerunners are not on the disk.
-If it notes the new run and restarts before any answer of its own has arrived, nobody can find the founder behind, and the wiped replica counts as sound again.
+If it notes the new run and restarts before any answer of its own has arrived, nobody can find the founder behind, and the wiped replica counts as sound again. That [was then reproduced and fixed](bug-laggard-forgot-the-founders-run.md).

@@ -204,6 +204,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
 |  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
 |  | [The simulator called a host well although its disk had just refused it a file](bug-judge-missed-a-brief-full-disk.md) | fixed |
+|  | [A restored founder still hid a lost disk if the only replica that knew of it rebooted](bug-laggard-forgot-the-founders-run.md) | fixed |
 |  | [Last calls were still made after one of them had aborted the transaction](bug-last-call-after-an-abort.md) | fixed |
 |  | [Records that the last resort had given up could still come back, and those that it had kept could go](bug-last-resort-forgot-what-it-gave-up.md) | fixed |
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |

@@ -376,6 +376,30 @@ fn a_restored_founder_hides_no_lost_disk_from_a_replica_that_never_had_an_entry(
     [3, 4].into_iter().for_each(|replicas| lose_commits_beside_a_founder(replicas, true, false));
 }
 
+/// Only the laggard knows that the founder has run before, and it reboots before anybody hears it.
+#[test]
+fn nor_if_that_replica_reboots_before_it_is_heard() {
+    use amalgam_wire::replica::Body::{Append, Pulled};
+    let (mut world, mut first_disk) = (World::new(0, 3, 3), MemoryStorage::new());
+    amalgam_core::replica::Replicas::join(&world.config(0), &mut first_disk).unwrap();
+    world.kill(world.runs[0]);
+    world.start_from(0, first_disk.clone());
+    world.weather.withholds = Some(|_, to, body| to == 2 && matches!(body, Append(_) | Pulled(_)));
+    world.reopen().unwrap();
+    world.force(1);
+    world.pass(ms(1000));
+    (0..3).for_each(|host| world.kill(world.runs[host]));
+
+    world.shelf.extend([(0, first_disk), (1, MemoryStorage::new())]);
+    world.weather.withholds = Some(|from, _, _| from == 2);
+    (0..3).for_each(|host| world.start(host));
+    world.pass(ms(500));
+    world.kill(world.runs[2]);
+    world.weather.withholds = None;
+    world.start(2);
+    assert!(world.reopen().is_none(), "it opened without the commit");
+}
+
 #[test]
 fn nor_does_a_restored_founder_on_another_machine() {
     [3, 4].into_iter().for_each(|replicas| lose_commits_beside_a_founder(replicas, true, true));

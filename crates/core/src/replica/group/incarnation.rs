@@ -398,6 +398,11 @@ impl Group {
         }
         self.note_in_service(in_service);
         if has_learnt {
+            // Without a commit to show, only these can give a restored founder away.
+            let are_proof =
+                self.applied_in_epoch().is_none() && self.forerunners.iter().any(|&it| it != 0);
+            self.store.promises.forerunners =
+                if are_proof { self.forerunners.clone() } else { Vec::new() };
             self.write_promises(turn);
         }
     }

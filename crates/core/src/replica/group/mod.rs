@@ -162,6 +162,8 @@ impl Group {
         node.stand_down(store.promises.term);
         // Votes are not written down, and an earlier run may have cast this one.
         node.spend_vote();
+        let mut forerunners = store.promises.forerunners.clone();
+        forerunners.resize(members.len(), 0);
         Self {
             seat,
             quorum,
@@ -171,7 +173,7 @@ impl Group {
             census: Census::default(),
             is_recovered: false,
             found: None,
-            forerunners: vec![0; members.len()],
+            forerunners,
             passed_with: None,
             is_current: false,
             is_overruled: false,
