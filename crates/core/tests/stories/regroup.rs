@@ -459,6 +459,22 @@ fn restarts_of_the_daemons_that_stay_delay_no_handover_that_was_never_announced(
     }
 }
 
+/// Seed 2199023256969. Each member must carry its own origin into the new epoch, as the others do.
+#[test]
+fn after_a_move_a_daemon_may_restart_beside_a_dead_guardian() {
+    for restarted in [0, 1, 6] {
+        let mut stage = Stage::with(8, |config| config.disks_are_never_restored = false);
+        move_guardian(&mut stage, 3, 6);
+        assert_eq!(members(&mut stage, 0), [0, 1, 2, 6]);
+        stage.crash(2);
+        stage.restart_daemon(restarted);
+        stage.pass_ms(1000);
+        let state = stage.host(restarted).replicas().state(0).unwrap();
+        assert!(!state.at_gate, "host {restarted} waits for the dead one");
+        assert_eq!(stage.counter(restarted, "resumptions_given_up"), 0);
+    }
+}
+
 // Known issue: journal/bug-restart-in-an-unannounced-handover.md
 #[test]
 #[should_panic(expected = "three of the new four run, and nothing is decided")]

@@ -39,7 +39,9 @@ impl Group {
         let term = old.term.max(roster.after.term);
         let machine_of = |&host| self.machine_in(self.seat_of(host)?);
         let machines = roster.members.iter().map(|it| machine_of(it).unwrap_or(0)).collect();
-        let origin_of = |&host| self.seat_of(host).map_or(0, |seat| self.origin_in(seat));
+        // Its own too, or its next resumption would take that for another copy's.
+        let old_seat_of = |host| old.roster.members.iter().position(|it| it == host);
+        let origin_of = |host| old_seat_of(host).map_or(0, |seat| self.origin_in(seat));
         let origins = roster.members.iter().map(origin_of).collect();
         let promises = Promises {
             host: old.host,
