@@ -209,6 +209,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Records that the last resort had given up could still come back, and those that it had kept could go](bug-last-resort-forgot-what-it-gave-up.md) | fixed |
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
+|  | [A large save could leave an idle log longer than the cleaner allows](bug-last-save-left-a-long-log.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](bug-late-replacement-in-a-reopened-group.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](bug-leaving-leader-was-counted.md) | fixed |
@@ -227,6 +228,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
 |  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](bug-outbid-guardian-ignores-the-word.md) | fixed |
 |  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
+|  | [After a move, a daemon that restarted took its own earlier run for another copy](bug-own-origin-lost-in-a-move.md) | fixed |
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A sweep whose host had been paused aborted transactions as overload for waits that might be long gone](bug-paused-sweep-turned-stale-waiters-away.md) | fixed |
 |  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](bug-polls-of-seconds-became-usual.md) | fixed |

@@ -56,6 +56,8 @@ pub struct Cleaner {
     /// What was live at the last save, if nothing was left to clean. A save makes garbage and a pass
     /// calls for a save. So none begins until more is written or less is live, and an idle log rests.
     rests_with: Option<u64>,
+    /// The last save was followed by a trim, so the next is not.
+    has_trimmed: bool,
     pass: Option<Pass>,
     sweep: Sweep,
     /// None on a host without guardians. It is in no other's majority, and could not mend damage, so
@@ -144,6 +146,7 @@ impl Cleaner {
         Self {
             next_save: None,
             rests_with: None,
+            has_trimmed: false,
             pass: None,
             sweep: Sweep::default(),
             restart_segments,
@@ -160,7 +163,9 @@ impl Cleaner {
             .next_save
             .is_some_and(|it| turn.now >= if has_written { it.rides_at } else { it.alone_at })
         {
+            let head = *turn.disk.log.segments().end();
             self.save(groups, turn);
+            self.has_trimmed = !self.has_trimmed && !has_written && self.trim(head, groups, turn);
         }
         self.rests_with.take_if(|live| live_bytes(groups, turn) < *live);
         if self.rests_with.is_none() || self.pass.is_some() || turn.disk.needs_room() {
@@ -247,6 +252,23 @@ impl Cleaner {
         turn.disk.take_news();
         (self.next_save, self.rests_with) = (None, is_clean.then(|| live_bytes(groups, turn)));
         turn.out.count("saves");
+    }
+
+    /// A save that is larger than the slack may leave an idle log far too long. One more pass, which need not
+    /// save what lies beyond `saved_from`, wins back that save and the one for which it calls. True if it begins.
+    fn trim(&mut self, saved_from: u64, groups: &mut [Group], turn: &mut Turn) -> bool {
+        let disk = &turn.disk;
+        let is_large = saved_bytes(groups, turn) > SLACK_SEGMENTS * disk.limits.frame_bytes as u64;
+        let has_room = !disk.needs_room() && has_room_to_save(groups, turn);
+        if self.rests_with.is_none() || !is_large || !has_room {
+            return false;
+        }
+        let oldest = *disk.log.segments().start();
+        let limit = saved_from.min(disk.first_hole.unwrap_or(u64::MAX));
+        let two_strides = horizon(&mut self.sweep, groups, turn).map(|it| it + (it - oldest));
+        let horizon = two_strides.map(|it| it.min(limit)).filter(|&it| it > oldest);
+        self.pass = horizon.map(|horizon| Pass::begin(horizon, groups, turn));
+        self.pass.is_some()
     }
 
     fn clean(&mut self, groups: &mut [Group], turn: &mut Turn) {

@@ -289,3 +289,21 @@ fn a_checkpoint_whose_records_leave_much_of_each_segment_unused_stops_only_its_s
     }
     assert_all_hosts_work(&mut stage);
 }
+
+/// Seed 1792. Here nearly all that is live is the ledger, and nearly all garbage is its earlier saves.
+#[test]
+fn the_last_save_does_not_leave_an_idle_log_too_long() {
+    let mut stage = Stage::with(4, |config| config.segment_bytes = 2048);
+    let servers = Vec::from_iter((0..200).map(|it| stage.server(0, format!("{it:060}").leak())));
+    let write = |stage: &mut Stage, server, lsn| {
+        stage.ask(server, local::Write { lsn, txn: None, data: vec![0].into() });
+        stage.ask(server, local::Force { tag: lsn });
+    };
+    servers.iter().for_each(|&server| write(&mut stage, server, 0));
+    let lengths = Vec::from_iter((1..20).map(|lsn| {
+        write(&mut stage, servers[0], lsn);
+        stage.pass_ms(15_000);
+        stage.backup(1).used_bytes() / 2048
+    }));
+    assert!(lengths.iter().all(|&segments| segments <= 64), "{lengths:?}");
+}
