@@ -183,21 +183,44 @@ pub struct Config {
     /// Whether servers may use the coordinator log, which also takes [`Self::machines_are_never_set_back`].
     /// If not, every commit is plain two-phase commit, which takes three round trips instead of one,
     /// and no restart waits for another group.
+    ///
+    /// The daemon leaves it off with one replica, where the loss of a birth host would close the
+    /// stores of others for ever. Its gain there was not measured; turn it on only if no host is
+    /// ever lost or removed. See `journal/coordinator-log.md` and `journal/bug-one-replica-removal.md`.
     pub coordinator_log: bool,
     /// A birth host that has had no implicit vote from this host for so long is no longer trusted.
     pub trust_idle: Duration,
     /// The site's word that no machine is ever frozen with its clock, as a paused virtual machine is.
     /// Calls are then served under a lease, which saves each a round trip to the guardians. If the word is
     /// false, a machine that was replaced while it was frozen gives stale replies when it wakes.
+    ///
+    /// In single simulated runs of 16 hosts, made before there were pledges, the lease took p50
+    /// from 18 to 8 ms and p99 from 50 to 23. Its gain was not measured on real machines. It is off
+    /// because no host can tell that it was frozen. Turn it on only if no machine is ever paused or
+    /// moved while it runs. See `journal/bug-frozen-clock.md`, and `journal/cost-of-the-fixes.md`
+    /// for the runs.
     pub machines_never_freeze: bool,
     /// The site's word that no machine is ever reverted to a snapshot with its memory. A host may then
     /// promise what it has not logged, so a call takes no force, and a commit one instead of three. If the word is false,
     /// one such revert can lose a commit, or commit half-done work.
+    ///
+    /// With 8 hosts at 3,000 transactions a second it took p50 from 24 to 29 ms down to 6 to 7, and
+    /// p99 from 1.8 to 4.4 s down to 13 to 16 ms. It is off because data comes before time, and a
+    /// host cannot count on being told of a revert. Turn it on, for all hosts alike, on bare
+    /// machines and wherever no memory is ever resumed. See
+    /// `journal/bug-set-back-forgets-what-was-not-logged.md`, and `journal/cost-of-the-fixes.md`
+    /// for the runs.
     pub machines_are_never_set_back: bool,
     /// No host is ever started from a backup, a snapshot or a copy of its directory. A replica at the
     /// gate then waits only 1.5 s for a silent one, so a group opens by itself after a power loss that
     /// leaves a member down. If it is not true, an old disk or an old copy beside another bad disk can
     /// lose commits, and nobody notices.
+    ///
+    /// It gains availability: that wait otherwise lasts until the member is back or an operator
+    /// vouches. No gain in speed was measured. It is off because a restored disk looks like one
+    /// that has only lost power. Turn it on where nobody ever restores or copies a host's
+    /// directory, and a site must come back unattended. See `journal/bug-two-old-disks.md` and
+    /// `journal/bug-power-loss-with-a-host-down.md`.
     pub disks_are_never_restored: bool,
 }
 

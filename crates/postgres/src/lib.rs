@@ -78,12 +78,21 @@ impl Database {
 
     /// Accepts a database other than the one that the service last used, as after `pg_upgrade`.
     /// It must still have all of the old one's commits.
+    ///
+    /// It lets a service start that would refuse; there is no gain to measure. It is off because a
+    /// wrong address would otherwise serve the wrong data. Turn it on for the first start after
+    /// such a move.
+    /// No entry is about it alone, and `journal/postgres.md` has the design.
     pub fn moved(self) -> Self {
         Self { has_moved: true, ..self }
     }
 
     /// Accepts a database that was put back to an earlier state, and gives up its half of all later
     /// commits. `lost` is the transaction that the refusal named, so this excuses no other loss.
+    ///
+    /// It lets a service start that would refuse; there is no gain to measure. It is off because it
+    /// leaves commits half applied. Turn it on only if no later copy of the database is left. See
+    /// `journal/bug-postgres-old-disk.md`.
     pub fn restored_without(self, lost: TxnId) -> Self {
         Self { lost: Some(lost), ..self }
     }
@@ -91,6 +100,10 @@ impl Database {
     /// Lets this service, such as `billing@3`, be the first of a database that shows no service's name. This
     /// is your word that it has not been restored to before an earlier one came. It is needed at the first
     /// start, and is of no use on any other host, so do not derive it from the host that happens to run it.
+    ///
+    /// There is no gain to measure. It is off because a new database looks like one that was
+    /// restored to before its service came. See
+    /// `journal/bug-postgres-restored-to-before-any-service.md`.
     pub fn adopted_by(self, service: &str) -> Self {
         Self { adopter: Some(service.to_owned()), ..self }
     }
@@ -99,11 +112,21 @@ impl Database {
     /// your word that the other has stopped for good, and that the database has all its commits. `tenure`
     /// is what the refusal named, so this excuses no later change of hands. The other's host is told, so the
     /// start waits until that is up or has been removed.
+    ///
+    /// There is no gain to measure. It is off because two services on one database give stale
+    /// reads, and a successor cannot tell an old disk. See
+    /// `journal/bug-postgres-successor-on-an-old-disk.md`.
     pub fn taken_over_from(self, tenure: &str) -> Self {
         Self { predecessor: Some(tenure.to_owned()), ..self }
     }
 
     /// Runs every statement as [`Sql::unlocked`] does, at the database's own isolation level.
+    ///
+    /// A keyed statement then takes one round trip in place of four, and a scan stops no writer. On
+    /// three busy cores eight writers committed 208 to 387 a second in place of 122 to 268. It is
+    /// off because a transaction can then read a mix and commit. Turn it on only if no answer and
+    /// no write depends on two reads fitting together. See
+    /// `journal/bug-postgres-reads-show-a-mix.md`.
     pub fn with_unlocked_reads(self) -> Self {
         Self { locks_reads: false, ..self }
     }

@@ -38,6 +38,10 @@ impl Sql {
     /// The same transaction, for statements that take only the locks that PostgreSQL itself would.
     /// They see every acknowledged commit. But what they read may change before the transaction ends,
     /// so it need not fit anything else that the transaction reads.
+    ///
+    /// Use it for a statement whose result need fit nothing else. For its gain, and why it is not
+    /// the default, see [`crate::Database::with_unlocked_reads`] and
+    /// `journal/bug-postgres-reads-show-a-mix.md`.
     pub fn unlocked(&self) -> Self {
         Self { locks_reads: false, ..self.clone() }
     }

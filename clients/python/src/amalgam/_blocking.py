@@ -98,6 +98,7 @@ class Host:
         # A fork leaves the thread behind, so a child has a loop of its own.
         self._running: dict[asyncio.AbstractEventLoop, AsyncHost] = {}
 
+    # `AsyncHost.transaction` says why `can_yield` is off, and what it gains. See journal/clogs.md.
     def transaction(
         self, *, age: int | None = None, can_yield: bool = False
     ) -> AbstractContextManager[Transaction]:

@@ -73,6 +73,10 @@ class AsyncHost:
         if link := getattr(self, "_current", None):
             link.close_soon()
 
+    # In a simulated fleet at its limit, under an earlier form of the rule, `can_yield` took p99
+    # from 1,052 to 112 ms. It is off because an owner that does not retry would lose work that only
+    # had to wait. Turn it on if you retry by hand, for all tries but the last. See
+    # journal/clogs.md.
     def transaction(
         self, *, age: int | None = None, can_yield: bool = False
     ) -> AbstractAsyncContextManager[AsyncTransaction]:

@@ -41,9 +41,13 @@ pub struct Args {
     /// The same on the last four hosts, which stand for one slow machine
     #[arg(long, default_value_t = 0.0)]
     slow_cpu_us: f64,
+    // It is off so that a run measures the defaults. Turn it on to measure a site that has the
+    // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
     /// Serve calls under leases, as the setting of this name does
     #[arg(long)]
     machines_never_freeze: bool,
+    // It is off so that a run measures the defaults. Turn it on to measure a site that has the
+    // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
     /// Commit with the coordinator log, as the setting of this name does
     #[arg(long)]
     machines_are_never_set_back: bool,

@@ -33,6 +33,10 @@ pub struct Member {
     /// Hosts that may fail together share one.
     pub failure_domain: String,
     /// Too flaky to guard the logs of others.
+    ///
+    /// Its outages then stall no other host's log, a gain that was not measured. It is off because
+    /// each such host leaves more to guard for the rest. Turn it on for a host that is often down
+    /// or cut off. No entry is about it alone; `journal/copysets.md` has the choice of guardians.
     #[serde(default)]
     pub edge: bool,
     /// The names of the hosts that kept the other replicas of its log at first.

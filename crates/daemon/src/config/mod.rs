@@ -57,7 +57,14 @@ struct ConfigFile {
     log: PathBuf,
     socket: PathBuf,
     listen: Option<SocketAddr>,
+    /// Serves metrics and a health check, at 0.6 ms for a scrape. It is off because it opens a port
+    /// with no authentication, and many daemons may share a machine. Turn it on wherever alerts are
+    /// wanted, at an address that only the monitor reaches. See `journal/seeing.md`.
     metrics: Option<SocketAddr>,
+    /// Makes the daemon refuse to start without the hypervisor's count of generations, so that this
+    /// guard against a revert cannot lapse unnoticed. There is no gain to measure. It is off
+    /// because most machines lack the device, and one that is there is read anyway. Turn it on
+    /// wherever the device exists. See `journal/bug-hypervisor-generation-was-ignored.md`.
     vmclock: Option<PathBuf>,
     tls: TlsFiles,
     #[serde(default)]

@@ -19,6 +19,8 @@ pub struct Options {
     /// The least time between the starts of two fsyncs on a host [default: the daemon's]
     #[arg(long)]
     pub force_pace_us: Option<u64>,
+    // It is off so that a run measures the defaults. Turn it on to measure a site that has the
+    // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
     /// Commit with the coordinator log, as the setting of this name does
     #[arg(long)]
     pub machines_are_never_set_back: bool,

@@ -94,6 +94,11 @@ impl Host {
     /// A clone that says whether you have several tries to spare. If so, a transaction is turned away
     /// from a long queue, which is quicker for all.
     /// [`Self::transact`] says so for the first half of its patience.
+    ///
+    /// In a simulated fleet at its limit, under an earlier form of the rule, turning such tries
+    /// away early took p99 from 1,052 to 112 ms. It is off because an owner that does not retry
+    /// would lose work that only had to wait. Turn it on if you retry by hand, for all tries but
+    /// the last. See `journal/clogs.md`.
     pub fn with_yielding(&self, can_yield: bool) -> Self {
         Self { can_yield, ..self.clone() }
     }

@@ -35,17 +35,31 @@ use crate::{Caller, Result};
 pub trait Server: Send + Sync {
     /// Whether a two-phase server implements [`Self::bequeath`]. If not, a transaction that has used
     /// it aborts at its [checkpoint](crate::Transaction::checkpoint).
+    ///
+    /// It lets long work commit and keep its locks here; no speed was measured. It is off because
+    /// only the server can pass its locks on, and one that claimed to would let others in between.
+    /// Turn it on once `bequeath` passes on every lock. See `journal/heirs.md`.
     const CAN_BEQUEATH: bool = false;
 
     /// Whether a two-phase server uses the coordinator log. Its [offers](Self::offer) then count as votes
     /// at once, and its small redo is forced together with the decision, so that a commit takes one round
     /// trip. An offer binds it: it must keep the transaction's locks even if it would rather abort. And
     /// after an unclean stop of its host it starts only once the hosts that may hold its redo have answered.
+    ///
+    /// That is one round trip and one force in place of three and two, on hosts that have set
+    /// `machines_are_never_set_back`, and nothing elsewhere. The time was not measured for a server
+    /// of one's own. It is off because of those two terms. Turn it on if the server keeps all that
+    /// it prepares in its log, and can bear that wait. See `journal/coordinator-log.md`.
     const COORDINATOR_LOG: bool = false;
 
     /// Whether a two-phase server prepares nothing outside its log before [`Self::vote`]. It then hears of an
     /// earlier abort at once. Any other might undo its part of a commit, if its machine was set back to a
     /// snapshot. So it hears of each abort only after a force, and keeps its locks until then.
+    ///
+    /// It frees the locks of an aborted transaction one force sooner, which was not timed. It is
+    /// off so that a server which says nothing is safe. Turn it on if neither a handler nor an
+    /// offer prepares anything outside the log. See
+    /// `journal/bug-set-back-host-undoes-an-unread-offer.md`.
     const PREPARES_WHEN_ASKED: bool = false;
 
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
@@ -63,6 +77,10 @@ pub trait Server: Send + Sync {
 
     /// Asked after each call. A two-phase server may not read or lock anything new as it votes. One that
     /// has put off such work says so here, and does it in [`Self::last_call`].
+    ///
+    /// The default is no, since a last call makes the commit wait for one more call, which was not
+    /// timed. Say yes only while such work is left, as a deferred constraint is: it then sees no
+    /// mix. See `journal/bug-postgres-deferred-constraint-sees-a-mix.md`.
     fn wants_last_call(&self, _txn: TxnId) -> bool {
         false
     }

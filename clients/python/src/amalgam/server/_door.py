@@ -80,6 +80,8 @@ def door(
     recover: Callable[[Start], Awaitable[S]],
     *,
     socket: Path | None = None,
+    # `serve` says what each of these three gains, why it is off and when to turn it on. See
+    # journal/heirs.md, coordinator-log.md and bug-set-back-host-undoes-an-unread-offer.md.
     can_bequeath: bool = False,
     coordinator_log: bool = False,
     prepares_when_asked: bool = False,
