@@ -360,6 +360,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | fixed |
+|  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

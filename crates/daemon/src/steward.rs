@@ -133,6 +133,10 @@ impl Steward {
     }
 
     fn answer(&mut self, order: Order, parts: &mut Parts) -> Answer {
+        let unproven_peers = match &order.action {
+            Some(Action::ListLinks(it)) => parts.links.unproven_peers(it.serial),
+            _ => Vec::new(),
+        };
         let done = self.learn(order.decrees, parts).and_then(|()| self.act(order.action, parts));
         let (host, cluster) = (&*parts.host, &self.config.cluster);
         if order.is_mending == Some(true) && cluster.has(&order.held) {
@@ -152,6 +156,7 @@ impl Steward {
             troubles: troubles(host, &status),
             owes_force: Some(host.replicas().owes_force()),
             kept_bytes: Some(wreck::bytes(&self.config.log)),
+            unproven_peers,
             open: status.open,
             standing: status.standing,
             transactions: status.transactions,
@@ -166,7 +171,7 @@ impl Steward {
     fn act(&mut self, action: Option<Action>, parts: &mut Parts) -> Result<Option<String>> {
         let (host, now) = (&mut *parts.host, parts.turn.now);
         match action {
-            None => {}
+            None | Some(Action::ListLinks(_)) => {}
             Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,
             Some(Action::MoveGuardian(it)) => {
                 host.move_guardian(now, it.group, it.from, Some(it.to)).map_err(Error::msg)?;

@@ -142,6 +142,21 @@ fn a_flooded_store_keeps_its_data() {
     names.assert_intact();
 }
 
+/// A host proves its new key behind the calls that wait for each link.
+#[test]
+fn rotation_breaks_no_link_that_is_flooded() {
+    let cluster = patient(4);
+    let _names = Names::start(&cluster);
+    thread::scope(|scope| {
+        let operator = scope.spawn(|| {
+            (0..10).for_each(|_| _ = crate::fleet::fleet(cluster.directory(), "rotate"));
+        });
+        while !operator.is_finished() {
+            assert_served_or_pushed_back(flood(&cluster, times(24, 1..3), "names"), 48);
+        }
+    });
+}
+
 #[test]
 fn a_paused_store_keeps_its_data_and_has_room_left_for_small_calls() {
     let cluster = patient(4);

@@ -141,6 +141,16 @@ impl Links {
         (0..self.peers.len() as HostId).for_each(|host| self.show_certificate(host));
     }
 
+    /// The peers whose links would break if every certificate below `serial` became void.
+    pub fn unproven_peers(&self, serial: u64) -> Vec<HostId> {
+        let is_unproven = |host: &HostId| {
+            let link = self.peers[*host as usize].link;
+            let identity = link.and_then(|(id, _)| self.connections[&id].identity);
+            identity.is_some_and(|it| it.facts.serial < serial)
+        };
+        (0..self.peers.len() as HostId).filter(is_unproven).collect()
+    }
+
     pub(super) fn show_certificate(&mut self, host: HostId) {
         if let Some((id, _)) = self.peers[host as usize].link
             && let Ok(proof) = self.credentials.prove(&self.connections[&id].tls)

@@ -1,14 +1,23 @@
 //! New certificates and a new authority, while every link stays up. Each step widens what is trusted,
 //! then moves the hosts over, and only then narrows it.
 
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
 use amalgam_wire::{
     HostId,
-    fleet::{Retire, Revocation, Revoke},
+    fleet::{ListLinks, Retire, Revocation, Revoke},
 };
 use anyhow::Result;
 
-use super::Fleet;
+use super::{Fleet, POLL_PAUSE};
 use crate::durably::{self, SECRET};
+
+/// A link that is cut, or whose other end has stolen the old key, never shows the new one. It must not
+/// keep that key good for long.
+const PROVING_TIME: Duration = Duration::from_secs(5);
 
 impl Fleet {
     /// Makes a new authority, and replaces the key in the directory. The hosts' certificates are
@@ -37,6 +46,7 @@ impl Fleet {
                 Err(error) => (self.narrate)(&format!("host {host}: {error:#}")),
             }
         }
+        self.await_proofs(&renewed, serial);
         let revocation = |&host| Revocation { host, serial, address: None };
         self.decree(Revoke { hosts: renewed.iter().map(revocation).collect() })?;
         self.seal()?;
@@ -47,5 +57,24 @@ impl Fleet {
             self.decree(Retire { generation })?;
         }
         Ok(renewed)
+    }
+
+    /// A host's proof of its new key waits behind the calls on each link. A peer that heard first that
+    /// the old key is void would break that link.
+    fn await_proofs(&self, renewed: &[HostId], serial: u64) {
+        let until = (Instant::now() + PROVING_TIME).min(self.deadline);
+        let mut waiting = Vec::from_iter(self.answering());
+        loop {
+            let order = |&host| (host, Some(ListLinks { serial }.into()));
+            let replies = self.tell(waiting.iter().map(order));
+            waiting.retain(|host| {
+                let lacks_proof = |peers: &[HostId]| peers.iter().any(|it| renewed.contains(it));
+                replies[host].as_ref().is_ok_and(|it| lacks_proof(&it.answer.unproven_peers))
+            });
+            if waiting.is_empty() || Instant::now() >= until {
+                return;
+            }
+            thread::sleep(POLL_PAUSE);
+        }
     }
 }
