@@ -12,7 +12,7 @@ In memory, a sweep of a large knot stood still for 10 s. It then went on, and tu
 Once a second has passed between two turns of its choosing, a sweep only accuses. The next one turns away what is still too much.
 
 ## What it costs
-Nothing is noticed of a pause while the sweep still gathers, or of a link that holds up its letter. The abort is then still `overload`, and never `deadlock`.
+A pause while the sweep still gathers [is noticed too](bug-sweep-paused-while-it-gathered.md), but not a link that holds up its letter. The abort is then still `overload`, and never `deadlock`.
 
 ## Tests
 `nor_on_the_word_of_waits_from_before_a_long_pause`.

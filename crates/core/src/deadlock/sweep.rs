@@ -27,7 +27,7 @@ use super::{
     post::Post,
     routes::{Routes, direct, for_repeat},
     trees::Trees,
-    untangling::Untangling,
+    untangling::{STALE_AFTER, Untangling},
 };
 use crate::Time;
 
@@ -70,6 +70,9 @@ pub(super) struct Sweep {
     active: FxHashMap<TxnId, u32>,
     heard_at: Time,
     tick_at: Time,
+    last_turn: Time,
+    /// Its host has stood still, so the waits that it has counted may be gone, and it turns nobody away for them.
+    was_paused: bool,
     /// Waits have come since the graph was last taken.
     has_news: bool,
     /// The hosts that had shown their waits when it was first taken, until they are asked again.
@@ -144,6 +147,8 @@ impl Sweep {
             active,
             heard_at,
             tick_at,
+            last_turn: now,
+            was_paused: false,
             has_news,
             stale: None,
         };
@@ -172,6 +177,7 @@ impl Sweep {
     }
 
     pub fn handle_neighbours(&mut self, now: Time, by: Route, it: Neighbours, post: &mut Post) {
+        self.note_turn(now);
         let host = by.host;
         let Some(visit) = self.visits.get_mut(&host) else { return };
         match visit.progress {
@@ -183,7 +189,7 @@ impl Sweep {
         let room = self.room_left + visit.entries;
         if !it.has_waits {
             visit.progress = Progress::Done;
-        } else if it.entries > room && visit.ration.is_none() {
+        } else if it.entries > room && (visit.ration.is_none() || self.was_paused) {
             visit.progress = Progress::PutOff(it.entries);
         } else {
             visit.entries = it.entries.min(room);
@@ -229,6 +235,7 @@ impl Sweep {
 
     /// Repeats the questions that have been out for long.
     pub fn handle_time(&mut self, now: Time, post: &mut Post) {
+        self.note_turn(now);
         self.refresh(now, post);
         self.ration(now, post);
         if now < self.tick_at {
@@ -280,9 +287,15 @@ impl Sweep {
             // A user's other servers may be honest, and one number need not be the same person on two hosts.
             // So doubt of a user only costs a place in the first looks.
             Untangling::new(self.queues.values().cloned().collect(), self.active.clone())
+                .gathered_at(self.last_turn, self.was_paused)
                 .first_without(Look::BlamelessHere, self.doubts(|host, user| (host, user)))
                 .first_without(Look::Blameless, self.doubts(|_, user| (0, user)))
         })
+    }
+
+    /// It ticks many times a second, so a long gap was a pause.
+    fn note_turn(&mut self, now: Time) {
+        self.was_paused |= now.since(std::mem::replace(&mut self.last_turn, now)) >= STALE_AFTER;
     }
 
     /// Tells the queues of those persons who have several servers that are doubted.
@@ -314,6 +327,11 @@ impl Sweep {
 
     /// Asks those that were put off, once nobody else is expected. Only the hosts with the most waits lose any.
     fn ration(&mut self, now: Time, post: &mut Post) {
+        if self.was_paused {
+            // They are left to the next sweep, which counts afresh.
+            let put_off = self.visits.values_mut().filter(|it| it.is_put_off());
+            return put_off.for_each(|it| it.progress = Progress::Done);
+        }
         let need = |(&host, visit): (&HostId, &Visit)| match visit.progress {
             Progress::PutOff(entries) => Some((entries, host)),
             _ => None,

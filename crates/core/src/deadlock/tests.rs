@@ -4,7 +4,8 @@ use std::{cell::Cell, collections::BTreeMap, hash::BuildHasher, time::Duration};
 
 use amalgam_wire::{
     deadlock::{
-        AskNeighbours, AskWaits, Change, Close, Neighbours, Open, Rank, Standing, Waits, change,
+        Active, AskNeighbours, AskWaits, Change, Close, Neighbours, Open, Queue, QueueId, Rank,
+        Standing, Waits, change,
     },
     peer::Message,
 };
@@ -198,4 +199,75 @@ fn stragglers_do_not_take_a_sweep_beyond_its_limit() {
     }
     assert!(rations.len() == 32 && rations.values().all(|&it| it >= (1 << 18) / 33), "{rations:?}");
     assert!(rations.values().sum::<u32>() <= 1 << 19, "{rations:?}");
+}
+
+/// How many a sweep turns away of a ring that is beyond the limit, if its host is paused for so many
+/// milliseconds before the last host answers, and before it begins to choose.
+fn turned_away_from_a_ring(pauses_ms: [u64; 2]) -> usize {
+    const MEMBERS: u64 = 70_000;
+    let (mut post, [first, second]) = (Post::new(0, 2), pauses_ms.map(Duration::from_millis));
+    let mut sweep = sweep::Sweep::begin(START, 1, Rank::default(), &mut post);
+    let full = Neighbours { tries: 1, hosts: vec![1], has_waits: true, ..Neighbours::default() };
+    sweep.handle_neighbours(START, routes::direct(0), full, &mut post);
+    let claim = |id: u64, standing: Standing| {
+        let (txn, standing) = (txn(id % MEMBERS), standing.into());
+        Claim { id, txn, age: txn.sequence, exclusive: true, standing, ..Claim::default() }
+    };
+    let queues = (0..MEMBERS).map(|queue| Queue {
+        id: QueueId { queue, ..QueueId::default() },
+        claims: vec![claim(queue, Standing::Holding), claim(queue + 1, Standing::Queued)],
+        ..Queue::default()
+    });
+    let active = (0..MEMBERS).map(|it| Active { txn: txn(it), left_ms: 20_000 }).collect();
+    let waits = Waits { tries: 1, parts: 1, queues: queues.collect(), active, ..Waits::default() };
+    sweep.handle_waits(START, 0, waits);
+    sweep.handle_time(START, &mut post);
+
+    sweep.handle_neighbours(START + first, routes::direct(1), Neighbours::default(), &mut post);
+    sweep.handle_time(START + first, &mut post);
+    assert!(sweep.is_complete());
+    let mut untangling = sweep.take_graph().unwrap();
+    while !untangling.is_done() {
+        untangling.advance(START + first + second);
+    }
+    untangling.take_turned_away().len()
+}
+
+#[test]
+fn a_sweep_that_was_paused_while_it_gathered_turns_nobody_away() {
+    assert!(turned_away_from_a_ring([100, 100]) > 0);
+    assert_eq!(turned_away_from_a_ring([10_000, 0]), 0);
+    assert_eq!(turned_away_from_a_ring([0, 10_000]), 0);
+}
+
+/// The waits that took up its room may be long gone.
+#[test]
+fn nor_does_it_put_a_host_on_rations() {
+    for (pause_ms, rations_due) in [(100, 2), (10_000, 0)] {
+        let (mut post, mut out) = (Post::new(0, 5), Outbox::default());
+        let mut sweep = sweep::Sweep::begin(START, 1, Rank::default(), &mut post);
+        let all = Neighbours { hosts: (1..5).collect(), ..Neighbours::default() };
+        sweep.handle_neighbours(START, routes::direct(0), all, &mut post);
+        let full =
+            Neighbours { tries: 1, has_waits: true, entries: 1 << 17, ..Neighbours::default() };
+        for host in 1..5 {
+            sweep.handle_neighbours(START, routes::direct(host), full.clone(), &mut post);
+        }
+        for host in 1..3 {
+            sweep.handle_waits(START, host, Waits { tries: 1, parts: 1, ..Waits::default() });
+        }
+        let now = START + Duration::from_millis(pause_ms);
+        post.handle_time(now);
+        sweep.handle_time(now, &mut post);
+        post.flush(now, &mut out);
+        let mut rations = 0;
+        while let Some(Output::Message(_, Message::Deadlock(message))) = out.poll() {
+            for letter in message.letters {
+                if let Some(Kind::AskWaits(AskWaits { entries_max: Some(_), .. })) = letter.kind {
+                    rations += 1;
+                }
+            }
+        }
+        assert_eq!((rations, sweep.is_complete()), (rations_due, rations_due == 0));
+    }
 }

@@ -36,7 +36,7 @@ const JUDGED_WAITS_MIN: usize = KNOT_WAITS_MAX / 2;
 /// A longer turn was a pause. Others have swept meanwhile, so it is no reason to turn anybody away.
 const TURN_MAX: Duration = Duration::from_millis(100);
 /// After a pause of this length any of its waits may have ended, so it only accuses, which is confirmed.
-const STALE_AFTER: Duration = Duration::from_secs(1);
+pub(super) const STALE_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Untangling {
     /// With the milliseconds that each has left. Victims are taken out.
@@ -98,6 +98,11 @@ impl Untangling {
             self.looks.extend((!blameless.is_empty()).then_some((look, blameless)));
         }
         self
+    }
+
+    /// Its waits were complete at this time, and stale already if its host had been paused.
+    pub fn gathered_at(self, at: Time, is_stale: bool) -> Self {
+        Self { last_turn: Some(at), is_stale, ..self }
     }
 
     pub fn is_done(&self) -> bool {
