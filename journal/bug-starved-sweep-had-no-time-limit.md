@@ -10,7 +10,7 @@ With a third of a core, a sweep of 64,000 waits in one knot took 3.8 s to name i
 
 ## The fix
 After 1.5 s a sweep stops judging, and turns away as `overload` the suspects that its sieve has picked and that it has not come to. Without them the knot has no cycle.
-It does so only if its large knots have had 32,768 waits, all looks together. A turn counts for 100 ms at most, so a pause of its host turns nobody away.
+It does so only in a look whose large knots have 32,768 waits. A turn counts for 100 ms at most, so a pause of its host turns nobody away.
 
 ## What it costs
 On starved hosts [some members of such a knot end as `overload`](bug-knots-on-starved-hosts.md), and up to a third more of them than victims would have. One starved host is enough, if it is the one that sweeps.
@@ -19,4 +19,4 @@ On starved hosts [some members of such a knot end as `overload`](bug-knots-on-st
 `a_sweep_with_a_part_of_a_core_leaves_no_cycle_and_ends_in_time` and `it_turns_nobody_away_for_a_pause_or_from_20_000_waits`.
 
 ## An independent check
-A sweep that was both starved and paused [turned transactions away for stale waits](bug-paused-sweep-turned-stale-waiters-away.md), which is fixed. By reading, the waits and the time of all looks add up, so a knot of a few thousand waits in a later look can lose its suspects for the sake of a larger one.
+A sweep that was both starved and paused [turned transactions away for stale waits](bug-paused-sweep-turned-stale-waiters-away.md), which is fixed. So is that [the waits of all looks added up](bug-looks-counted-the-same-waits-twice.md).

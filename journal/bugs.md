@@ -232,6 +232,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
 |  | [A sweep whose host had been paused aborted transactions as overload for waits that might be long gone](bug-paused-sweep-turned-stale-waiters-away.md) | fixed |
 |  | [So did one that was paused while it gathered](bug-sweep-paused-while-it-gathered.md) | fixed |
+|  | [A sweep counted a knot again in each look, and turned its members away within the limit](bug-looks-counted-the-same-waits-twice.md) | fixed |
 |  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](bug-polls-of-seconds-became-usual.md) | fixed |
 |  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
 |  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |

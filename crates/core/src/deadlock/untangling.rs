@@ -30,7 +30,7 @@ const KNOT_NODES_MAX: usize = 4 * KNOT_WAITS_MAX;
 const THINNED_NODES_MAX: usize = 1 << 15;
 
 /// Those limits assume a core. A host that is short of one stops judging after so long, and turns away the
-/// suspects that are left. It never does so for knots with fewer waits than this.
+/// suspects that are left. It never does so in a look whose knots have fewer waits than this.
 const JUDGING_TIME_MAX: Duration = Duration::from_millis(1500);
 const JUDGED_WAITS_MIN: usize = KNOT_WAITS_MAX / 2;
 /// A longer turn was a pause. Others have swept meanwhile, so it is no reason to turn anybody away.
@@ -49,7 +49,7 @@ pub(super) struct Untangling {
     last_turn: Option<Time>,
     spent: Duration,
     is_stale: bool,
-    /// The waits in the large knots of all looks so far.
+    /// The waits in the large knots of this look. A sum over the looks would count the same waits again.
     judged_waits: usize,
     /// The last look whose knots were thinned.
     thinned: Option<Look>,
@@ -160,7 +160,7 @@ impl Untangling {
     fn begin_choosing(&mut self, mut knots: Knots, look: Look) {
         let surplus = knots.surplus(KNOT_WAITS_MAX, KNOT_NODES_MAX);
         if surplus.is_empty() {
-            self.judged_waits += knots.waits();
+            self.judged_waits = knots.waits();
             self.stage = Some(Stage::Choosing(knots, None));
             return;
         }
@@ -356,6 +356,38 @@ mod tests {
     fn nor_on_the_word_of_waits_from_before_a_long_pause() {
         assert_eq!(timed_sweep(32_000, |turn| if turn == 50 { 10_000 } else { 9 }).1, 0);
         assert_eq!(timed_sweep(40_000, |turn| if turn == 0 { 10_000 } else { 3 }).1, 0);
+    }
+
+    /// Who is turned away by a sweep with a third of a core, if so many of the queues have lasted. It must end in time.
+    fn turned_away_in_two_looks(mut queues: Vec<Queue>, lasting: usize) -> Vec<TxnId> {
+        queues[..lasting].iter_mut().for_each(|it| it.is_lasting = vec![true; it.claims.len()]);
+        let active = queues.iter().map(|it| (it.claims[0].txn, 20_000)).collect();
+        let mut untangling = Untangling::new(queues.into_iter().map(Arc::new).collect(), active);
+        let mut now = Time(0);
+        while !untangling.is_done() {
+            untangling.advance(now);
+            now = now + Duration::from_millis(9);
+        }
+        assert!(now.since(Time(0)) < Duration::from_secs(2), "{:?}", now.since(Time(0)));
+        untangling.take_turned_away()
+    }
+
+    #[test]
+    fn nor_from_32_000_waits_that_it_meets_in_two_looks() {
+        assert_eq!(turned_away_in_two_looks(random_knot(16_000, 2), 14_400).len(), 0);
+    }
+
+    #[test]
+    fn nor_from_a_young_knot_of_middling_size_after_a_large_one_has_taken_its_time() {
+        let mut young = random_knot(3000, 2);
+        for queue in &mut young {
+            queue.id.queue += 1 << 20;
+            queue.claims.iter_mut().for_each(|it| it.txn.sequence += 1 << 20);
+        }
+        let turned_away =
+            turned_away_in_two_looks([random_knot(28_000, 2), young].concat(), 28_000);
+        assert!(!turned_away.is_empty(), "the large one took too little time");
+        assert_eq!(turned_away.iter().filter(|it| it.sequence >= 1 << 20).count(), 0);
     }
 
     /// Each of the others waits four times for a pool of which it is the only holder.
