@@ -177,6 +177,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
 |  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
 |  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
+|  | [A server that waited for no force put four times as much ahead of every decision as one that does](bug-server-got-far-ahead-of-the-disks.md) | fixed |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
 |  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](bug-diary-waited-for-its-own-garbage.md) | fixed |

@@ -211,6 +211,31 @@ fn a_server_that_writes_faster_than_the_disk() {
     assert_others_commit(&cluster);
 }
 
+/// Whatever the daemon has taken, every later decision of its host waits behind.
+#[test]
+fn one_that_waits_for_no_force_gets_no_further_ahead_of_the_disk_than_one_that_does() {
+    let cluster = Fixture::rigged(1);
+    let mut torrent = server(&cluster, "torrent");
+    let slow = amalgam_lab::faults::Fault::SlowDisk(std::time::Duration::from_millis(300));
+    let _slow = cluster.apply(slow, &[0]).unwrap();
+    let data = Bytes::from(vec![7; 1 << 20]);
+    for lsn in 0..8 {
+        torrent.send(Write { lsn, txn: None, data: data.clone() }).unwrap();
+        torrent.send(Force { tag: 1 + lsn }).unwrap();
+        torrent.send(AskStatus { tag: 100 + lsn }).unwrap();
+    }
+    let (mut taken_mib, mut forced_mib) = (0, 0);
+    while forced_mib < 8 {
+        match torrent.receive().unwrap() {
+            Notice::Status(_) => taken_mib += 1,
+            Notice::Forced(_) => forced_mib += 1,
+            _ => {}
+        }
+        let ahead_mib = taken_mib - forced_mib;
+        assert!(ahead_mib <= 4, "it is heard with {ahead_mib} MiB on their way");
+    }
+}
+
 #[test]
 fn a_flood_of_costly_requests_waits_its_turn() {
     let cluster = Fixture::plain(1);

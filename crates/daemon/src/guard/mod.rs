@@ -16,8 +16,11 @@ use std::collections::hash_map::Entry;
 use amalgam_wire::local::Notice;
 use rustc_hash::FxHashMap;
 
-use self::account::{Account, User};
 pub use self::judge::Ruling;
+use self::{
+    account::{Account, User},
+    turns::OwnRecords,
+};
 use crate::config::{Access, Amounts, Identity, Limits, Resource, Rights};
 
 pub struct Guard {
@@ -41,6 +44,7 @@ pub struct Client {
     account: Account,
     /// What it has written since the log was last seen to keep up.
     written_bytes: usize,
+    own_records: OwnRecords,
     /// Set once it has attached. A server's buffers are not on its account, since its callers fill them.
     server_buffer_bytes: Option<usize>,
 }
@@ -112,7 +116,15 @@ impl Guard {
         user.connections += 1;
         self.processes.insert(pid, of_process + 1);
         let (role, account) = (Role::Plain, Account::default());
-        Ok(Client { identity, rights, role, account, written_bytes: 0, server_buffer_bytes: None })
+        Ok(Client {
+            identity,
+            rights,
+            role,
+            account,
+            written_bytes: 0,
+            own_records: OwnRecords::default(),
+            server_buffer_bytes: None,
+        })
     }
 
     pub fn forget(&mut self, client: Client) {

@@ -1,7 +1,9 @@
 //! A fair share of the event loop and of the log's queue. Whoever has had its share is not refused:
 //! its requests stay in its socket for a later turn.
 
-use amalgam_core::UNREAD_BYTES_MAX;
+use std::collections::VecDeque;
+
+use amalgam_core::{UNREAD_BYTES_MAX, replica::Replicas};
 use amalgam_wire::{frame::FRAME_BYTES_MAX, local::Request};
 
 use super::{Client, Guard, account::User};
@@ -20,6 +22,9 @@ const STEPS_PER_EFFORT: usize = 32;
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 const WRITTEN_BYTES_MAX: usize = 1 << 20;
 const RECORD_OVERHEAD_BYTES: usize = 64;
+/// The protocol has a server wait for a force once in so many bytes of its own records. One that does
+/// not is made to, since every decision of its host waits behind them.
+const OWN_BYTES_MAX: usize = 4 << 20;
 
 /// Callers are pushed back before they can make a server's buffers this large. So the rest is what
 /// the server has asked for itself, and it may ask for no more until it has read some.
@@ -73,13 +78,39 @@ impl Guard {
     }
 }
 
+/// What a server has written outside transactions, and the disks of a majority may yet lack.
+#[derive(Default)]
+pub(super) struct OwnRecords {
+    /// The bytes in each batch, and their sum.
+    batches: VecDeque<(u64, usize)>,
+    bytes: usize,
+}
+
+impl OwnRecords {
+    fn bytes_after(&mut self, settled: u64) -> usize {
+        while let Some((_, bytes)) = self.batches.pop_front_if(|(batch, _)| *batch <= settled) {
+            self.bytes -= bytes;
+        }
+        self.bytes
+    }
+}
+
 impl Client {
+    /// The core has taken a record of its own into this batch.
+    pub fn note_own_record(&mut self, batch: u64, bytes: usize) {
+        let own = &mut self.own_records;
+        let earlier = own.batches.pop_back_if(|(last, _)| *last == batch).map_or(0, |it| it.1);
+        own.batches.push_back((batch, earlier + bytes));
+        own.bytes += bytes;
+    }
+
     /// Whether it must wait for the log, which drains without its help, or must first read.
-    pub fn is_held_back(&mut self, backlog_bytes: usize) -> bool {
-        if backlog_bytes < BACKLOG_BYTES_MAX {
+    pub fn is_held_back(&mut self, replicas: &Replicas) -> bool {
+        if replicas.backlog_bytes() < BACKLOG_BYTES_MAX {
             self.written_bytes = 0;
         }
         self.written_bytes > WRITTEN_BYTES_MAX
+            || self.own_records.bytes_after(replicas.settled_batches()) > OWN_BYTES_MAX
             || self.server_buffer_bytes > Some(SERVER_BUFFER_BYTES_MAX)
     }
 }

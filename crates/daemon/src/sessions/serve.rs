@@ -39,9 +39,8 @@ impl Sessions {
 
     /// Whether another turn would serve somebody.
     pub fn has_work(&mut self, host: &Host) -> bool {
-        let backlog_bytes = host.replicas().backlog_bytes();
         self.waiting.iter().any(|id| {
-            self.open.get_mut(id).is_some_and(|it| !it.client.is_held_back(backlog_bytes))
+            self.open.get_mut(id).is_some_and(|it| !it.client.is_held_back(host.replicas()))
         })
     }
 
@@ -59,7 +58,7 @@ impl Sessions {
             let (client, before) = (&mut session.client, session.received.len());
             let must_wait = effort >= share
                 || !self.guard.has_turn(client)
-                || client.is_held_back(host.replicas().backlog_bytes());
+                || client.is_held_back(host.replicas());
             if before > 0 && must_wait {
                 return Ok(if effort > 0 { Progress::Some } else { Progress::None });
             }
@@ -149,7 +148,14 @@ impl Sessions {
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
         let waits = host.reported_waits();
+        let own_bytes = match &request {
+            Request::Write(write) if write.txn.is_none() => Some(write.data.len()),
+            _ => None,
+        };
         host.handle(turn.now, Input::Request(id, request));
+        if let (Some(bytes), Some(session)) = (own_bytes, self.open.get_mut(&id)) {
+            session.client.note_own_record(host.replicas().last_batch(), bytes);
+        }
         match host.reported_waits() as isize - waits as isize {
             0 => Ok(()),
             change => (self.open.get_mut(&id))
