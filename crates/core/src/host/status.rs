@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use amalgam_wire::{HostId, local::Status};
+use amalgam_wire::{HostId, TxnId, local::Status};
 
 use super::Host;
 use crate::{
@@ -56,6 +56,11 @@ impl Host {
         leftovers.extend((self.cx.marks.len() > 0).then(|| "a mark".into()));
         leftovers.extend(self.detector.wake_at().map(|_| "a wait or a search".into()));
         leftovers
+    }
+
+    /// Whether the transaction was born here, and has neither aborted nor got all its votes.
+    pub fn is_active(&self, txn: TxnId) -> bool {
+        self.txns.table().is_active(txn)
     }
 
     /// How much of the log a session's server takes, with what is on its way there.

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use amalgam_core::Time;
 use amalgam_wire::{Outcome, TxnId, local::Notice};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -21,8 +20,10 @@ pub struct User {
     pub effort: (u64, usize),
     /// The ages of its tries that failed. Each may be claimed by one retry.
     pub ages: FxHashSet<u64>,
-    /// What it has handed over and nobody has taken, each with a time by which it has surely ended.
-    pub offered: FxHashMap<TxnId, Time>,
+    /// What it has handed over and nobody has taken. No notice says when one of those ends.
+    pub offered: FxHashSet<TxnId>,
+    /// The last turn in which the core was asked about them.
+    pub surveyed_in: Option<u64>,
 }
 
 /// One connection.
@@ -55,7 +56,6 @@ pub enum Debt {
     HandOver {
         txn: TxnId,
         age: u64,
-        until: Time,
     },
 }
 
@@ -70,12 +70,12 @@ impl User {
     }
 
     pub fn note_taken(&mut self, txn: TxnId) {
-        self.used[Resource::Transactions as usize] -= self.offered.remove(&txn).iter().count();
+        self.used[Resource::Transactions as usize] -= usize::from(self.offered.remove(&txn));
     }
 
-    pub fn expire_offers(&mut self, now: Time) {
-        let expired = self.offered.extract_if(|_, until| *until <= now).count();
-        self.used[Resource::Transactions as usize] -= expired;
+    pub fn forget_ended_offers(&mut self, is_active: impl Fn(TxnId) -> bool) {
+        let ended = self.offered.extract_if(|&txn| !is_active(txn)).count();
+        self.used[Resource::Transactions as usize] -= ended;
     }
 }
 
@@ -126,8 +126,8 @@ impl Account {
             (Debt::End { txn, age, .. } | Debt::HandOver { txn, age, .. }, Notice::Refused(_)) => {
                 self.own(user, txn, age);
             }
-            (Debt::HandOver { txn, until, .. }, Notice::Issued(_)) if !user.is_trusted => {
-                let is_new = user.offered.insert(txn, until).is_none();
+            (Debt::HandOver { txn, .. }, Notice::Issued(_)) if !user.is_trusted => {
+                let is_new = user.offered.insert(txn);
                 user.used[Resource::Transactions as usize] += usize::from(is_new);
             }
             (_, Notice::Finished(it)) if it.outcome() == Outcome::Committed => {}

@@ -1,7 +1,6 @@
 //! Any requests of any users, with any answers in any order. No count may go below zero, and when
 //! all have gone nothing may be left on their accounts.
 
-use amalgam_core::Time;
 use amalgam_fuzz::{fuzz, mutate};
 use amalgam_wire::{TxnId, inspect::Inspect, local::*};
 use prost::Message;
@@ -57,7 +56,8 @@ fn accounts() {
         for step in 0..INPUTS {
             let client = &mut clients[rng.random_range(0..5)];
             let (mut request, notice) = request_and_notice(rng);
-            match guard.judge(client, &mut request, Time(step * 10_000), || 0) {
+            guard.begin_turn(5);
+            match guard.judge(client, &mut request, |_| step % 8 > 0, || 0) {
                 Ok(()) | Err(Ruling::PushBack(..) | Ruling::Withhold { .. }) => {}
                 Err(Ruling::Refuse(refusal)) => guard.note(client, &refusal),
                 Err(Ruling::Expel(_)) => {
@@ -70,7 +70,7 @@ fn accounts() {
         }
         clients.into_iter().for_each(|client| guard.forget(client));
         for user in guard.users.values_mut() {
-            user.expire_offers(Time(u64::MAX));
+            user.forget_ended_offers(|_| false);
             assert_eq!((user.connections, user.used), (0, Amounts::default()));
         }
         assert!(guard.processes.is_empty());

@@ -1,6 +1,5 @@
 //! What becomes of one request. Whether it fits the transaction that it names is for the core to say.
 
-use amalgam_core::Time;
 use amalgam_wire::{
     Abort, NEVER_BEGUN, Outcome, Reason, TxnId,
     local::{Call, Finished, Issue, Notice, Refused, Request},
@@ -25,15 +24,15 @@ pub enum Ruling {
 }
 
 impl Guard {
-    /// May amend the request. `log_bytes` tells how much of the log the client's server takes.
+    /// May amend the request. The core tells whether a transaction `is_active`, and the `log_bytes` of the client's server.
     pub fn judge(
         &mut self,
         client: &mut Client,
         request: &mut Request,
-        now: Time,
+        is_active: impl Fn(TxnId) -> bool,
         log_bytes: impl FnOnce() -> u64,
     ) -> Result<(), Ruling> {
-        let tag = self.charge(client, request, now)?;
+        let tag = self.charge(client, request)?;
         let permitted = self.permit(client, request);
         let is_permitted = permitted.is_ok();
         let verdict = permitted.and_then(|()| match request {
@@ -56,14 +55,14 @@ impl Guard {
             | Request::Confirm(_)
             | Request::Redeem(_)
             | Request::AskOutcome(_) => self.check(client, Resource::Requests),
-            Request::TakeOver(_) => self.check_transactions(client, now),
+            Request::TakeOver(_) => self.check_transactions(client, &is_active),
             // Forces too, since a server's callers can use up its requests. The core bounds them.
             _ => Ok(()),
         });
         match (verdict, &*request, tag) {
             (Ok(()), Request::Checkpoint(it), _) if !client.account.awaits_heir(it.tag) => Ok(()),
             (Ok(()), Request::Begin(_) | Request::Checkpoint(_), Some(tag)) => {
-                self.check_transactions(client, now).map_err(|why| overload(tag, why))
+                self.check_transactions(client, &is_active).map_err(|why| overload(tag, why))
             }
             (Ok(()), ..) => Ok(()),
             (Err(why), Request::Call(call), _)
@@ -120,7 +119,6 @@ impl Guard {
         &mut self,
         client: &mut Client,
         request: &mut Request,
-        now: Time,
     ) -> Result<Option<u64>, Ruling> {
         let longest = self.limits.transaction_time();
         let shorten = |ms: &mut u32| *ms = longest.as_millis().min((*ms).into()) as u32;
@@ -144,7 +142,7 @@ impl Guard {
                 (it.tag, end(it.txn).map_or(PLAIN, ending(true)))
             }
             Request::HandOver(it) => {
-                let offering = |(txn, age)| Debt::HandOver { txn, age, until: now + longest };
+                let offering = |(txn, age)| Debt::HandOver { txn, age };
                 (it.tag, end(it.txn).map_or(PLAIN, offering))
             }
             Request::Cancel(it) => {
@@ -177,9 +175,17 @@ impl Guard {
         is_new.then_some(Some(tag)).ok_or_else(|| Ruling::Expel(format!("tag {tag} is in use")))
     }
 
-    fn check_transactions(&mut self, client: &Client, now: Time) -> Result<(), String> {
+    fn check_transactions(
+        &mut self,
+        client: &Client,
+        is_active: impl Fn(TxnId) -> bool,
+    ) -> Result<(), String> {
         self.check(client, Resource::Transactions).or_else(|_| {
-            self.user(client).expire_offers(now);
+            // Once in a turn, or each of a flood of refusals would take a look at them all.
+            let (turn, user) = (self.turn, self.user(client));
+            if user.surveyed_in.replace(turn) != Some(turn) {
+                user.forget_ended_offers(is_active);
+            }
             self.check(client, Resource::Transactions)
         })
     }

@@ -1,6 +1,5 @@
 //! Users other than this one, which only root can really be.
 
-use amalgam_core::Time;
 use amalgam_wire::{NEVER_BEGUN, Outcome, TxnId, local::*};
 
 use super::*;
@@ -27,7 +26,7 @@ fn client(guard: &mut Guard, uid: u32) -> Client {
 /// As the daemon does it: a refusal passes the guard on its way back.
 fn ask(guard: &mut Guard, client: &mut Client, request: impl Into<Request>) -> Option<Request> {
     let mut request = request.into();
-    match guard.judge(client, &mut request, Time(0), || 0) {
+    match guard.judge(client, &mut request, |_| true, || 0) {
         Ok(()) => return Some(request),
         Err(Ruling::Refuse(notice)) => guard.note(client, &notice),
         Err(Ruling::Withhold { issue, why, .. }) => {
@@ -138,6 +137,26 @@ fn a_transaction_counts_until_it_is_really_out_of_the_users_hands() {
     guard.note(&mut taker, &Begun { tag: 4, txn, age: 1, timeout_ms: Some(1) }.into());
     begin(guard, &mut greedy, 2, None).unwrap();
     assert!(begin(guard, &mut taker, 3, None).is_none());
+}
+
+#[test]
+fn one_that_was_handed_over_and_has_ended_untaken_counts_no_longer() {
+    let guard = &mut guard("user.transactions = 2");
+    let mut user = client(guard, 1000);
+    let [ended, _] = [1, 2].map(|id| {
+        let txn = begin(guard, &mut user, id, None).unwrap().txn;
+        ask(guard, &mut user, HandOver { tag: 3, txn, ..HandOver::default() }).unwrap();
+        guard.note(&mut user, &Issued { tag: 3, ..Issued::default() }.into());
+        txn
+    });
+    assert!(begin(guard, &mut user, 3, None).is_none());
+
+    guard.begin_turn(1);
+    let may_begin = [4, 5].map(|tag| {
+        let mut request = Begin { tag, ..Begin::default() }.into();
+        guard.judge(&mut user, &mut request, |txn| txn != ended, || 0).is_ok()
+    });
+    assert_eq!(may_begin, [true, false]);
 }
 
 #[test]

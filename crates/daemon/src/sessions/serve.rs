@@ -75,7 +75,12 @@ impl Sessions {
             let frame_bytes = before - session.received.len();
             session.served.note(frame_bytes, &mut session.received);
             effort += self.guard.spend(client, &request, frame_bytes);
-            match self.guard.judge(client, &mut request, turn.now, || host.log_bytes(id)) {
+            match self.guard.judge(
+                client,
+                &mut request,
+                |txn| host.is_active(txn),
+                || host.log_bytes(id),
+            ) {
                 Ok(()) => self.carry_out(id, request, host, turn)?,
                 Err(Ruling::Expel(why)) => {
                     if matches!(request, Request::Write(_)) {
