@@ -16,7 +16,7 @@ What a function does in C, or by SQL that it pieces together, is not looked into
 One more query for each statement that is not keyed, while a cursor is open. In a database with such a function, a transaction that has a cursor open must lock the tables that it will scan by itself.
 
 ## Tests
-`nor_does_one_that_a_function_fetches_from`.
+`nor_does_one_that_a_function_fetches_from`. Its second case gets the second row, and fails, if only the statement's text and the views are looked into.
 
 ## An independent check
 A function that also closed its cursor [still gave a wrong answer](bug-postgres-cursor-looked-for-too-late.md), which is fixed.

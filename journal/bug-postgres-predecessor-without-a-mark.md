@@ -9,10 +9,12 @@ A PostgreSQL service moved under an earlier version, or to another cluster, and 
 Only [a mark in its own log](bug-postgres-predecessor-on-an-old-disk.md) can tell a service of a move that its database no longer shows. Earlier versions wrote none, and none reaches another cluster.
 
 ## The fix
-The former service cannot find out by itself. Its log and its database are, byte for byte, those of a service that nobody followed, and that one must start. Only the successor knows better. It may be in another cluster, or never run again, so no fix covers every case.
+The former service cannot find out by itself. Its log and its database are, byte for byte, those of a service that nobody followed, and that one must start. Only the successor knows better, and it now
+[leaves the mark late](bug-postgres-successor-left-no-mark.md). No fix is possible for what is left:
+- The successor is in another cluster, or has not run under this version with the former host in reach and the right to mark. Then nothing that it knows gets to the former service.
+- The former service ran only under the first version, which left no rows. Then the successor does not know of it either. To mark all who have a database of the same origin would stop every service whose server was cloned from one image.
 
-Within one cluster, a successor could mark at its first start under this version every service whose rows it finds in the database. That was not built. A mark names a host and a service, so it would also stop one that has since been given the retired name, as the operator was told to allow.
-And the upgrade of a service that is well would wait for hosts that are down, and need `access.successors`. So retire the former name with `amalgam retire`.
+So retire the former name with `amalgam retire`.
 
 ## Tests
-`nor_if_its_database_has_since_gone_back_to_before_that` is expected to fail.
+`nor_if_its_database_has_since_gone_back_to_before_that` is expected to fail. Its successor never runs again.

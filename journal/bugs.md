@@ -255,6 +255,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](bug-postgres-old-value-behind-a-scan.md) | fixed |
 |  | [A service that was said to have stopped for good took its database back if that was restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | fixed |
 |  | [A service that was followed under an earlier version, or from another cluster, takes its database back if that is restored to before the move](bug-postgres-predecessor-without-a-mark.md) | **open** |
+|  | [A successor that had moved under an earlier version never marked its predecessor's log](bug-postgres-successor-left-no-mark.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
 |  | [A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none](bug-postgres-reader-waits-as-a-writer.md) | fixed |

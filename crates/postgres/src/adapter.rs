@@ -12,7 +12,7 @@ use std::{
 use amalgam::{
     Bytes, Caller, Result, TxnId, Vote,
     locks::Blockers,
-    server::{Server, Visit},
+    server::{Log, Server, Visit},
 };
 use futures::future::BoxFuture;
 
@@ -25,6 +25,7 @@ use crate::{
     names::Names,
     part::Part,
     pool::Pool,
+    predecessors,
     promises::Promises,
     reasons::Place,
     watch::Watch,
@@ -33,7 +34,7 @@ use crate::{
 /// A transaction that PostgreSQL has ended gets this long to hear why, since that may be a deadlock.
 const NEWS_TIME: Duration = Duration::from_millis(100);
 
-/// What the handlers and the two background tasks share.
+/// What the handlers and the background tasks share.
 pub struct Adapter {
     pub place: Place,
     /// False if the service has asked for unlocked reads throughout.
@@ -115,16 +116,17 @@ pub struct Postgres {
     adapter: Arc<Adapter>,
     handler: Handler,
     serials: AtomicU64,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Postgres {
-    pub(crate) fn new(adapter: Adapter, handler: Handler) -> Self {
+    pub(crate) fn new(adapter: Adapter, log: Log, handler: Handler) -> Self {
         let adapter = Arc::new(adapter);
-        let (swept, watched) = (adapter.clone(), adapter.clone());
+        let (swept, watched, heir) = (adapter.clone(), adapter.clone(), adapter.clone());
         let _tasks = [
             Task::spawn(async move { janitor::run(&swept).await }),
             Task::spawn(async move { watched.watch.run(&watched).await }),
+            Task::spawn(async move { predecessors::tell(&heir, &log).await }),
         ];
         Self { adapter, handler, serials: AtomicU64::new(0), _tasks }
     }

@@ -47,7 +47,8 @@ const DELETE: &str = "
 pub struct History {
     pub prepared: HashMap<String, Entry>,
     committed: HashSet<String>,
-    floor: Lsn,
+    /// That of the last commit.
+    pub floor: Lsn,
     /// The signature of the last service that has taken it over, if any has.
     pub heir: Option<String>,
 }

@@ -9,7 +9,7 @@
 //! | `locking`, `keyed`, `scans`, `tables` | lock what a statement reads: the row that a key finds, or else the table |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
-//! | `history`, `rivals`, `succession` | refuse a database that lacks a commit, or that another service has or had |
+//! | `history`, `rivals`, `succession`, `predecessors` | refuse a database that lacks a commit, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
@@ -23,6 +23,7 @@ mod locking;
 mod names;
 mod part;
 mod pool;
+mod predecessors;
 mod promises;
 mod reasons;
 mod recovery;
@@ -165,8 +166,9 @@ where
 {
     let handler: Handler = Arc::new(move |txn, request| Box::pin(handler(txn, request)));
     let (database, handler) = (&database, &handler);
-    let recover = |start| async move {
-        Ok(Postgres::new(recovery::recover(start, name, database).await?, handler.clone()))
+    let recover = |start: server::Start| async move {
+        let log = start.log.clone();
+        Ok(Postgres::new(recovery::recover(start, name, database).await?, log, handler.clone()))
     };
     door.serve(socket, name, Style::TwoPhase, recover).await
 }

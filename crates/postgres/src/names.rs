@@ -76,6 +76,12 @@ pub fn place_of(gid: &str) -> &str {
     gid.split(':').nth(4).unwrap_or_default()
 }
 
+/// The same, apart.
+pub fn home_of(gid: &str) -> Option<(&str, HostId)> {
+    let (service, host) = place_of(gid).split_once('@')?;
+    Some((service, host.parse().ok()?))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

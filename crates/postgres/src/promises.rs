@@ -6,7 +6,10 @@
 //! long PostgreSQL was away, and long after the birth host has forgotten. In a database that has all
 //! the commits listed here, one of ours that is not listed was aborted or never voted for.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    num::NonZeroU64,
+};
 
 use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
 use tokio::sync::{Notify, watch};
@@ -17,6 +20,8 @@ use crate::{connection::Trouble, names::txn_of};
 const HAS_ROW: &str = " row";
 /// Begins a checkpoint's copy of a record, and is followed by that record's number and a space.
 const COPY: &str = "committed ";
+/// Is followed by the subject of a former service whose log has been marked (see `predecessors`).
+pub const TOLD: &str = "told ";
 
 pub struct Promises {
     log: Log,
@@ -39,6 +44,8 @@ struct State {
     is_away: bool,
     /// How many this run has made.
     made: u64,
+    /// The former services that need no further mark. Checkpoints keep these too.
+    told: HashSet<NonZeroU64>,
 }
 
 #[derive(Clone)]
@@ -93,8 +100,13 @@ impl State {
 }
 
 impl Promises {
-    pub fn new(log: Log, header: String, open: HashMap<String, Promise>) -> Self {
-        let state = watch::Sender::new(State { open, ..State::default() });
+    pub fn new(
+        log: Log,
+        header: String,
+        open: HashMap<String, Promise>,
+        told: HashSet<NonZeroU64>,
+    ) -> Self {
+        let state = watch::Sender::new(State { open, told, ..State::default() });
         Self { log, header, state, chores: Notify::new() }
     }
 
@@ -125,6 +137,19 @@ impl Promises {
                 Promise { lsn, keeper: Keeper::Janitor, has_row: true, may_change_catalog: false };
             state.kept.insert(gid.to_owned(), promise);
         });
+    }
+
+    /// It does no harm if this is lost, but for a second mark.
+    pub fn note_told(&self, subject: NonZeroU64) {
+        self.state.send_modify(|state| {
+            if state.told.insert(subject) {
+                self.log.write(None, format!("{TOLD}{subject}")).expect("a number is short");
+            }
+        });
+    }
+
+    pub fn has_told(&self, subject: NonZeroU64) -> bool {
+        self.state.borrow().told.contains(&subject)
     }
 
     pub fn made(&self) -> u64 {
@@ -233,6 +258,9 @@ impl Promises {
         for (gid, Promise { lsn, has_row, .. }) in state.kept.iter().filter(|it| it.1.lsn < tail) {
             self.log
                 .write(None, format!("{COPY}{lsn} {gid}{}", if *has_row { HAS_ROW } else { "" }))?;
+        }
+        for subject in &state.told {
+            self.log.write(None, format!("{TOLD}{subject}"))?;
         }
         self.log.write(None, self.header.clone())?;
         self.log.move_tail(tail);

@@ -1,6 +1,9 @@
 //! How a run begins: it reads its promises from the log, and keeps them before it takes a call.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use amalgam::{Error, Reason, Result, server::Start};
 use tokio::time::Instant;
@@ -14,7 +17,7 @@ use crate::{
     janitor::{self, Janitor},
     names::{self, Names},
     pool::Pool,
-    promises::{Promise, Promises},
+    promises::{Promise, Promises, TOLD},
     reasons::{Place, reason},
     succession::{self, Warrant},
     watch::Watch,
@@ -31,6 +34,7 @@ const RESUMED: &str = "resumed";
 pub async fn recover(start: Start, service: &str, database: &Database) -> Result<Adapter> {
     let Start { host, log, in_doubt, waits, .. } = start;
     let (mut known, mut promises, mut resumed) = (None, HashMap::new(), 0);
+    let mut told = HashSet::new();
     let mut records = log.scan(log.tail());
     while let Some(record) = records.next().await? {
         let text = String::from_utf8_lossy(&record.data);
@@ -38,6 +42,8 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
             known = Some((header.0.to_owned(), header.1.to_owned()));
         } else if text == RESUMED {
             resumed = record.lsn;
+        } else if let Some(Ok(subject)) = text.strip_prefix(TOLD).map(str::parse) {
+            told.insert(subject);
         } else if !record.aborted {
             promises.extend(Promise::read(&record, &in_doubt));
         }
@@ -53,7 +59,10 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
     };
     let (vouched, adopter) = (database.predecessor.as_deref(), database.adopter.as_deref());
     let mark = records.last_mark().filter(|&(lsn, _)| lsn > resumed);
-    let warrant = Warrant { vouched, adopter, own_name, mark };
+    let late_marks =
+        Vec::from_iter(records.late_marks().iter().copied().filter(|it| it.0 > resumed));
+    let is_marked = mark.is_some() || !late_marks.is_empty();
+    let warrant = Warrant { vouched, adopter, own_name, mark, late_marks };
     let (identity, origin) = known.unzip();
     let mut address = Address {
         config: database.config.clone(),
@@ -78,7 +87,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         place: Place { host, service: service.to_owned() },
         locks_reads: database.locks_reads,
         names,
-        promises: Promises::new(log.clone(), header, promises),
+        promises: Promises::new(log.clone(), header, promises, told),
         pool: Pool::new(address.clone(), database.connections),
         control: Control::new(address.clone()),
         janitor: Janitor::new(Control::new(address)),
@@ -90,7 +99,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         persist(|| history::write_off(&adapter, lost)).await?;
     }
     persist(|| succession::sign(&adapter, &log, &warrant)).await?;
-    if mark.is_some() {
+    if is_marked {
         log.write(None, RESUMED)?;
     }
     // Only now, or the tail would pass a mark that has had no word.

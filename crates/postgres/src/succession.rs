@@ -8,13 +8,14 @@
 //! it logs its signature like a commit, so that the database cannot go back to before the operator's word.
 //!
 //! All that is lost if the database goes back to before the move. So the heir first has its predecessor's log
-//! *marked*. A service that finds a mark needs a word too, whatever its database shows.
+//! *marked*. A service that finds a mark needs a word too, whatever its database shows. Earlier versions left
+//! none, which `predecessors` makes up for.
 //!
 //! A database with no row may be new, or may have gone back to before its first service. Nothing in it tells
 //! which, so a newcomer needs a word for that too. The word names the newcomer, and so is of no use to the
 //! next one that is started with the same settings.
 
-use std::time::Duration;
+use std::{num::NonZeroU64, ops::RangeInclusive, time::Duration};
 
 use amalgam::{Error, HostId, Lsn, Predecessor, TxnId, server::Log};
 use tokio::time::timeout;
@@ -23,7 +24,8 @@ use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
     history::{self, History},
-    names::{place_of, tenure_of},
+    names::{home_of, place_of, tenure_of},
+    predecessors,
 };
 
 /// Followed by the heir's signature. There is at most one such row.
@@ -31,7 +33,7 @@ pub const HEIR: &str = "heir:";
 
 /// Ends a word that is for a predecessor whose log is not in this cluster.
 const ELSEWHERE: &str = ":elsewhere";
-const MARK_PATIENCE: Duration = Duration::from_secs(5);
+pub const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Another service's row as the heir, or else the latest row. Earlier versions took over and left no heir.
 /// All rows are of one age once a dump has been loaded. Then the heir counts, or else any other service.
@@ -51,6 +53,8 @@ pub struct Warrant<'a> {
     pub own_name: String,
     /// A successor's mark for which no word has been given yet, and that one's host.
     pub mark: Option<(Lsn, HostId)>,
+    /// The same for those that were left late, which may be meant for another service.
+    pub late_marks: Vec<(Lsn, HostId, NonZeroU64)>,
 }
 
 impl Warrant<'_> {
@@ -78,9 +82,11 @@ impl Warrant<'_> {
         }
     }
 
-    /// For a database that shows no sign of a successor.
-    fn check_mark(&self, identity: &str) -> Result<(), Trouble> {
-        let Some((lsn, host)) = self.mark else { return Ok(()) };
+    /// For a database that shows no sign of a successor. `floors` are from that of its last commit on.
+    fn check_mark(&self, identity: &str, floors: RangeInclusive<Lsn>) -> Result<(), Trouble> {
+        let is_meant = |subject| predecessors::is_meant(subject, identity, floors.clone());
+        let late = self.late_marks.iter().filter(|it| is_meant(it.2)).map(|it| (it.0, it.1));
+        let Some((lsn, host)) = late.chain(self.mark).max() else { return Ok(()) };
         let word = format!("{identity}:followed:{lsn}");
         if self.vouched == Some(&word) {
             return Ok(());
@@ -96,9 +102,9 @@ impl Warrant<'_> {
     /// Has the log of the service that gave this name marked.
     async fn follow(&self, log: &Log, name: &str) -> Result<(), Trouble> {
         let place = place_of(name);
-        let answer = match place.split_once('@').map(|(service, host)| (service, host.parse())) {
-            Some((service, Ok(host))) => timeout(MARK_PATIENCE, log.follow(host, service)).await,
-            _ => Ok(Ok(Predecessor::Unknown)),
+        let answer = match home_of(name) {
+            Some((service, host)) => timeout(MARK_PATIENCE, log.follow(host, service)).await,
+            None => Ok(Ok(Predecessor::Unknown)),
         };
         let advice = format!(
             "If the one that had this database was in another cluster, retire its name there, since \
@@ -143,8 +149,15 @@ pub async fn sign(adapter: &Adapter, log: &Log, warrant: &Warrant<'_>) -> Result
         false => warrant.check(&connection, names.identity(), is_newcomer).await?,
     };
     match &predecessor {
-        Some(name) => warrant.follow(log, name).await?,
-        None => warrant.check_mark(names.identity())?,
+        Some(name) => {
+            warrant.follow(log, name).await?;
+            // It needs no late mark. Nor may it get one if the word says that it is not here.
+            let formers = predecessors::list(adapter).await?;
+            let its =
+                formers.iter().filter(|it| it.gid.split(':').nth(1) == name.split(':').nth(1));
+            its.for_each(|it| promises.note_told(it.subject));
+        }
+        None => warrant.check_mark(names.identity(), history.floor..=log.next())?,
     }
 
     let is_heir = predecessor.is_some() || history.heir.is_some();

@@ -496,6 +496,108 @@ async fn nor_if_its_database_has_since_gone_back_to_before_that() {
     }
 }
 
+/// The first bank's database passes to host 3 as under an earlier version, which left no mark and no heir, and the
+/// successor commits there. The disk from before the move is kept as the copy.
+async fn move_without_a_mark() -> Fleet {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    tamper(&fleet, COPY).await;
+    let hide = "CREATE TABLE hidden AS TABLE amalgam_commits; DELETE FROM amalgam_commits";
+    fleet.bypass(1).await.batch_execute(hide).await.unwrap();
+    let successor = fleet.serve_at(3, fleet.database(1).adopted_by("db@3"));
+    fleet.wait_for_servers(3, 2).await;
+    fleet.hosts[0].transact(|txn| async move { sql(&txn, 3, &bump(0)).await }).await.unwrap();
+    eventually(async || fleet.prepared(1).await.is_empty()).await;
+    successor.abort();
+    fleet.wait_for_servers(3, 1).await;
+    // The first service's rows come back as the older ones.
+    let renew = "WITH own AS (DELETE FROM amalgam_commits WHERE gid LIKE '%@3:%' RETURNING *)
+                 INSERT INTO amalgam_commits TABLE own";
+    for step in ["INSERT INTO amalgam_commits TABLE hidden", renew] {
+        fleet.bypass(1).await.batch_execute(step).await.unwrap();
+    }
+    fleet
+}
+
+/// That successor's first run under this version. It must serve before `then`, and is stopped once host 1 has
+/// been told.
+async fn upgrade_the_successor(fleet: &Fleet, then: impl AsyncFnOnce()) {
+    let directory = tempdir().unwrap();
+    let wire = Tripwire::new(directory.path().join("3"), fleet.cluster.socket(3));
+    let told = wire.hold("Followed");
+    let service = amalgam_postgres::serve(&wire.socket, "db", fleet.database(1), obey);
+    let script = async {
+        let serve = async {
+            fleet.wait_for_servers(3, 2).await;
+            assert_eq!(fleet.read(3, 0).await, 2);
+            then().await;
+        };
+        tokio::join!(async { told.await.deliver() }, serve);
+    };
+    tokio::select! {
+        Err(error) = service => panic!("{error}"),
+        () = script => {}
+    }
+    fleet.wait_for_servers(3, 1).await;
+}
+
+/// The former host is down at first, which must not hold the successor up.
+#[tokio::test]
+async fn but_it_stays_out_once_its_successor_has_run_under_this_version() {
+    let fleet = move_without_a_mark().await;
+    let down = fleet.cluster.apply(Fault::KillManager, &[1]).unwrap();
+    upgrade_the_successor(&fleet, async || fleet.cluster.heal(down).unwrap()).await;
+    tamper(&fleet, SWAP).await;
+    let why = tokio::select! {
+        why = fleet.refusal(1, fleet.database(1)) => why,
+        read = fleet.read(1, 0) => panic!("it answered {read}, from before the commit"),
+    };
+    assert!(why.contains("a service on host 3"), "{why}");
+    for database in [fleet.database(1).taken_over_from(tenure(&why)), fleet.database(1)] {
+        let service = fleet.serve_at(1, database);
+        assert_eq!(fleet.read(1, 0).await, 1);
+        service.abort();
+        fleet.wait_for_servers(1, 1).await;
+    }
+}
+
+/// It has the second bank's database, and is stopped just when the mark comes.
+#[tokio::test]
+async fn a_late_mark_does_not_stop_a_service_that_was_given_the_retired_name() {
+    let mut fleet = move_without_a_mark().await;
+    fleet.retire_stopped(1).await;
+    fleet.stop_service(2).await;
+    fleet.bypass(2).await.batch_execute("DELETE FROM amalgam_commits").await.unwrap();
+    let why = fleet.refusal(1, fleet.database(2)).await;
+    let namesake = fleet.serve_at(1, fleet.database(2).adopted_by(tenure(&why)));
+    assert_eq!(fleet.read(1, 0).await, 1);
+    upgrade_the_successor(&fleet, async || namesake.abort()).await;
+    tokio::select! {
+        why = fleet.refusal(1, fleet.database(2)) => panic!("{why}"),
+        read = fleet.read(1, 0) => assert_eq!(read, 1),
+    }
+}
+
+/// The supposed successor has only a copy of the database, and the first service has gone on with the original.
+#[tokio::test]
+async fn nor_one_that_has_committed_since_its_database_was_copied() {
+    let mut fleet = move_without_a_mark().await;
+    tamper(&fleet, SWAP).await;
+    fleet.start_service(1);
+    bump_both(&fleet).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    tamper(&fleet, SWAP).await;
+    upgrade_the_successor(&fleet, async || {}).await;
+    tamper(&fleet, SWAP).await;
+    tokio::select! {
+        why = fleet.refusal(1, fleet.database(1)) => panic!("{why}"),
+        read = fleet.read(1, 0) => assert_eq!(read, 2),
+    }
+}
+
 /// As after a dump has been loaded, one transaction has written all rows, the first service's first.
 const RELOAD: &str = "WITH dump AS (DELETE FROM amalgam_commits RETURNING *)
     INSERT INTO amalgam_commits SELECT * FROM dump ORDER BY gid LIKE '%@3:%'";

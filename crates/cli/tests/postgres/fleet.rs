@@ -159,6 +159,10 @@ impl Fleet {
     /// Stops it, and deletes its log.
     pub async fn retire(&mut self, bank: HostId) {
         self.stop_service(bank).await;
+        self.retire_stopped(bank).await;
+    }
+
+    pub async fn retire_stopped(&self, bank: HostId) {
         self.wait_for_servers(bank, 1).await;
         let (mut retire, host) = (Command::new(BINARY), self.cluster.layout().host(bank));
         retire.args(["retire", "db", "--delete-its-data", "--dir"]).arg(host);

@@ -62,7 +62,7 @@ impl Tripwire {
     }
 
     /// Holds the next frame of this kind, such as "Ballot", and all that follow in its direction.
-    /// "End" is that of a commit, since those of earlier readers may still be to come.
+    /// "End" is that of a commit, since those of earlier readers may still be to come. "Followed" is one that says `Told`.
     pub fn hold(&self, kind: &'static str) -> impl Future<Output = Held> + use<> {
         let (sender, held) = oneshot::channel();
         self.orders.lock().unwrap().trap = Some((kind, sender));
@@ -146,5 +146,10 @@ async fn pass<F: Framed + Debug>(
 
 fn is_of(frame: &impl Debug, kind: &str) -> bool {
     let text = format!("{frame:?}");
-    text.split('(').next() == Some(kind) && (kind != "End" || text.contains("committed: true"))
+    let detail = match kind {
+        "End" => "committed: true",
+        "Followed" => "Told",
+        _ => "",
+    };
+    text.split('(').next() == Some(kind) && text.contains(detail)
 }

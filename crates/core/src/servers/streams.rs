@@ -351,7 +351,8 @@ impl Streams {
                         Cursor::new(cx, name, self.outgrown.get(name).copied().unwrap_or(0));
                     let (tail, next) = (cursor.tail, cursor.next);
                     self.cursors.insert(session, cursor);
-                    cx.notify(session, Attached { tag, tail, next, in_doubt });
+                    let takes_subjects = Some(true);
+                    cx.notify(session, Attached { tag, tail, next, in_doubt, takes_subjects });
                 }
             }
         }

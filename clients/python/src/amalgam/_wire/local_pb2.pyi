@@ -328,16 +328,18 @@ class Attach(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., name: _Optional[str] = ..., style: _Optional[_Union[_txn_pb2.Style, str]] = ..., ends_can_wait: _Optional[bool] = ..., can_bequeath: _Optional[bool] = ..., coordinator_log: _Optional[bool] = ..., prepares_when_asked: _Optional[bool] = ...) -> None: ...
 
 class Attached(_message.Message):
-    __slots__ = ("tag", "tail", "next", "in_doubt")
+    __slots__ = ("tag", "tail", "next", "in_doubt", "takes_subjects")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TAIL_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    TAKES_SUBJECTS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     tail: int
     next: int
     in_doubt: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
-    def __init__(self, tag: _Optional[int] = ..., tail: _Optional[int] = ..., next: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
+    takes_subjects: bool
+    def __init__(self, tag: _Optional[int] = ..., tail: _Optional[int] = ..., next: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., takes_subjects: _Optional[bool] = ...) -> None: ...
 
 class Ready(_message.Message):
     __slots__ = ()
@@ -495,14 +497,16 @@ class CheckpointWanted(_message.Message):
     def __init__(self) -> None: ...
 
 class Follow(_message.Message):
-    __slots__ = ("tag", "host", "name")
+    __slots__ = ("tag", "host", "name", "subject")
     TAG_FIELD_NUMBER: _ClassVar[int]
     HOST_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    SUBJECT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     host: int
     name: str
-    def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+    subject: int
+    def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ..., name: _Optional[str] = ..., subject: _Optional[int] = ...) -> None: ...
 
 class Followed(_message.Message):
     __slots__ = ("tag", "predecessor")
