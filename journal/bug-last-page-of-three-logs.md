@@ -15,7 +15,7 @@ That takes no room. A start that meets damage puts the mirror's frames back, or 
 A second write of the ends alone would have been as many writes, and fewer bytes. But it would only have shown that commits were lost, where the mirror has them.
 A note in the page after the last needs no second write, but goes with its file. One that is written when the log comes to rest helps only an idle log.
 
-A log is still a lost disk if the mirror is damaged too, or [if it had none](bug-log-ends-without-a-mirror.md): while there was no spare, as on a full disk or at its very beginning, or between a seal and the next segment's first force.
+A log is still a lost disk if the mirror is damaged too, or [if it had none](bug-cleaning-in-the-last-file.md).
 
 ## What it costs
 Each force is two durable writes side by side, so the disk takes twice the writes and twice the bytes, and a force takes as long as the slower. The counters `fsyncs` and `log_bytes` count one of them.
@@ -30,4 +30,4 @@ Three tests of salvage now harm the mirror too, or it would mend what they aim a
 
 ## An independent check
 A test now writes the two copies in any order, fails and crashes them and the starts while files are reused, and then takes a file or a page (`no_crash_and_no_loss_of_a_file_or_page_makes_a_start_invent_or_drop_a_frame`). No frame was invented, and the audit's upgrades from three earlier builds hold.
-But [zeros or rot in the last forces were not mended](bug-damaged-force-passed-for-a-torn-tail.md) and [a torn mirror could pass for whole](bug-torn-mirror-passed-for-whole.md), which are fixed, and [a part remains](bug-log-ends-without-a-mirror.md). The ring's two lanes were only read, and run by the tests with real daemons.
+But [zeros or rot in the last forces were not mended](bug-damaged-force-passed-for-a-torn-tail.md) and [a torn mirror could pass for whole](bug-torn-mirror-passed-for-whole.md), and [some forces had no mirror](bug-log-ends-without-a-mirror.md). All are fixed. The ring's two lanes were only read, and run by the tests with real daemons.

@@ -9,7 +9,7 @@ In one of a thousand seeds of a test, a host crashed just after a seal and lost 
 [A mirror](bug-last-page-of-three-logs.md) gives way to the next segment's first force, or to the zeros of a start. A crash may let only their later sectors through. The mirror then has its first frames and no others, as one that ends there.
 
 ## The fix
-A start mends nothing if the log or its mirror has a seal beyond that end, or if the mirror lacks a frame that follows its first. And it names the end in the label before it clears a sealed segment's mirror. [A force that tears the seal too](bug-log-ends-without-a-mirror.md) is left.
+A start mends nothing if the log or its mirror has a seal beyond that end, or if the mirror lacks a frame that follows its first. And it names the end in the label before it clears a sealed segment's mirror. [A force that tears the seal too](bug-log-ends-without-a-mirror.md) was fixed later.
 
 ## What it costs
 A log that loses its last page or file after a crash has torn its sealing force is a lost disk. So is one whose mirror is damaged in an earlier place.

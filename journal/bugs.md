@@ -11,7 +11,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
 | L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
 | L5 | [The loss of the last page of three logs stalled their groups](bug-last-page-of-three-logs.md) | fixed |
-| L5 | [A log that stops on a full disk, or just after a seal, does not outlive the loss of its last page or file](bug-log-ends-without-a-mirror.md) | **open** |
+| L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](bug-log-ends-without-a-mirror.md) | fixed |
+|  | [A log that has to clean in its last file does not outlive the loss of that file](bug-cleaning-in-the-last-file.md) | **open** |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](bug-rot-in-the-last-frames.md) | fixed |
 | L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |

@@ -75,10 +75,12 @@ impl Force {
 #[derive(Debug)]
 pub(super) enum Work {
     Force(Force),
+    // The label is written to the mirror once the force is durable.
+    Seal { force: Force, label: Box<Label> },
     Read { token: u64, oldest_segment: u64, identity: Identity, frames: Vec<Source> },
     Readback(SegmentRead),
-    Create { file: u64, label: Label },
-    Relabel { file: u64, label: Label },
+    Create { file: u64, label: Label, is_vacant: bool },
+    Relabel { file: u64, label: Label, is_vacant: bool },
     Remove { file: u64 },
     Measure,
 }
@@ -105,7 +107,7 @@ impl DiskRequest {
     /// Whether this is anything but a force. Such work may take long, and belongs on a thread that
     /// commits do not wait for.
     pub fn is_background(&self) -> bool {
-        !matches!(self.0, Work::Force(_))
+        !matches!(self.0, Work::Force(_) | Work::Seal { .. })
     }
 
     /// Whether this is a step of the readback that follows a start.
@@ -119,7 +121,7 @@ impl DiskRequest {
         Some(Force { file: force.mirror.take()?, bytes: force.bytes.clone(), ..*force })
     }
 
-    /// The force, if this is one.
+    /// The force, if this is one and no more.
     pub fn into_force(self) -> Result<Force, Self> {
         match self.0 {
             Work::Force(force) => Ok(force),
@@ -149,20 +151,28 @@ impl Work {
                 files.try_for_each(|file| storage.sync(file))?;
                 force.done()
             }
+            Self::Seal { force, label } => {
+                let next = force.mirror.expect("the next segment's file is the mirror");
+                let done = Self::Force(force).execute(storage)?;
+                write_durably(storage, next, 0, &label.encode())?;
+                done
+            }
             Self::Read { token, oldest_segment, identity, frames } => {
                 Done::Read { token, oldest_segment, frames: read(storage, identity, &frames)? }
             }
             Self::Readback(read) => Done::ReadBack(read.execute(storage)?),
-            Self::Create { file, label } => match create(storage, file, label) {
-                Ok(()) => Done::Labelled { file, label, free_bytes: storage.free_bytes() },
-                Err(error) if is_full(&error) => {
-                    remove_if_present(storage, file)?;
-                    Done::NoSpace { free_bytes: storage.free_bytes() }
+            Self::Create { file, label, is_vacant } => {
+                match create(storage, file, label, is_vacant) {
+                    Ok(()) => Done::Labelled { file, label, free_bytes: storage.free_bytes() },
+                    Err(error) if is_full(&error) => {
+                        remove_if_present(storage, file)?;
+                        Done::NoSpace { free_bytes: storage.free_bytes() }
+                    }
+                    Err(error) => return Err(error.into()),
                 }
-                Err(error) => return Err(error.into()),
-            },
-            Self::Relabel { file, label } => {
-                write_durably(storage, file, 0, &label.encode())?;
+            }
+            Self::Relabel { file, label, is_vacant } => {
+                write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))?;
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
             }
             Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },
@@ -185,9 +195,14 @@ pub(super) fn remove_if_present(storage: &mut impl Storage, file: u64) -> io::Re
     }
 }
 
-pub(super) fn create(storage: &mut impl Storage, file: u64, label: Label) -> io::Result<()> {
+pub(super) fn create(
+    storage: &mut impl Storage,
+    file: u64,
+    label: Label,
+    is_vacant: bool,
+) -> io::Result<()> {
     storage.create(file, label.segment_bytes.into())?;
-    write_durably(storage, file, 0, &label.encode())
+    write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))
 }
 
 pub(super) fn write_durably(

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{
     Location, LogEvent, MARK_DELAY, PAGE_BYTES, SharedLog,
-    disk::Force,
+    disk::{DiskRequest, Force, Work},
     format::{Batch, Position},
 };
 use crate::{Outbox, Output, Time};
@@ -34,16 +34,37 @@ impl SharedLog {
 
     /// When the next force may start, if there is one to start.
     pub(super) fn force_at(&self) -> Option<Time> {
-        let sent = self.forcing.back().map_or(self.durable, |force| force.next);
+        let sent = self.sent();
         let sent_bytes: usize = self.forcing.iter().map(|force| force.bytes.len()).sum();
         let due = self.wanted > sent || self.backlog_bytes - sent_bytes >= UNASKED_BYTES;
         let has_work =
             self.can_seal() || !self.closed.front().unwrap_or(&self.open).bytes.is_empty();
         // Writes to one page would take turns anyway, and a seal is durable before what follows it.
+        // A label that names a seal speaks for all before it too.
         let is_apart = self.forcing.is_empty()
             || sent.segment == self.durable.segment
-                && sent.offset.is_multiple_of(self.page_bytes());
-        self.pace.next_at(self.forcing.len()).filter(|_| due && has_work && is_apart)
+                && sent.offset.is_multiple_of(self.page_bytes())
+                && !(self.can_seal() && self.wants_mirror(sent.segment));
+        let may_start = has_work && is_apart && !self.awaits_mirror(sent.segment);
+        self.pace.next_at(self.forcing.len()).filter(|_| due && may_start)
+    }
+
+    /// How far the disk has been given forces.
+    pub(super) fn sent(&self) -> Position {
+        self.forcing.back().map_or(self.durable, |force| force.next)
+    }
+
+    fn wants_mirror(&self, segment: u64) -> bool {
+        self.is_mirrored && !self.is_plain(segment)
+    }
+
+    fn lacks_mirror(&self, segment: u64) -> bool {
+        self.wants_mirror(segment) && self.segments.mirror_of(segment).is_none()
+    }
+
+    /// It waits unless the disk has refused one. A chore that is under way may be making one, with a vacancy.
+    fn awaits_mirror(&self, segment: u64) -> bool {
+        self.lacks_mirror(segment) && (!self.is_short_of_space() || self.segments.is_busy())
     }
 
     /// Whether the next [`Self::flush`] may start a force.
@@ -63,9 +84,11 @@ impl SharedLog {
     }
 
     fn can_seal(&self) -> bool {
-        self.closed
-            .front()
-            .is_some_and(|batch| self.segments.file(batch.start.segment + 1).is_some())
+        let Some(next) = self.closed.front().map(|it| it.start.segment + 1) else { return false };
+        // The last file is for the mirror, unless only cleaning in it can win another.
+        let is_cleaning = self.is_cleaning || self.durable_marks.floor < self.marks.floor;
+        self.segments.file(next).is_some()
+            && (!self.lacks_mirror(next) || is_cleaning && !self.awaits_mirror(next))
     }
 
     pub(super) fn start_force(&mut self, now: Time, out: &mut Outbox) {
@@ -92,10 +115,16 @@ impl SharedLog {
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
         out.count("fsyncs");
         out.add("log_bytes", bytes.len() as u64);
-        let is_mirrored = self.is_mirrored && !self.is_plain(start.segment);
-        let mirror = self.segments.mirror_of(start.segment).filter(|_| is_mirrored);
+        let mirror =
+            self.segments.mirror_of(start.segment).filter(|_| self.wants_mirror(start.segment));
         let force = Force { file, offset: start.offset, bytes: bytes.clone(), mirror };
-        out.push(Output::Disk(force.into()));
+        out.push(Output::Disk(DiskRequest(match mirror {
+            // The next force may tear the mirror so that it seems to end sooner, and the label shows that.
+            Some(_) if next.segment > start.segment => {
+                Work::Seal { force, label: self.segments.label_after_seal(next.segment).into() }
+            }
+            _ => Work::Force(force),
+        })));
         let (started_at, awaited) = (now, 1 + u8::from(mirror.is_some()));
         let force = Forcing { start, bytes, last_frame, trailer_at, next, started_at, awaited };
         self.forcing.push_back(force);

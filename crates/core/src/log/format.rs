@@ -70,6 +70,14 @@ impl Identity {
         }
     }
 
+    /// What a mirror holds in the place of a segment's first header until that comes. No header decodes
+    /// from it, so earlier builds take it for what the file held before.
+    pub fn vacancy(self, segment: u64) -> [u8; HEADER_BYTES as usize] {
+        let mut bytes = [0; HEADER_BYTES as usize];
+        self.sign(self.start_of(segment), &mut bytes);
+        bytes
+    }
+
     /// Completes the header that these bytes start with.
     fn sign(self, place: Position, bytes: &mut [u8]) {
         let check = self.check(place, bytes).to_le_bytes();
@@ -132,6 +140,15 @@ impl Label {
                 bytes.put_u32_le(place.offset);
             }
             bytes.put_u32_le(crc32c(&bytes[SHORT_LABEL_BYTES as usize..]));
+        }
+        bytes
+    }
+
+    /// With the vacancy of the segment before, if its file is that one's mirror from the first force on.
+    pub fn encode_for_spare(self, is_vacant: bool) -> Vec<u8> {
+        let mut bytes = self.encode();
+        if is_vacant && self.identity.is_keyed(self.segment - 1) {
+            bytes.extend(self.identity.vacancy(self.segment - 1));
         }
         bytes
     }

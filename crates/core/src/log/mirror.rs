@@ -4,8 +4,9 @@
 //! also written to the *mirror*: the same place in the file of the next segment, which is still a spare.
 //! It counts once both are durable. The mirror gives way as the log comes to that file.
 //!
-//! A force has no mirror while there is no spare. But from the first that has one, all of that segment do,
+//! A force has no mirror if the disk has refused a spare. But from the first that has one, all of that segment do,
 //! and each start makes the two alike. So if the mirror has a frame, it shows whether any has followed.
+//! One that was there before the first force has a *vacancy* until then, which shows that there was none.
 
 use super::format::{Header, Identity, Position};
 use crate::Config;
@@ -18,7 +19,7 @@ pub fn is_wanted(config: &Config) -> bool {
 /// Where the frames of a segment and its mirror end.
 pub enum End {
     Sealed,
-    /// The mirror has the last of them, and all from its first on.
+    /// The mirror has the last of them, and all from its first on. Or it shows that there are none.
     Mirrored(Position),
     /// It lacks some of those, or there is none.
     Unmirrored(Position),
@@ -47,6 +48,14 @@ pub fn merge(identity: Identity, mut place: Position, bytes: &mut [u8], mirror: 
             true => End::Mirrored(place),
             false => End::Unmirrored(place),
         };
+    }
+    let first = &mirror[place.offset as usize..];
+    // A header without its contents is of a first force that had a mirror, and has torn it.
+    if place == identity.start_of(place.segment)
+        && (first.starts_with(&identity.vacancy(place.segment))
+            || Header::decode(identity, place, first).is_some())
+    {
+        end = End::Mirrored(place);
     }
     bytes[place.offset as usize..].fill(0);
     end

@@ -100,6 +100,7 @@ pub struct SharedLog {
     reserve_bytes: u64,
     pace: Pace,
     is_mirrored: bool,
+    is_cleaning: bool,
     marks: Marks,
     /// The same, as far as the frames that allowed each of them are durable.
     durable_marks: Marks,
@@ -174,6 +175,7 @@ impl SharedLog {
             reserve_bytes: 0,
             pace: Pace::new(config.force_pace),
             is_mirrored: mirror::is_wanted(config),
+            is_cleaning: false,
             marks: found.marks,
             durable_marks: found.marks,
             pending_marks: VecDeque::new(),
@@ -319,7 +321,8 @@ impl SharedLog {
     /// Has a label name the durable end at once, and says whether all that can be done is done.
     pub fn hurry_to_rest(&mut self) -> bool {
         self.mark_at = self.mark_at.map(|_| Time::default());
-        let is_writing = !self.forcing.is_empty() || self.force_at().is_some();
+        let awaits_spare = self.wanted > self.durable && !self.is_short_of_space();
+        let is_writing = !self.forcing.is_empty() || self.force_at().is_some() || awaits_spare;
         self.stopped || !is_writing && !self.segments.is_busy() && self.mark_at().is_none()
     }
 
@@ -360,30 +363,41 @@ impl SharedLog {
         self.segments.is_short_of_space()
     }
 
-    /// Keeps so many bytes for the cleaner. Spares hold them, and a segment more, as far as they can,
-    /// since others may fill the disk at any time.
+    /// Keeps so many bytes for the cleaner. Spares hold them, a segment more and its mirror, as far as
+    /// they can, since others may fill the disk at any time.
     pub fn set_reserve(&mut self, bytes: u64) {
         let segment_bytes = u64::from(self.segments.segment_bytes());
         self.reserve_bytes = bytes;
-        let spares = self.reserve_bytes.div_ceil(segment_bytes) + 1;
+        let spares = self.reserve_bytes.div_ceil(segment_bytes) + 1 + u64::from(self.is_mirrored);
         self.segments.want_spares(spares, self.head(), self.is_cramped(0));
+    }
+
+    /// Says whether the frames so far may have to be durable before any segment can be released.
+    pub fn set_cleaning(&mut self, is_cleaning: bool) {
+        self.is_cleaning = is_cleaning;
+    }
+
+    /// The last file does not count, since the segment before it needs a mirror.
+    fn room_after(&self, place: Position) -> u64 {
+        let mirror_bytes = if self.is_mirrored { self.segments.segment_bytes() } else { 0 };
+        self.segments.room_after(place).saturating_sub(mirror_bytes.into())
     }
 
     /// Whether so many more bytes would reach into the reserve. Frames reach the disk in order, so
     /// one that waited for room would keep those that make room waiting too.
     pub fn is_cramped(&self, bytes: usize) -> bool {
         self.reserve_bytes > 0
-            && self.segments.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
+            && self.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
     }
 
     /// Whether more than so many bytes of the reserve are used.
     pub fn is_into_reserve(&self, bytes: usize) -> bool {
-        self.segments.room_after(self.open.end()).saturating_add(bytes as u64) < self.reserve_bytes
+        self.room_after(self.open.end()).saturating_add(bytes as u64) < self.reserve_bytes
     }
 
     /// How large the log could become on this disk, if it has heard.
     pub fn capacity_bytes(&self) -> Option<u64> {
-        let bytes = self.segments.room_after(Position { segment: self.marks.floor, offset: 0 });
+        let bytes = self.room_after(Position { segment: self.marks.floor, offset: 0 });
         (bytes < u64::MAX / 2).then_some(bytes)
     }
 
@@ -458,7 +472,8 @@ impl SharedLog {
         let marks = || Marks { floor: self.reusable_below(), durable, ..self.durable_marks };
         if self.chore_at().is_some_and(|at| at <= now) {
             let marks = marks();
-            let chore = self.segments.start_chore(marks, self.head(), self.is_cramped(0));
+            let sent = self.is_mirrored.then(|| self.sent());
+            let chore = self.segments.start_chore(marks, self.head(), sent, self.is_cramped(0));
             out.count(match chore {
                 Work::Create { .. } => "log_segments_created",
                 Work::Remove { .. } => "log_segments_removed",

@@ -337,7 +337,12 @@ impl Survey {
             return Ok(());
         }
         let Self { identity, segment_bytes, marks, .. } = *self;
-        match disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }) {
+        match disk::create(
+            storage,
+            segment,
+            Label { identity, segment, segment_bytes, marks },
+            false,
+        ) {
             Err(error) if disk::is_full(&error) => return damaged("it has no room to go on in"),
             result => result?,
         }
@@ -533,7 +538,11 @@ impl Survey {
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
         let Self { identity, segment_bytes, marks, .. } = *self;
-        let label = |segment| Label { identity, segment, segment_bytes, marks }.encode();
+        let label = |segment: u64| {
+            let is_vacant =
+                is_mirrored && segment > end.segment && end <= identity.start_of(segment - 1);
+            Label { identity, segment, segment_bytes, marks }.encode_for_spare(is_vacant)
+        };
         let follows_seal =
             end.segment > self.marks.floor && !self.unfit.contains(&(end.segment - 1));
         if end == self.identity.start_of(end.segment) && follows_seal {
@@ -555,7 +564,8 @@ impl Survey {
             && is_mirrored
             && identity.is_keyed(end.segment)
         {
-            last[..LABEL_BYTES as usize].copy_from_slice(&label(end.segment + 1));
+            let label = label(end.segment + 1);
+            last[..label.len()].copy_from_slice(&label);
             write_around(storage, mirror, &last, &lost_pages)?;
         }
         // To write a part of a page, the kernel would have to read the rest.
@@ -615,7 +625,7 @@ pub fn erase(
     }
     let marks = Marks { floor: FIRST_SEGMENT, restart_point: FIRST_SEGMENT, ..Marks::default() };
     for Batch { start: Position { segment, offset }, bytes, .. } in batches {
-        disk::create(storage, segment, Label { identity, segment, segment_bytes, marks })?;
+        disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }, false)?;
         write_durably(storage, segment, offset, &bytes)?;
     }
     storage.remove(ERASE_MARKER)?;

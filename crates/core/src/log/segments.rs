@@ -136,18 +136,25 @@ impl Segments {
         }
     }
 
-    /// Starts the chore that [`Self::chore_at`] announced.
-    pub fn start_chore(&mut self, marks: Marks, head: u64, is_cramped: bool) -> Work {
+    /// Starts the chore that [`Self::chore_at`] announced. A log with mirrors says how far it has `sent` forces.
+    pub fn start_chore(
+        &mut self,
+        marks: Marks,
+        head: u64,
+        sent: Option<Position>,
+        is_cramped: bool,
+    ) -> Work {
         self.busy = true;
         let label = self.next_label(marks);
+        let is_vacant = sent.is_some_and(|it| it <= self.identity.start_of(label.segment - 1));
         if self.first >= marks.floor {
             // Files are numbered after their first segment, so no other has this number.
-            Work::Create { file: label.segment, label }
+            Work::Create { file: label.segment, label, is_vacant }
         } else if self.unfit.remove(&self.first) {
             // Until a label has the new floor, a start finds a hole here, as the last one did.
             Work::Remove { file: self.take_oldest() }
         } else if label.segment <= head + SPARES_MAX || is_cramped {
-            Work::Relabel { file: self.take_oldest(), label }
+            Work::Relabel { file: self.take_oldest(), label, is_vacant }
         } else if self.first < self.recorded.floor {
             Work::Remove { file: self.take_oldest() }
         } else {
@@ -160,7 +167,13 @@ impl Segments {
     pub fn start_marking(&mut self, marks: Marks) -> Work {
         let file = self.files.pop_back().expect("there are spares");
         (self.busy, self.marked) = (true, Some(file));
-        Work::Relabel { file, label: self.next_label(marks) }
+        Work::Relabel { file, label: self.next_label(marks), is_vacant: false }
+    }
+
+    /// A label for this segment which says that the seal before it is durable.
+    pub fn label_after_seal(&self, segment: u64) -> Label {
+        let marks = Marks { durable: self.identity.start_of(segment), ..self.recorded };
+        Label { segment, ..self.next_label(marks) }
     }
 
     fn next_label(&self, marks: Marks) -> Label {

@@ -172,6 +172,7 @@ impl Cleaner {
             self.clean(groups, turn);
             self.plan_save(groups, turn);
         }
+        turn.disk.log.set_cleaning(self.is_busy());
     }
 
     /// Begins a pass over what the readback has left behind, if the log cannot wait for its end.

@@ -93,7 +93,8 @@ impl Disk {
         match &mut self.ring {
             Some(ring) => match request.into_force() {
                 Ok(force) => ring.submit(Lane::Log, force)?,
-                Err(other) => self.background.submit(other),
+                Err(other) if other.is_background() => self.background.submit(other),
+                Err(seal) => self.idle_forcer().submit(seal),
             },
             None if request.is_background() => self.background.submit(request),
             None => self.idle_forcer().submit(request),

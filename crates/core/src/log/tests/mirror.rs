@@ -273,9 +273,7 @@ fn nor_is_one_that_is_torn_where_the_log_is_not() {
     assert_eq!(start(&mut rig.disk).unwrap(), None);
 }
 
-// Known issue: journal/bug-log-ends-without-a-mirror.md
 #[test]
-#[should_panic(expected = "a frame was dropped in silence")]
 fn nor_is_one_whose_seal_has_gone_too() {
     is_not_taken_for_whole_after_a_tear_of(2048);
 }
@@ -308,21 +306,97 @@ fn outlives_the_loss_of_its_last_file(mut rig: Rig) {
     assert!(start(&mut rig.disk).unwrap().is_some(), "the log ends in a hole");
 }
 
-// Known issue: journal/bug-log-ends-without-a-mirror.md
 #[test]
-#[should_panic(expected = "the log ends in a hole")]
 fn a_log_that_stopped_just_after_a_seal_outlives_the_loss_of_its_last_file() {
     outlives_the_loss_of_its_last_file(just_after_a_seal().0);
 }
 
-// Known issue: journal/bug-log-ends-without-a-mirror.md
 #[test]
-#[should_panic(expected = "the log ends in a hole")]
 fn so_does_one_that_had_no_room_for_a_spare() {
     let mut rig = Rig::with(0, config());
     rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
     rig.force(9000);
     rig.force(9000);
     rig.disk.set_capacity(None);
+    outlives_the_loss_of_its_last_file(rig);
+}
+
+/// The disks take all sizes from two files on, and a crash may come between any two operations.
+#[test]
+fn no_crash_on_a_disk_of_any_size_makes_the_loss_of_the_last_file_a_hole() {
+    for seed in 0..60 {
+        let mut rig = Rig::with(seed, config()).with_split_forces();
+        rig.disk.set_capacity(Some((2 + seed % 6) * u64::from(SEGMENT_BYTES)));
+        rig.settle();
+        for life in 0..12 {
+            rig.disk.fail_after(Some(rig.rng.random_range(0..40)));
+            for _ in 0..100 {
+                let len = rig.rng.random_range(1..6000);
+                rig.force(len);
+                if rig.stopped.is_some() {
+                    break;
+                }
+            }
+            rig.disk.fail_after(None);
+            rig.disk.power_loss(seed + life);
+            let mut disk = rig.disk.clone();
+            let synced = rig.synced;
+            rig.restart().unwrap();
+            disk.remove(*rig.log.segments().end()).unwrap();
+            let found = start(&mut disk).unwrap().expect("the log ends in a hole");
+            let mut counted = rig.appended.range(..=synced);
+            assert!(counted.all(|(at, frame)| found.get(at) == Some(frame)), "{seed} {life}");
+        }
+    }
+}
+
+#[test]
+fn the_first_force_of_a_log_waits_for_its_mirror() {
+    let mut rig = Rig::with(0, config());
+    rig.force(100);
+    rig.disk.remove(1).unwrap();
+    assert!(start(&mut rig.disk).unwrap() == Some(rig.appended));
+}
+
+/// An earlier build has left it so, or others have filled the disk.
+#[test]
+fn a_log_takes_its_last_file_if_that_lets_it_release_another() {
+    let mut rig = Rig::with(0, config());
+    rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
+    let (first, second) = (rig.force(9000), rig.force(9000));
+    assert_eq!(rig.synced, first);
+    rig.release_below(second.segment);
+    rig.settle();
+    assert_eq!(rig.synced, second);
+}
+
+#[test]
+fn a_mirror_that_came_after_the_first_force_does_not_pass_for_that_of_an_empty_segment() {
+    let mut rig = Rig::with(0, config());
+    rig.disk.set_capacity(Some(SEGMENT_BYTES.into()));
+    rig.settle();
+    rig.append(100);
+    rig.log.sync();
+    rig.turn();
+    // The spare is made while that force is under way, so its label names no frame.
+    rig.disk.set_capacity(None);
+    rig.now = rig.now + Duration::from_millis(200);
+    rig.turn();
+    rig.execute_latest();
+    rig.execute_oldest();
+    assert_eq!(rig.synced, rig.last_appended());
+    rig.disk.remove(1).unwrap();
+    assert_eq!(start(&mut rig.disk).unwrap(), None);
+}
+
+// Known issue: journal/bug-cleaning-in-the-last-file.md
+#[test]
+#[should_panic(expected = "the log ends in a hole")]
+fn a_log_that_cleans_in_its_last_file_outlives_the_loss_of_that() {
+    let mut rig = Rig::with(0, config());
+    rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
+    rig.log.set_cleaning(true);
+    rig.force(9000);
+    rig.force(9000);
     outlives_the_loss_of_its_last_file(rig);
 }

@@ -185,6 +185,11 @@ impl Rig {
         self.turn();
     }
 
+    pub fn execute_oldest(&mut self) {
+        self.requests.rotate_left(1);
+        self.execute_latest();
+    }
+
     fn execute_one(&mut self) {
         let count = self.requests.len() + self.mirrors.len();
         if count > 0 {

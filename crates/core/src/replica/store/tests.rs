@@ -130,7 +130,13 @@ impl Guardian {
         while !self.disk.log.hurry_to_rest() {
             self.work();
         }
-        frames.iter().for_each(|it| self.storage.flip_bit(it.segment, it.offset as u64 + 22, 0));
+        for frame in frames {
+            // The last segment's mirror would mend it.
+            let is_mirrored = frame.segment == *self.disk.log.segments().end();
+            for file in frame.segment..=frame.segment + u64::from(is_mirrored) {
+                self.storage.flip_bit(file, frame.offset as u64 + 22, 0);
+            }
+        }
 
         let mut stores;
         (self.disk, _, stores) = recover(&self.config, &mut self.storage).unwrap();
