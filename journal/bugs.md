@@ -281,6 +281,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
 |  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
 |  | [A host that first meets a user's quota while it catches up can stay full](bug-quota-met-in-a-rush.md) | **open** |
+|  | [A host that could not store a change to the map never took it](bug-full-disk-missed-a-change.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](bug-quota-took-the-reserve.md) | fixed |
 |  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](bug-rare-slow-round-trips-cost-commits.md) | **open** |
 |  | [A transaction that only reads forces the log, unless machines are never set back](bug-readers-force-by-default.md) | **open** |

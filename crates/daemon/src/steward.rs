@@ -3,10 +3,11 @@
 //! Its few small files are written on the event loop. That costs a force or two for each change to
 //! the fleet, and means that nobody ever sees a map that is not on the disk.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fs, io, sync::Arc, time::Duration};
 
 use amalgam_core::{Host, Input, Intake, Time};
 use amalgam_wire::{
+    HostId,
     fleet::{Action, Answer, Decrees, Order, Renew, Replica, State},
     local::Status,
 };
@@ -25,6 +26,9 @@ use crate::{
 
 const DAY: Duration = Duration::from_secs(86_400);
 
+/// So long after it could not store changes to the map, it asks for them again.
+const RETRY: Duration = Duration::from_secs(1);
+
 /// So many of the servers that lack records are named to the operator.
 const SERVERS_NAMED_MAX: usize = 16;
 
@@ -34,6 +38,8 @@ pub struct Steward {
     quarantine: Quarantine,
     /// When to look at the certificate's expiry, and to let go of the log's cached pages.
     look_at: Time,
+    /// When to ask the peers whose changes it could not store. They offer those only once.
+    retry: Option<(Time, BTreeSet<HostId>)>,
 }
 
 /// The rest of the daemon.
@@ -46,11 +52,12 @@ pub struct Parts<'a> {
 impl Steward {
     pub fn new(config: HostConfig, first_authority: Der) -> Self {
         let quarantine = Quarantine::new(config.host);
-        Self { config, first_authority, quarantine, look_at: Time(0) }
+        Self { config, first_authority, quarantine, look_at: Time(0), retry: None }
     }
 
     pub fn wake_at(&self) -> Time {
-        self.quarantine.wake_at().map_or(self.look_at, |at| at.min(self.look_at))
+        let retry_at = self.retry.as_ref().map(|it| it.0);
+        self.quarantine.wake_at().into_iter().chain(retry_at).fold(self.look_at, Time::min)
     }
 
     pub fn state(&self) -> State {
@@ -86,6 +93,9 @@ impl Steward {
                 tracing::warn!(days, "this host's certificate expires; run `amalgam fleet rotate`");
             }
         }
+        if let Some((_, peers)) = self.retry.take_if(|it| it.0 <= parts.turn.now) {
+            peers.into_iter().for_each(|peer| parts.links.ask_for_decrees(peer));
+        }
         for mail in std::mem::take(&mut parts.links.mail) {
             match mail {
                 Mail::Decrees(peer, decrees) => {
@@ -93,7 +103,11 @@ impl Steward {
                         (false, Ok(())) => self.quarantine.note_shown_by(peer),
                         (true, Ok(())) => parts.links.ask_for_decrees(peer),
                         (_, Err(error)) => {
-                            tracing::warn!(peer, "cannot take changes to the map: {error:#}")
+                            tracing::warn!(peer, "cannot take changes to the map: {error:#}");
+                            if error.is::<io::Error>() {
+                                let first = (parts.turn.now + RETRY, BTreeSet::new());
+                                self.retry.get_or_insert(first).1.insert(peer);
+                            }
                         }
                     }
                 }

@@ -116,6 +116,23 @@ fn a_host_that_was_down_through_many_changes_learns_them_from_its_peers_even_on_
 }
 
 #[test]
+fn a_host_that_could_not_store_a_change_takes_it_by_itself_once_it_can() {
+    let cluster = Fixture::plain(4);
+    let (directory, unable) = (cluster.directory(), cluster.layout().host(1));
+    (0..4).for_each(|host| _ = cluster.deposit(host, &[0, 1, 2, 3]));
+    // No file can be renamed to that, so the write fails as on a full disk.
+    fs::create_dir(unable.join("cluster.changes")).unwrap();
+    add(directory);
+    // By then its peers have offered the change.
+    thread::sleep(std::time::Duration::from_secs(3));
+    fs::remove_dir(unable.join("cluster.changes")).unwrap();
+    eventually(|| {
+        ensure!(map(&unable) == map(directory), "it lacks the change");
+        Ok(())
+    });
+}
+
+#[test]
 fn rotation_breaks_no_link_and_shuts_out_the_old_keys() {
     let cluster = Fixture::plain(4);
     let (directory, outdated) = (cluster.directory(), another_operator(&cluster));
