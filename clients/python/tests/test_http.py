@@ -164,6 +164,18 @@ def test_a_request_takes_no_step_after_its_abort(
     assert once(host, 1, "tally", "0") == "0"
 
 
+def test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware(
+    cluster: Cluster, host: Host, client: httpx.Client
+) -> None:
+    url = cluster.uvicorn(1, "web:layered")
+    cluster.await_server(1, "layered")
+    with host.transaction() as tx:
+        assert tx.request(client.post, url, params={"late": False}).text == "done"
+    with pytest.raises(amalgam.Failure), host.transaction() as tx:
+        tx.request(client.post, url, params={"late": True})
+    assert once(host, 1, "layered", "count debit") == "0"
+
+
 def test_a_gateway_may_pass_on_the_headers_and_the_rejection_of_a_response(
     cluster: Cluster, host: Host, client: httpx.Client, desk: str
 ) -> None:

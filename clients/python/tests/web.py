@@ -1,9 +1,11 @@
 """A FastAPI service for the tests. `desk` has a store of its own, and `relay` only calls others."""
 
 import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import httpx
 from fastapi import FastAPI, Request, Response
+from fastapi.responses import StreamingResponse
 from services import bank
 
 import amalgam
@@ -53,3 +55,32 @@ async def forward_with_headers(request: Request, url: str) -> Response:
     assert call
     response = await call.request(client.post, url, content=await request.body())
     return Response(response.content, response.status_code, response.headers)
+
+
+layered_door = store.door("layered", bank)
+layered = FastAPI()
+
+
+@layered.middleware("http")
+async def pass_on(request: Request, inner: Callable[[Request], Awaitable[Response]]) -> Response:
+    """This runs the application in a task of its own, which goes on past its head."""
+    return await inner(request)
+
+
+layered.add_middleware(Join, door=layered_door)
+
+
+@layered.post("/")
+async def stream(request: Request, late: bool) -> Response:
+    access = joined(request, layered_door)
+    assert access
+
+    async def body() -> AsyncIterator[str]:
+        if late:
+            await bank(access, b"add debit 1")
+            while not access.tx._is_over:
+                await asyncio.sleep(0.01)
+            await bank(access, b"add credit 1")
+        yield "done"
+
+    return StreamingResponse(body())

@@ -65,6 +65,8 @@ class AsyncCaller:
         #: Those of them that stand for tokens.
         self._tokens: set[asyncio.Future[Any]] = set()
         self._is_over = False
+        #: Some work has come after that, and been refused.
+        self._has_refused = False
         #: It, or a server that it has called, may have changed something.
         self._has_changed = False
         #: What its commit, reply or vote has to turn into.
@@ -197,6 +199,7 @@ class AsyncCaller:
 
     def _ensure_open(self) -> None:
         if self._is_over:
+            self._has_refused = True
             raise Refused(f"the time for work in {self.id} is over")
         if self._abort:
             raise self._abort

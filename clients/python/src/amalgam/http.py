@@ -7,11 +7,12 @@ import asyncio
 import contextvars
 import logging
 from collections.abc import Awaitable, Callable, Mapping, MutableMapping
+from functools import partial
 from typing import Any, TypeVar
 
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
 from ._token import RECEIPT_HEADER, TOKEN_HEADER
-from .server import Door
+from .server import Call, Door
 
 __all__ = ["RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
 
@@ -71,6 +72,7 @@ class _Visit:
         # A response may show what is not committed, and is true only within its transaction.
         self._ours = {RECEIPT_HEADER.encode(): token, b"cache-control": b"no-store"}
         self._context = contextvars.copy_context()
+        self._call: Call | None = None
         self._task: asyncio.Task[None] | None = None
         self._status: asyncio.Future[int] = asyncio.Future()
         self._has_replied = asyncio.Event()
@@ -78,7 +80,7 @@ class _Visit:
     async def run(self, door: Door[Any]) -> None:
         try:
             try:
-                await door.enter(self._token.decode("latin-1"), lambda it: self._work(door, it))
+                await door._enter(self._token.decode("latin-1"), partial(self._work, door))
             except Error as error:
                 return await self._answer(403 if isinstance(error, Refused) else 503, error, [])
             self._has_replied.set()
@@ -91,12 +93,12 @@ class _Visit:
             if self._task:
                 self._task.cancel()
 
-    async def _work(self, door: Door[Any], given: object) -> None:
+    async def _work(self, door: Door[Any], call: Call, given: object) -> None:
         async def run_app() -> None:
             await self._app(self._scope, self._receive, self._send_after_reply)
 
         if not self._status.cancelled():
-            self._scope[_SCOPE_KEY] = {door: given}
+            self._call, self._scope[_SCOPE_KEY] = call, {door: given}
             self._task = asyncio.create_task(run_app(), context=self._context)
             either: list[asyncio.Future[Any]] = [self._task, self._status]
             try:
@@ -117,13 +119,19 @@ class _Visit:
             raise (Vetoed if status >= 500 else Rejected)(f"a handler answered {status}")
 
     async def _send_after_reply(self, message: _Message) -> None:
-        """The application stands still while its call ends, so nothing that follows is in it."""
+        """The head waits while the call ends, so nothing that follows it here is in the call.
+
+        But other middleware may let the application run ahead of its head, or hide its errors.
+        So a response breaks off once some of its work has been refused, and its caller aborts.
+        """
         if message["type"] == "http.response.start":
             self._status.set_result(message["status"])
             await self._has_replied.wait()
             # A gateway may pass on the headers of another response, with that one's receipt.
             others = [it for it in message.get("headers", ()) if it[0].lower() not in self._ours]
             message = {**message, "headers": [*others, *self._ours.items()]}
+        if self._call and self._call._has_refused:
+            raise Refused("a handler went on in its transaction after the head of its response")
         await self._send(message)
 
     async def _answer_in_its_place(self) -> None:

@@ -52,6 +52,9 @@ class Door(Generic[T]):
         This raises only if `work` does not run: `Refused` if the token is no good, and `Aborted`
         or `Disconnected` if it cannot be checked now. If it returns, answer with the receipt.
         """
+        await self._enter(token, lambda _, given: work(given))
+
+    async def _enter(self, token: str, work: Callable[[Call, T], Awaitable[None]]) -> None:
         try:
             async with asyncio.timeout(_OPENING_PATIENCE_S):
                 await self._is_open.wait()
@@ -60,7 +63,7 @@ class Door(Generic[T]):
         session = self._session
 
         async def handle(call: Call) -> bytes:
-            await self._run(session.server, call, work)
+            await self._run(session.server, call, lambda given: work(call, given))
             return b""
 
         await session.enter(token, handle)

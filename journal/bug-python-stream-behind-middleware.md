@@ -1,0 +1,22 @@
+# Half of the work of a streamed body committed behind other middleware
+
+New. Fixed.
+
+Found by an independent tester of the clients, on real processes.
+
+## How it showed
+A FastAPI endpoint wrote to its store twice from the body of a streamed response, which is outside the transaction. Both writes should be refused, and the owner should abort. With an `@app.middleware("http")` inside `Join`,
+the first write went through, the owner got a whole 200, and that write committed alone.
+
+## The cause
+Such middleware runs the application in another task, which goes on before `Join` has seen its head. When the second write was refused, the middleware ended the body cleanly before it passed the error on.
+
+## The fix
+`Join` sends no more of a response once any of its call's work has been refused as too late. The caller then has a broken response, and aborts. `Join` cannot see the head any sooner.
+A client that returns at the head must still raise if the body is lost, as [the guide](../docs/python.md) says.
+
+## What it costs
+A handler whose stray task is refused before the response is complete now fails its transaction, even if it catches the error.
+
+## Tests
+`test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware`.
