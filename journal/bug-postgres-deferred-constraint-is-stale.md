@@ -16,4 +16,4 @@ different hosts, so [the detector sees that wait](bug-cycle-through-a-deferred-c
 `a_deferred_constraint_sees_an_acknowledged_commit`, the first reproducer, and `no_constraint_fails_for_want_of_what_may_have_been_acknowledged`.
 
 ## An independent check
-By reading, a check cannot pass on what is stale, since it waits for the locks of a prepared parent or child, and one that fails is repeated. Its tests passed again after the check had moved into the last call.
+By reading, a check cannot pass on what is stale, since it waits for the locks of a prepared parent or child, and one that fails is repeated. Its tests passed again after the check had moved into the last call. That is [not true of a user's trigger](bug-postgres-deferred-trigger-is-stale.md), which is fixed.

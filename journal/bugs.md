@@ -64,6 +64,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W2 | [Half a call committed when its handler rejected after a nested write](bug-rejection-after-nested-write.md) | fixed |
 | W3 | [Through PostgreSQL a reader was shown a mix, and committed](bug-postgres-reads-show-a-mix.md) | fixed |
 | W4 | [A deferred constraint missed an acknowledged commit](bug-postgres-deferred-constraint-is-stale.md) | fixed |
+|  | [A deferred trigger missed an acknowledged commit, and let a violation commit](bug-postgres-deferred-trigger-is-stale.md) | fixed |
+|  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](bug-postgres-snapshot-taken-early.md) | fixed |
+|  | [A PostgreSQL handler that had only locked rows could not reject](bug-postgres-reader-cannot-reject.md) | fixed |
 | W4 | [With two services on one database, reads were stale and cycles were not seen](bug-postgres-second-service.md) | fixed |
 | W5 | [A cycle through a deferred constraint ended as a conflict](bug-cycle-through-a-deferred-constraint.md) | fixed |
 | W5 | [With default settings, one real cycle in twenty ended as `conflict`](bug-cycles-ended-as-conflict.md) | fixed |

@@ -117,6 +117,12 @@ impl Query<'_> {
         SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
     }
 
+    /// For a text that could not be split into its words.
+    fn starts_like_setting(self) -> bool {
+        SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
+            && !self.mentions("constraints")
+    }
+
     /// Runs it as it is.
     async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
         let statement = connection.statement(self.text).await?;
@@ -133,6 +139,11 @@ impl Query<'_> {
         // A change to a table can spoil a statement that was parsed before it.
         done.await.inspect_err(|_| connection.forget_statements())
     }
+}
+
+fn is_setting(tokens: &[Token]) -> bool {
+    let [first, rest @ ..] = tokens else { return false };
+    SETTINGS.iter().any(|it| first.is(it)) && !rest.first().is_some_and(|it| it.is("constraints"))
 }
 
 /// Runs statements for one part.
@@ -163,12 +174,8 @@ impl Locking<'_> {
             return query.run(self.connection).await;
         }
         let (tokens, text) = tokens::split(query.text).unwrap_or_default();
-        if let [first, rest @ ..] = &tokens[..]
-            && SETTINGS.iter().any(|it| first.is(it))
-            && !rest.first().is_some_and(|it| it.is("constraints"))
-        {
-            let done = query.run(self.connection).await?;
-            return Ok(Done { may_have_written: false, may_hide_code: false, ..done });
+        if is_setting(&tokens) {
+            return self.run_setting(query).await;
         }
         let Some(shape) = Shape::of(&tokens) else {
             self.lock_ahead(&tokens).await?;
@@ -186,12 +193,26 @@ impl Locking<'_> {
     /// Adds no lock to those that the statement takes by itself.
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
         let (tokens, _) = tokens::split(query.text).unwrap_or_default();
+        if is_setting(&tokens) || tokens.is_empty() && query.starts_like_setting() {
+            return self.run_setting(query).await;
+        }
         if let Some(shape) = Shape::of_first_lock(&tokens)
             && let Some(key) = shape.find_key(self.connection).await?
         {
+            // A statement that joins the row to its old value has the shape of its subquery.
+            if Shape::of(&tokens).is_none() {
+                self.part.changes.expect(self.connection).await?;
+            }
             return self.run_on_row(query, &shape, &key).await;
         }
+        self.part.changes.expect(self.connection).await?;
         query.run(self.connection).await
+    }
+
+    /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
+    async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        let done = query.run(self.connection).await?;
+        Ok(Done { may_have_written: false, may_hide_code: false, ..done })
     }
 
     /// Nothing if no check can have been deferred. True if that may be a trigger of the user's.
@@ -217,8 +238,13 @@ impl Locking<'_> {
     }
 
     /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
-    pub async fn check_deferred(&self, locks_tables: bool) -> Result<(), Trouble> {
-        if !locks_tables {
+    /// A trigger of the user's reads like any statement, so it first waits for the votes that no lock waits for.
+    pub async fn check_deferred(&self, has_triggers: bool) -> Result<(), Trouble> {
+        let Adapter { locks_reads, promises, .. } = self.adapter;
+        if has_triggers && (!locks_reads || promises.may_change_catalog()) {
+            self.adapter.catch_up(self.txn).await?;
+        }
+        if !(has_triggers && *locks_reads) {
             return self.persist(CHECK_DEFERRED, Way::Own).await.map(drop);
         }
         // A trigger can defer the constraints again, and then what it writes leaves more to check.
@@ -333,12 +359,20 @@ impl Locking<'_> {
             Ok(done)
         };
         let done = done.await;
+        if !matches!(shape.verb, Verb::Select { .. }) && done.as_ref().is_ok_and(|it| it.count > 0)
+        {
+            self.part.changes.note_write();
+        }
         *lock(&self.part.rows.wanted) = None;
         done
     }
 
     async fn try_scanning(&self, query: Query<'_>) -> Result<Trial, Trouble> {
-        let before = Scans::look(self.connection).await?;
+        // The two share a round trip.
+        let (before, ()) = tokio::try_join!(
+            Scans::look(self.connection),
+            self.part.changes.expect(self.connection)
+        )?;
         let done = match query.run(self.connection).await {
             Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
             // This error too may be owed to what was read without a lock.

@@ -9,6 +9,7 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     Task,
     adapter::Adapter,
+    changes::{Changes, EMITS},
     connection::{Backend, Connection, Trouble},
     history, janitor, lock,
     locking::{Done, Locking, Query, Rows},
@@ -45,6 +46,7 @@ pub struct Part {
     /// No other part of this run has the same.
     pub serial: u64,
     pub rows: Rows,
+    pub changes: Changes,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
@@ -99,8 +101,8 @@ struct Effects {
 
 impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
-        let (rows, state, loan, has_ended) = Default::default();
-        Self { txn, serial, rows, state, loan, has_ended }
+        let (rows, changes, state, loan, has_ended) = Default::default();
+        Self { txn, serial, rows, changes, state, loan, has_ended }
     }
 
     /// One that refuses every statement.
@@ -160,6 +162,9 @@ impl Part {
             );
         }
         lock(&self.state).may_notify |= query.mentions("notify");
+        if query.mentions(EMITS) {
+            self.changes.note_write();
+        }
         lock(&self.state).call = Some(call.clone());
         self.attempt(adapter, async {
             caught_up?;
@@ -172,10 +177,9 @@ impl Part {
                 true => locking.run(query).await?,
                 false => locking.run_unlocked(query).await?,
             };
-            let may_defer = adapter.locks_reads && done.may_have_written;
             // The two share a round trip.
             let (deferred, ()) = tokio::try_join!(
-                async { if may_defer { locking.deferred().await } else { Ok(None) } },
+                async { if done.may_have_written { locking.deferred().await } else { Ok(None) } },
                 async {
                     if done.may_have_written {
                         adapter.quit_losers(self, connection).await
@@ -192,7 +196,8 @@ impl Part {
             connection.check_server()?;
             let mut state = lock(&self.state);
             state.promises_seen = adapter.promises.made();
-            state.deferred = state.deferred.max(deferred);
+            // If nothing is locked, PostgreSQL's own checks can wait for the vote.
+            state.deferred = state.deferred.max(deferred.filter(|&it| it || adapter.locks_reads));
             state.may_have_written |= done.may_have_written;
             state.may_hide_code |= done.may_hide_code;
             Ok(done)
@@ -230,10 +235,17 @@ impl Part {
         granted.await
     }
 
-    /// Whether PostgreSQL has anything to commit for it.
+    /// Whether it has changed anything. If it has notified, its vote will fail in any case.
     pub async fn has_written(&self, adapter: &Adapter) -> Result<bool, Abort> {
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return Ok(false) };
-        Ok(self.attempt(adapter, self.effects(connection)).await?.has_any)
+        if !lock(&self.state).may_have_written {
+            // It may have run no query yet, and one of ours would take its snapshot too soon.
+            return self.check().map(|()| false);
+        }
+        self.attempt(adapter, async {
+            Ok(self.effects(connection).await?.has_any && self.changes.has_any(connection).await?)
+        })
+        .await
     }
 
     pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {
@@ -324,9 +336,9 @@ impl Part {
         Ok(loan)
     }
 
-    /// For a part that has had no last call, since its reads are unlocked or a daemon is of an earlier
-    /// version. Servers that it only read may have let go by now. Whoever has used that to get past it
-    /// there has voted here since its last statement.
+    /// For a part that has had no last call, since its reads are unlocked and it has left no trigger, or a daemon
+    /// is of an earlier version. Servers that it only read may have let go by now. Whoever has used that to get past
+    /// it there has voted here since its last statement.
     async fn check_at_vote(
         &self,
         adapter: &Adapter,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam::{Error, Reason};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::{BANKS, Fleet, bump, get, signal, sql};
+use crate::fleet::{BANKS, Fleet, bump, eventually, get, signal, sql};
 
 const HIDDEN: &str = "
     CREATE VIEW seen AS SELECT * FROM cells;
@@ -395,6 +395,78 @@ async fn a_deferred_constraint_sees_an_acknowledged_commit() {
     };
     let (ended, ()) = tokio::join!(child.commit(), resume);
     assert!(ended.as_ref().map_or_else(Error::is_transient, |()| true), "{ended:?}");
+}
+
+/// Commits these lines at the first bank, and runs `next` while that bank's COMMIT PREPARED is late.
+async fn just_after<T>(fleet: &Fleet, lines: &str, next: impl Future<Output = T>) -> T {
+    let txn = fleet.begin().await;
+    let pid = sql(&txn, 1, &format!("{lines}\nSELECT pg_backend_pid()::text")).await.unwrap();
+    let (ballot, commit) = (fleet.wire(1).hold("Ballot"), tokio::spawn(txn.commit()));
+    let ballot = ballot.await;
+    // It must be asleep, or it may be stopped with one of PostgreSQL's inner locks in its hands.
+    let asleep = format!(
+        "SELECT state FROM pg_stat_activity WHERE pid = {pid} AND wait_event = 'ClientRead'"
+    );
+    eventually(async || !fleet.peek(1, &asleep).await.is_empty()).await;
+    signal("-STOP", &pid);
+    ballot.deliver();
+    commit.await.unwrap().unwrap();
+    let resume = async {
+        sleep(Duration::from_millis(300)).await;
+        signal("-CONT", &pid);
+    };
+    tokio::join!(next, resume).0
+}
+
+const BOOKINGS: &str = "
+    CREATE TABLE bookings (room int);
+    CREATE FUNCTION beds() RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE FUNCTION fits() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+        IF count(*) > beds() FROM bookings WHERE room = NEW.room THEN RAISE ''it is full''; END IF;
+        RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER fits AFTER INSERT ON bookings INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION fits()";
+
+/// No lock makes it wait for the other booking. The second time it gets no last call.
+#[tokio::test]
+async fn a_deferred_trigger_sees_an_acknowledged_commit_although_reads_are_unlocked() {
+    let mut fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(BOOKINGS).await.unwrap();
+    fleet.stop_service(1).await;
+    let _service = fleet.serve(1, fleet.database(1).with_unlocked_reads());
+    fleet.read(1, 0).await;
+    for room in 0..2 {
+        fleet.wire(1).strip_offers(room == 1);
+        let (book, late) = (format!("INSERT INTO bookings VALUES ({room})"), fleet.begin().await);
+        sql(&late, 1, &book).await.unwrap();
+        let error = just_after(&fleet, &book, late.commit()).await.expect_err("it is booked twice");
+        assert!(error.to_string().contains("it is full"), "{error}");
+    }
+}
+
+/// Nor does any lock make it wait for a new function.
+#[tokio::test]
+async fn and_it_sees_an_acknowledged_change_to_the_catalog() {
+    let fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(BOOKINGS).await.unwrap();
+    let late = fleet.begin().await;
+    sql(&late, 1, "INSERT INTO bookings VALUES (0)").await.unwrap();
+    let close = "CREATE OR REPLACE FUNCTION beds() RETURNS int LANGUAGE sql AS 'SELECT 0'";
+    let error =
+        just_after(&fleet, close, late.commit()).await.expect_err("it ran the old function");
+    assert!(error.to_string().contains("it is full"), "{error}");
+}
+
+/// The snapshot is to be that of the handler's first query. Another transaction has locks here meanwhile.
+#[tokio::test]
+async fn an_unlocked_setting_or_a_rejection_takes_no_snapshot() {
+    let fleet = Fleet::start(4).await;
+    let (holder, reader) = (fleet.begin().await, fleet.begin().await);
+    sql(&holder, 1, &get(1)).await.unwrap();
+    let set = "unlocked SET TRANSACTION ISOLATION LEVEL REPEATABLE READ\nreject";
+    assert!(matches!(sql(&reader, 1, set).await, Err(Error::Rejected(_))));
+    fleet.hosts[0].transact(|txn| async move { sql(&txn, 1, &bump(0)).await }).await.unwrap();
+    assert_eq!(sql(&reader, 1, &format!("unlocked {}", get(0))).await.unwrap(), "1");
 }
 
 /// PostgreSQL checks these on the rows as they were, without waiting for a prepared transaction.

@@ -247,6 +247,62 @@ async fn a_notification_is_vetoed_wherever_it_hides() {
     assert!(sent.is_empty(), "{sent:?}");
 }
 
+/// Row locks give a transaction an id, as a write does. Its connection has just been a writer's.
+#[tokio::test]
+async fn a_handler_that_has_only_locked_rows_may_reject() {
+    let fleet = Fleet::start(1).await;
+    let take = "SELECT FROM cells WHERE n >= 0 FOR UPDATE";
+    for lines in [
+        take,
+        "SELECT FROM cells c WHERE c.id = 1 FOR SHARE",
+        "unlocked SELECT FROM cells WHERE id = 1 FOR UPDATE",
+        "SELECT FROM cells WHERE id = 1\nunlocked SELECT count(*) FROM cells",
+        "SELECT n AS notify_by_mail FROM cells WHERE id = 1",
+        &format!("{take}\nUPDATE cells SET n = 0 WHERE n < 0"),
+        &format!("unlocked {take}\nunlocked UPDATE cells SET n = 0 WHERE id = 1 AND n < 0"),
+    ] {
+        let txn = fleet.begin().await;
+        let rejected = sql(&txn, 1, &format!("{lines}\nreject")).await;
+        assert_eq!(rejected, Err(Error::rejected("as you wish")), "{lines}");
+        sql(&txn, 1, &bump(0)).await.unwrap();
+        txn.commit().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn but_not_one_that_has_written_in_any_way() {
+    let fleet = Fleet::start(1).await;
+    let schema = "CREATE TABLE notes AS SELECT 0 AS n;
+                  CREATE FUNCTION touch() RETURNS void LANGUAGE sql AS 'UPDATE notes SET n = 1'";
+    fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+    for write in [
+        &bump(0),
+        "INSERT INTO cells VALUES (10, 0)",
+        "DELETE FROM cells WHERE id = 1",
+        "DELETE FROM notes",
+        "UPDATE cells SET n = 1 FROM (SELECT * FROM cells WHERE id = 0 FOR UPDATE) old WHERE cells.id = old.id",
+        "SELECT touch()",
+        "TRUNCATE notes",
+        "DROP TABLE notes",
+        "GRANT SELECT ON notes TO PUBLIC",
+        "SELECT lo_create(0)",
+        "SELECT pg_logical_emit_message(true, 'a', 'b')::text",
+    ] {
+        let scan = "unlocked SELECT count(*) FROM cells";
+        for lines in [
+            write.into(),
+            format!("unlocked {write}"),
+            format!("{scan}\n{write}"),
+            format!("unlocked {write}\n{scan}"),
+        ] {
+            let txn = fleet.begin().await;
+            let error = sql(&txn, 1, &format!("{lines}\nreject")).await.unwrap_err();
+            assert_eq!(error.reason(), Some(Reason::Vetoed), "{lines}: {error}");
+            assert!(error.to_string().contains("as you wish"), "{lines}: {error}");
+        }
+    }
+}
+
 /// The request could pass its rows on, and outlive a machine that is set back to before the statement.
 #[tokio::test]
 async fn a_statement_costs_a_pledge_only_while_its_handler_has_a_token_out() {

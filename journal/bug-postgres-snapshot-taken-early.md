@@ -1,0 +1,20 @@
+# The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit
+
+New. Fixed.
+
+Found by an independent tester of the clients, on real processes.
+
+## How it showed
+Under `REPEATABLE READ`, a handler began with an unlocked `SET`. Another transaction committed and was acknowledged. The handler's first query then read the old value.
+
+## The cause
+Any unlocked statement counted as one that may have written. So the adapter's own queries followed it in the same transaction, and the first of those took the snapshot. So did the query that follows a rejection.
+
+## The fix
+`SET`, `RESET`, `SHOW` and `LOCK` write nothing, locked or not, and no query follows them. Nor does one follow a rejection if no statement may have written.
+
+## What it costs
+Nothing.
+
+## Tests
+`an_unlocked_setting_or_a_rejection_takes_no_snapshot`.
