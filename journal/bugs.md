@@ -184,6 +184,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
 |  | [A server that waited for no force put four times as much ahead of every decision as one that does](bug-server-got-far-ahead-of-the-disks.md) | fixed |
 |  | [Transactions that were handed over and never taken counted against their user's limit for an hour after they had ended](bug-ended-hand-overs-counted-for-an-hour.md) | fixed |
+|  | [A deep chain of nested calls over slow links never commits](bug-deep-chains-outlast-the-vote.md) | **open** |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
 |  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](bug-diary-waited-for-its-own-garbage.md) | fixed |

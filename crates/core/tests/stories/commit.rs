@@ -28,6 +28,36 @@ fn a_deep_tree_commits_and_a_reader_hears_no_more() {
     assert_eq!(stage.outcome(4, txn), Outcome::Committed);
 }
 
+/// A chain of nested calls over so many hosts commits or not, while each message takes 75 ms.
+fn end_of_a_slow_chain(depth: u32) -> Result<Outcome, Reason> {
+    let mut stage = Stage::new(10);
+    let owner = stage.owner(0);
+    let servers = Vec::from_iter((1..=depth).map(|host| stage.server(host, "s")));
+    let txn = stage.begin(owner);
+    servers.iter().for_each(|&server| stage.offer(server, txn, Vote::Recoverable));
+    stage.call(txn, &[&[owner], &servers[..]].concat());
+    stage.lose(|_, _, _| true);
+    stage.commit(owner, txn);
+    for _ in 0..60 {
+        let under_way = std::mem::take(&mut stage.lost);
+        stage.pass_ms(75);
+        under_way.into_iter().for_each(|(from, to, it)| stage.input(to, Input::Message(from, it)));
+    }
+    stage.finished(owner)
+}
+
+#[test]
+fn a_chain_of_four_hosts_commits_over_round_trips_of_150_ms() {
+    assert_eq!(end_of_a_slow_chain(4), Ok(Outcome::Committed));
+}
+
+// Known issue: journal/bug-deep-chains-outlast-the-vote.md
+#[test]
+#[should_panic(expected = "Err(Timeout)")]
+fn so_does_a_chain_of_nine_hosts() {
+    assert_eq!(end_of_a_slow_chain(9), Ok(Outcome::Committed));
+}
+
 #[test]
 fn each_vote_costs_only_what_it_must() {
     let cost_of = |vote| forces_of(Stage::implicit(5), vote);
