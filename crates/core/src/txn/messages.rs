@@ -155,6 +155,7 @@ impl Manager {
         {
             let is_crowded = self.table.len() >= JOINED_FACTOR * cx.config.transactions_max;
             self.admit(cx, Intake::Calls, is_crowded)?;
+            self.shared.clocks.note_arrival(cx.now, call);
             self.table.insert(Branch::subordinate(cx.now, self.shared.next_stamp(), from, call));
         }
         self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)?;

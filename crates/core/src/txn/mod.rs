@@ -13,6 +13,7 @@
 //! - **What an owner or a handler sees** is one state, by [`validation`] against [`era`]s. A call is
 //!   [`held`] until the host knows that it has not been replaced, and a reply until an abort has left no [`orphans`].
 //! - **A machine that is set back** must not break its word, so promises are first forced as [`pledges`].
+//! - **The age** by which a server orders its waiters is corrected for wrong [`clocks`].
 //! - **Other transports** carry calls as [`tokens`], whose bearers get [`briefs`].
 //!
 //! What makes an implicit vote safe is in [`crate::fencing`]. Nothing here knows of load or contention.
@@ -21,6 +22,7 @@ mod ballots;
 mod branch;
 mod briefs;
 mod call;
+mod clocks;
 mod era;
 mod forget;
 mod held;
@@ -46,8 +48,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::table::Table;
 use self::{
-    branch::Branch, era::Eras, forget::Forgetter, held::HeldCalls, inquiries::Inquiries,
-    orphans::Orphans, owner::Owner, pledges::Pledges, proofs::Proofs, tokens::Bearers,
+    branch::Branch, clocks::Clocks, era::Eras, forget::Forgetter, held::HeldCalls,
+    inquiries::Inquiries, orphans::Orphans, owner::Owner, pledges::Pledges, proofs::Proofs,
+    tokens::Bearers,
 };
 use crate::{
     SessionId, Time,
@@ -110,6 +113,7 @@ struct Shared {
     proofs: Proofs,
     pledges: Pledges,
     eras: Eras,
+    clocks: Clocks,
     orphans: Orphans,
     inquiries: Inquiries,
 }

@@ -24,6 +24,56 @@ fn begin(stage: &mut Stage, host: u32, can_yield: bool) -> Party {
     (owner, hears!(stage, owner, Begun).txn)
 }
 
+/// The age that the server is shown of a try that is born on this host, whose clock leads by so much.
+fn shown_age(stage: &mut Stage, host: u32, lead_s: i64, age: Option<u64>, server: Process) -> Time {
+    let owner = stage.owner(host);
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age, can_yield: None });
+    stage.pass_ms(1000);
+    let txn = hears!(stage, owner, Begun).txn;
+    stage.lose(|_, _, message| matches!(message, Message::Call(_)));
+    stage.send_call(owner, None, txn, server);
+    let Some((.., Message::Call(call))) = stage.lost.last_mut() else { panic!("it made no call") };
+    call.age = call.age.strict_add_signed(lead_s * 1_000_000);
+    stage.deliver_lost();
+    let invoke = hears!(stage, server, Invoke);
+    stage.reply(server, invoke.call);
+    stage.ask(owner, Cancel { txn });
+    while stage.next(server).is_some() {}
+    Time(invoke.age)
+}
+
+#[test]
+fn a_host_whose_clock_is_wrong_neither_passes_the_others_in_a_queue_nor_is_passed() {
+    let mut stage = Stage::new(4);
+    let server = stage.server(2, "s");
+    // Each is a clock that has leapt, or has stood still, while its daemon ran.
+    for lead_s in [-60, 3600, 0, -3600] {
+        (0..70).for_each(|_| _ = shown_age(&mut stage, 0, lead_s, None, server));
+        let earlier = shown_age(&mut stage, 1, 0, None, server);
+        stage.pass_ms(1000);
+        let first_try = stage.now;
+        let between = shown_age(&mut stage, 0, lead_s, None, server);
+        stage.pass_ms(1000);
+        let later = shown_age(&mut stage, 1, 0, None, server);
+        assert!(earlier < between && between < later, "with a lead of {lead_s} s");
+        assert_eq!(shown_age(&mut stage, 0, lead_s, Some(first_try.0), server), between);
+    }
+}
+
+#[test]
+fn old_work_of_a_host_whose_clock_is_right_keeps_its_age() {
+    let mut stage = Stage::new(4);
+    let (server, long_ago) = (stage.server(2, "s"), stage.now);
+    stage.pass_ms(5000);
+    for _ in 0..70 {
+        assert_eq!(shown_age(&mut stage, 0, 0, Some(long_ago.0), server), long_ago);
+    }
+    let ((owner, txn), began) = (begin(&mut stage, 0, false), stage.now);
+    stage.pass_ms(5000);
+    stage.send_call(owner, None, txn, server);
+    assert_eq!(hears!(stage, server, Invoke).age, began.0);
+}
+
 /// One lock, at a server of its own.
 struct Lock {
     server: Process,

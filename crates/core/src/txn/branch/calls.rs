@@ -191,7 +191,8 @@ impl Branch {
             let is_new = cx.trust.grant(cx.now, txn, &cx.peers, &mut cx.replicas);
             cx.out.add("trust_grants", is_new.into());
         }
-        let (age, late, timeout_ms) = (self.age, self.is_late, Some(self.timeout_ms(cx.now)));
+        let age = shared.clocks.age_here(cx.now, txn, self.age);
+        let (late, timeout_ms) = (self.is_late, Some(self.timeout_ms(cx.now)));
         let (tag, marks) = (bearer.map(|(_, tag)| tag), cx.marks.of(txn));
         let (is_last, payload) = (payload.is_none().then_some(true), payload.unwrap_or_default());
         let invoke = Invoke {
