@@ -12,7 +12,7 @@ A disk counted as [behind](bug-three-old-disks-in-silence.md) only if it lacked 
 A run says nothing before its incarnation is durable, so a sound disk lacks none that another replica has met. Answers at the gate now say which incarnation the start found on its disk, and which earlier ones the sender knows of. A disk that lacks one is behind.
 A replacement is exempt, since its old copy explains such runs. Without that, the simulator found a group of three that waited for an operator beside one laggard.
 
-The earlier incarnations are kept in memory. If the fourth reboots after it has heard the new runs and before it has answered, or those reboot again before they meet it, this evidence is gone. That is part of [what remains](bug-three-bad-disks-across-reboots.md).
+The earlier incarnations are kept in memory. If the fourth reboots after it has heard the new runs and before it has answered, or those reboot again before they meet it, this evidence is gone. That was [fixed later](bug-reboots-hid-a-missing-run.md).
 
 ## What it costs
 Two optional fields in answers at the gate.

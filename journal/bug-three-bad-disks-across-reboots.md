@@ -11,12 +11,12 @@ Every replica sees the same in both histories. In the second no commit was lost.
 
 ## The fix
 Only asking an operator after every power loss would cover that. [The cases with markers or two empty disks](bug-three-bad-disks.md) are fixed, and so is [a fourth replica that is ahead of all three](bug-three-old-disks-in-silence.md).
-So is [a fourth that has met later runs of those hosts](bug-old-disks-that-lack-a-run.md), as long as it has that in memory, and they are no replacements and have started only once.
-Left to try for that: each disk keeps the incarnations that it has skipped since it last passed, and each replica those that it has met.
+So is [a fourth that has met later runs of those hosts](bug-old-disks-that-lack-a-run.md), also [across further reboots and on other machines](bug-reboots-hid-a-missing-run.md), but for a loop of crashes on both sides of the backup.
+In what is left the fourth knows of no commit and no run that the three lack, so no fix is possible.
 
 Two backups may also be older than the third, which shows one bad disk. The proof holds there too. Let all four lose power while one guardian rests, and restore one other disk: two replicas are behind, and nothing is lost.
 Or back up that guardian and the third host at that moment, let them make a commit with the first while the fourth is down, and restore all three. The four disks are the same. The first history has one bad disk and all hosts in reach,
 so to wait would break the second promise after any power loss that costs a disk. It was tried: that history and seven other stories, in which a group now comes back by itself with every commit, then needed an operator.
 
 ## Tests
-`a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` and `nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth` are expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.
+`a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` is expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.

@@ -291,6 +291,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](bug-quota-took-the-reserve.md) | fixed |
 |  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](bug-rare-slow-round-trips-cost-commits.md) | **open** |
 |  | [A transaction that only reads forces the log, unless machines are never set back](bug-readers-force-by-default.md) | **open** |
+|  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](bug-reboots-hid-a-missing-run.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
 |  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
 |  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |

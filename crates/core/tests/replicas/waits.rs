@@ -199,9 +199,7 @@ fn a_group_does_not_open_on_three_old_disks_whose_later_runs_the_fourth_has_met(
     }
 }
 
-// Known issue: journal/bug-three-bad-disks-across-reboots.md
 #[test]
-#[should_panic(expected = "lost (0, ")]
 fn nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth() {
     let mut world = open(0, 4);
     let backups = commit_after_a_reboot_that_host_3_has_met(&mut world);
@@ -212,6 +210,56 @@ fn nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth() {
     (0..3).for_each(|host| world.start(host));
     world.weather.cuts.clear();
     world.assert_waits(0, &["waits for an operator"]);
+}
+
+/// The fourth hears every new run, and reboots too, but nobody hears it until the end.
+#[test]
+fn nor_however_often_all_four_reboot_before_the_fourth_is_heard() {
+    for (seed, reboots) in (0..8).zip([1, 2, 5, 12].into_iter().cycle()) {
+        let mut world = open(seed, 4);
+        let backups = commit_after_a_reboot_that_host_3_has_met(&mut world);
+        world.weather.cuts = (0..3).map(|host| (3, host)).collect();
+        (0..3).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+        for _ in 0..reboots {
+            world.pass(ms(100));
+            let hosts = if seed < 4 { 0..4 } else { 3..4 };
+            hosts.clone().for_each(|host| world.kill(world.runs[host as usize]));
+            hosts.for_each(|host| world.start(host));
+        }
+        world.weather.cuts.clear();
+        (0..4).for_each(|host| world.assert_waits(host, &["waits for an operator"]));
+    }
+}
+
+#[test]
+fn nor_if_those_three_are_restored_to_other_machines() {
+    let mut world = open(0, 4);
+    let backups = commit_after_a_reboot_that_host_3_has_met(&mut world);
+    world.machines.clear();
+    world.newcomers.extend(0..3);
+    (0..3).for_each(|host| world.start_from(host, backups[host as usize].clone()));
+    (0..3).for_each(|host| world.assert_waits(host, &["waits for an operator"]));
+}
+
+/// Host 1 comes back on a disk that lacks a run, but no commit. As many others lag as can.
+#[test]
+fn one_disk_that_lacks_a_run_needs_no_operator_beside_laggards_however_often_it_reboots() {
+    for (replicas, laggards) in [(3, 1), (4, 1), (5, 1), (6, 2)] {
+        let mut world = open(0, replicas);
+        (replicas - laggards..replicas).for_each(|host| world.kill(world.runs[host as usize]));
+        (0..2).for_each(|_| _ = world.force(5));
+        world.pass(ms(2000));
+        let backup = world.process(1).storage.clone();
+        world.kill(world.runs[1]);
+        world.start(1);
+        world.pass(ms(100));
+        world.runs.clone().into_iter().for_each(|run| world.kill(run));
+        world.start_from(1, backup);
+        world.pass(ms(100));
+        world.kill(world.runs[1]);
+        (0..replicas).for_each(|host| world.start(host));
+        assert!(world.reopen().is_some(), "{replicas} replicas wait");
+    }
 }
 
 #[test]

@@ -21,7 +21,7 @@
 //! The same goes for disks that are *behind*: they have no proof, and were found to lack a committed entry.
 //! That entry was on a majority, so only a minority can have missed it. If a majority is behind or lost,
 //! one more bad disk among those could have taken the last commits along, and the operator must rule that out.
-//! A disk is behind as well if it lacks an incarnation of its own that another replica has met. No sound
+//! A disk is behind as well if it lacks an incarnation of its own that another replica has [met](super::runs). No sound
 //! one does, since a run says nothing before its incarnation is durable. Beside a founder that is behind,
 //! so is every disk that was empty and took its word, since that one may have been lost.
 //!
@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     HostId,
-    replica::{CaughtUp, Holding, Knock, Position},
+    replica::{CaughtUp, Holding, Knock, Met, Position, Skipped},
 };
 
 use super::{Group, backoff};
@@ -99,6 +99,9 @@ pub struct Gate {
     applied: Option<Position>,
     /// By seat, the incarnation that its start found on its disk.
     found: Vec<Option<u64>>,
+    /// By seat, what it has said of [its own and the others' runs](super::runs).
+    skipped: Vec<Vec<Skipped>>,
+    met: Vec<Vec<Met>>,
     /// The seats that have proof that they have been in no later epoch.
     are_before_next_epoch: Vec<bool>,
     /// By seat, the earliest incarnation that a survivor of a reopening has answered.
@@ -125,6 +128,8 @@ impl Gate {
             were_behind: vec![false; seats],
             applied: None,
             found: vec![None; seats],
+            skipped: vec![Vec::new(); seats],
+            met: vec![Vec::new(); seats],
             are_before_next_epoch: vec![false; seats],
             first_answered: vec![u64::MAX; seats],
             knock_at: Some(Time::default()),
@@ -216,6 +221,18 @@ impl Gate {
         matches!(self.answers[seat], Some(Answer::MayBeOld(last)) if lacks_run || lacks_commit(last))
     }
 
+    /// Nothing, unless it has answered without proof.
+    pub(super) fn skipped_by(&self, seat: Seat) -> &[Skipped] {
+        match self.answers[seat] {
+            Some(Answer::MayBeOld(_)) => &self.skipped[seat],
+            _ => &[],
+        }
+    }
+
+    pub(super) fn met(&self) -> impl Iterator<Item = &Met> {
+        self.met.iter().flatten()
+    }
+
     fn is_believer(&self, seat: Seat) -> bool {
         self.believers[seat] && matches!(self.answers[seat], Some(Answer::MayBeOld(_)))
     }
@@ -284,6 +301,8 @@ impl Group {
             forerunners: self.forerunners.clone(),
             believed_founder: self.store.promises.believed_founder,
             your_origin: Some(self.origin_in(to)).filter(|&origin| origin != 0),
+            skipped: self.store.promises.skipped.clone(),
+            met: self.store.promises.met.clone(),
         };
         self.send(to, holding, turn);
     }
@@ -297,7 +316,11 @@ impl Group {
             self.write_promises(turn);
             turn.out.count("groups_founded");
         }
+        if !holding.may_be_old() {
+            self.forget_met(from);
+        }
         if let Some(gate) = &mut self.gate {
+            (gate.skipped[from], gate.met[from]) = (holding.skipped.clone(), holding.met.clone());
             gate.has_met_founder |= holding.founding();
             let other_founder = gate.founder.filter(|&seat| seat != from);
             gate.founder = holding.founding().then_some(from).or(other_founder);
@@ -367,7 +390,9 @@ impl Group {
     pub fn is_behind(&self) -> bool {
         let promises = &self.store.promises;
         let is_misled = promises.believed_founder() && self.is_founder_behind();
-        (promises.was_behind() || is_misled) && !self.is_current
+        let lacks_run = |gate| self.seats_that_lack_a_run(gate).contains(&self.seat);
+        (promises.was_behind() || is_misled || self.gate.as_ref().is_some_and(lacks_run))
+            && !self.is_current
     }
 
     pub(super) fn note_answer(&mut self, from: Seat, answer: Answer) {
@@ -593,7 +618,8 @@ impl Group {
                     || gate.is_believer(seat) && self.is_founder_behind()
             }
         };
-        (0..self.seats()).filter(is_behind)
+        let lack_a_run = self.seats_that_lack_a_run(gate);
+        (0..self.seats()).filter(move |seat| is_behind(seat) || lack_a_run.contains(seat))
     }
 
     /// Or lost, as all are that it has not heard and need not hear.
@@ -655,6 +681,8 @@ impl Group {
         let was_behind = self.store.promises.was_behind.take().is_some();
         let was_new = std::mem::take(&mut self.store.promises.founding)
             | self.store.promises.believed_founder.take().is_some();
+        // That can wait for the next promises, since it only ever makes a gate stricter.
+        self.store.promises.skipped.clear();
         if was_new || was_rebuilding || was_behind {
             self.write_promises(turn);
         }

@@ -358,6 +358,10 @@ impl Group {
     fn incarnate(&mut self, count: u64, gate: Gate, turn: &mut Turn) {
         let random = turn.rng.random_range(0..1 << (RANDOM_BITS - 1));
         let incarnation = count << RANDOM_BITS | random;
+        // A run that returns to the gate has been in service, and its rival has not.
+        if !gate.is_again() {
+            self.note_skipped(incarnation);
+        }
         self.set_origin(self.seat, incarnation);
         self.take_incarnation(incarnation, gate, turn);
     }
@@ -390,10 +394,14 @@ impl Group {
             }
         }
         for seat in self.others() {
-            if told[seat] > self.store.promises.incarnations[seat] {
+            let known = self.store.promises.incarnations[seat];
+            if told[seat] > known {
+                self.note_met(seat, known);
                 self.store.promises.incarnations[seat] = told[seat];
                 self.forget(seat, turn.now);
                 has_learnt = true;
+            } else if told[seat] < known && self.gate.is_some() {
+                self.note_met(seat, told[seat]);
             }
         }
         self.note_in_service(in_service);

@@ -3,6 +3,7 @@
 //!
 //! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
 //! - [`incarnation`]: telling its runs apart, and what it does when it hears of a rival;
+//! - [`runs`]: showing that a disk lacks a run of its own;
 //! - [`census`]: asking the fleet whether its epoch has ended;
 //! - [`proof`]: what the machine or the operator can tell it of its disk and its forerunner;
 //! - [`fork`]: a machine that was set back with its memory, and what it wrote since;
@@ -33,6 +34,7 @@ mod post;
 mod proof;
 mod pull;
 mod route;
+mod runs;
 mod succession;
 mod survivor;
 mod thrift;

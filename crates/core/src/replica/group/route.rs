@@ -66,6 +66,9 @@ impl Group {
     }
 
     fn dispatch(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
+        if matches!(body, Body::CaughtUp(_)) {
+            self.forget_met(from);
+        }
         match body {
             Body::Outdated(_) | Body::Roster(_) | Body::AskEpoch(_) | Body::SameEpoch(_) => {}
             Body::Invite(_) | Body::Ready(_) | Body::Engaged(_) => {}

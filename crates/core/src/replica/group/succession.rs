@@ -9,7 +9,7 @@ use amalgam_wire::{
 use super::{Gate, Group, post::Word};
 use crate::{
     Fatal, Output,
-    replica::{Turn, WARD},
+    replica::{Seat, Turn, WARD},
 };
 
 /// A last resort skips so many epochs and terms, to get past any that only the lost replicas knew.
@@ -43,9 +43,15 @@ impl Group {
         let old_seat_of = |host| old.roster.members.iter().position(|it| it == host);
         let origin_of = |host| old_seat_of(host).map_or(0, |seat| self.origin_in(seat));
         let origins = roster.members.iter().map(origin_of).collect();
+        let stays =
+            |seat: Seat| is_next && roster.members.get(seat) == old.roster.members.get(seat);
+        let met = old.met.iter().copied().filter(|it| stays(it.seat as Seat)).collect();
+        let skipped = old.skipped.iter().copied().filter(|_| stays(self.seat)).collect();
         let promises = Promises {
             host: old.host,
             roster,
+            met,
+            skipped,
             incarnations,
             machines,
             origins,

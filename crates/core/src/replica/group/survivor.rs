@@ -61,7 +61,7 @@ impl Group {
     }
 
     /// Whether the group was reopened, and this replica has logged nothing since.
-    fn is_just_reopened(&self) -> bool {
+    pub(super) fn is_just_reopened(&self) -> bool {
         let Roster { epoch, founded, after, survivors, .. } = self.roster();
         epoch == founded && !survivors.is_empty() && self.last() == *after
     }
