@@ -15,13 +15,14 @@ To wait for all three would stop a fleet for every dead host, which is far commo
 
 The loss is now louder. A machine that finds itself set back logs `COMMITS MAY BE LOST` for each group of three in which it does. A guardian of three that must give up a branch keeps it as a copy aside, which raises the alert,
 although it may never have heard that the branch was committed. A ward that has restarted may instead wait beside both branches.
-But a guardian can tell only while the two logs can be compared. If the other branch has gone on so far that it comes as a snapshot, the first is still dropped. And the ward may fetch a record from the branch that loses.
+It does so [also if the other branch comes as a snapshot](bug-branch-dropped-for-a-snapshot.md), and no record of the losing branch is then mixed into the other.
 
-It was tried to keep in each snapshot the checksums of the last 16 entries, of every second one of the last 32, and so on. Branches of 30 to 200 entries were then kept aside, but not one of a single entry against 2,000.
-That was left out, since a simulated host with segments of 2 kB then kept too much on its disk (seed 2199023256091). Whether the larger snapshots were the cause was not found out.
+A guardian still gives way to a snapshot in silence if the ward had not heard it for 64 entries, and it got nothing that the ward wrote after hearing it again. That is one round trip after its return.
+The winning branch has no sign of where that was, so it would have to keep every checksum for as long as a guardian is away. Checksums at growing distances were tried, and missed a single entry against 2,000.
+The only other way is not to count a returning guardian until it has one more entry. That was not built: it would save no commit, and would hold up decisions whenever that entry cannot be written, as behind a handover.
 
 ## Tests
-`a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `so_is_one_that_gives_way_to_a_snapshot` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.
+`a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `also_if_the_entry_that_marks_its_return_never_reaches_it` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.
 
 ## An independent check
 By reading, the proof holds, since a revert looks to the ward like a pause. It shows that with three replicas promises 1 and 2 cannot both be kept.

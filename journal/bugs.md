@@ -162,6 +162,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The backlog of a jam filled the network again, just as the slow start ended](bug-backlog-fills-the-network-again.md) | fixed |
 |  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
 |  | [A streamed request could show a mix to a bearer on an old copy of its host](bug-bearer-on-an-old-copy.md) | fixed |
+|  | [With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other](bug-branch-dropped-for-a-snapshot.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
 |  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](bug-checkpoint-waits-for-a-late-writer.md) | fixed |
 |  | [The cleaner reused damaged segments whose records no replica had](bug-cleaner-erased-unmended-damage.md) | fixed |

@@ -223,7 +223,8 @@ impl Writer {
         let number = self.last_sealed() + 1;
         let long_lease = self.lease.announce(number).then_some(true);
         let id = BatchId { run: self.run, number, long_lease };
-        let batch = Batch { id, records: std::mem::take(&mut self.gathered) }.encode_to_vec();
+        let records = std::mem::take(&mut self.gathered);
+        let batch = Batch { id, records, heard: None }.encode_to_vec();
         (self.gathered_bytes, self.gathered_until) = (0, None);
         self.sealed_bytes += batch.len();
         self.sealed.push_back(batch.into());

@@ -7,6 +7,7 @@ use amalgam_wire::{
     HostId, Outcome, Reason, Style, TxnId, Vote,
     local::{Cancel, Checkpoint, Force, Notice, Write},
     peer::Message,
+    replica::Body,
 };
 
 use crate::stage::{DATABASE, Process, Stage, hears};
@@ -794,11 +795,106 @@ fn a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported() {
     assert_both_branches_are_kept(&[(1, 1), (5, 1)]);
 }
 
+#[test]
+fn so_is_one_that_gives_way_to_a_snapshot() {
+    assert_both_branches_are_kept(&[(60, 70)]);
+}
+
+#[test]
+fn however_much_the_two_differ_in_length() {
+    assert_both_branches_are_kept(&[(1, 2000), (2, 200), (30, 200), (200, 300), (200, 70)]);
+}
+
+/// Host 2 does not learn that its branch has lost, and is the only one whose records get through.
+#[test]
+fn a_ward_of_three_takes_no_record_from_the_branch_that_has_lost() {
+    let (mut stage, snapshot, server) = twins_of(3);
+    cut_off(&mut stage, &[2]);
+    write_for_good(&mut stage, server, 200);
+    cut_off(&mut stage, &[1]);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 0..70, FALSE);
+    stage.pass_ms(2000);
+    stage.lose(|from, to, message| {
+        let Message::Replica(message) = message else { return false };
+        let tells = matches!(message.body, Some(Body::Append(_) | Body::Pulled(_)));
+        let brings = matches!(message.body, Some(Body::Fetched(_)));
+        message.group == 0 && (to == 2 && tells || from == 1 && brings)
+    });
+    stage.swap_disk(0, Default::default());
+    stage.pass_ms(5000);
+    stage.heal();
+    stage.pass_ms(10_000);
+    let server = stage.server(0, "s");
+    assert!(stage.records(server) == vec![vec![TRUE; 100]; 200], "it shows a mix");
+}
+
+/// Host 1 is away for long before the snapshot. It returns in the history that is lost, and commits one entry.
+fn assert_kept_by_a_guardian_that_had_been_away(is_cut_at_once: bool) {
+    let [(mut stage, server), (snapshot, _)] = [(); 2].map(|()| {
+        let mut stage = Stage::with(10, |config| config.placement = Placement::ring(10, 3));
+        let server = stage.server(0, "s");
+        stage.pass_ms(1000);
+        cut_off(&mut stage, &[1]);
+        write_for_good(&mut stage, server, 200);
+        (stage, server)
+    });
+    cut_off(&mut stage, &[1, 2]);
+    write(&mut stage, server, 200..201, TRUE);
+    stage.pass_ms(10);
+    let last = stage.host(0).replicas().state(0).unwrap().last;
+    stage.lose(move |from, to, message| {
+        let Message::Replica(message) = message else { return false };
+        let is_later = matches!(&message.body, Some(Body::Append(it))
+            if it.after.index + it.entries.len() as u64 > last.index);
+        from == 2 || to == 2 || is_cut_at_once && message.group == 0 && is_later
+    });
+    stage.pass_ms(600);
+    hears!(stage, server, Forced);
+    cut_off(&mut stage, &[1]);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 200..400, FALSE);
+    stage.pass_ms(100);
+    stage.restart(0);
+    stage.pass_ms(100);
+    stage.heal();
+    stage.pass_ms(10_000);
+    stage.kill(server);
+    let server = stage.server(0, "s");
+    assert_eq!(stage.records(server)[200][0], FALSE);
+    let copies = stage.host(1).replicas().copies_aside();
+    assert!(copies.iter().any(|it| it.excess.is_some()), "a branch is dropped in silence");
+}
+
+#[test]
+fn a_guardian_of_three_that_had_long_been_away_keeps_its_branch_too() {
+    assert_kept_by_a_guardian_that_had_been_away(false);
+}
+
 // Known issue: journal/bug-set-back-with-an-odd-number-of-replicas.md
 #[test]
 #[should_panic(expected = "a branch is dropped in silence")]
-fn so_is_one_that_gives_way_to_a_snapshot() {
-    assert_both_branches_are_kept(&[(60, 70)]);
+fn also_if_the_entry_that_marks_its_return_never_reaches_it() {
+    assert_kept_by_a_guardian_that_had_been_away(true);
+}
+
+#[test]
+fn a_guardian_of_three_that_only_lags_sets_nothing_aside() {
+    for (before, away, is_restarted) in [(1, 200, false), (100, 70, true), (3, 2000, true)] {
+        let (mut stage, _, server) = twins_of(3);
+        write_for_good(&mut stage, server, before);
+        cut_off(&mut stage, &[1]);
+        write(&mut stage, server, before..before + away, TRUE);
+        stage.pass_ms(1000);
+        if is_restarted {
+            stage.restart_daemon(0);
+            stage.pass_ms(1000);
+        }
+        stage.heal();
+        stage.pass_ms(5000);
+        assert!(stage.host(1).replicas().is_caught_up());
+        assert_eq!(stage.counter(1, "replicas_overruled"), 0);
+    }
 }
 
 fn assert_both_branches_are_kept(lengths: &[(u64, u64)]) {
@@ -828,7 +924,9 @@ fn assert_both_branches_are_kept(lengths: &[(u64, u64)]) {
             }
             stage.kill(server);
             let server = stage.server(0, "s");
-            let loser = if stage.records(server)[0][0] == TRUE { 2 } else { 1 };
+            let records = stage.records(server);
+            let (loser, won) = if records[0][0] == TRUE { (2, commits) } else { (1, false_writes) };
+            assert_eq!(records, vec![records[0].clone(); won as usize], "a mix: {story}");
             let copies = stage.host(loser).replicas().copies_aside();
             let is_kept = copies.iter().any(|it| it.group == 0 && it.excess.is_some());
             assert!(is_kept, "a branch is dropped in silence: {story}");

@@ -120,6 +120,9 @@ impl Group {
 
     /// Records are welcome from anybody, however late.
     pub(super) fn handle_fetched(&mut self, from: Seat, fetched: Fetched, turn: &mut Turn) {
+        if self.is_of_another_branch(&fetched) {
+            return turn.out.count("records_of_forks_refused");
+        }
         self.note_has_all_at(fetched.has_all_at, turn);
         let is_ours = |it: &&mut Backfill| it.id.wrapping_sub(fetched.id) <= it.turns;
         let Some(backfill) = self.backfill.as_mut().filter(is_ours) else { return };

@@ -12,10 +12,28 @@
 //! term replaces the other branch, as in Raft. Only the ward writes records, so a fork that it meets at
 //! the gate is its own doing. It takes whichever branch enough of its guardians vouch for.
 
-use amalgam_wire::replica::{Append, Point};
+use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Snapshot};
+use bytes::Bytes;
+use prost::{Message, encoding};
 
-use super::Group;
-use crate::replica::{Seat, Turn, WARD, consensus::end_of};
+use super::{Group, Leader};
+use crate::replica::{
+    Seat, Turn, WARD,
+    consensus::end_of,
+    store::{handover, trails::TRAIL_ENTRIES},
+};
+
+/// The number of the field `heard` in a batch.
+const HEARD_TAG: u32 = 3;
+
+/// What the ward of three replicas knows of their [trails](crate::replica::store::trails).
+#[derive(Default)]
+pub struct Marks {
+    /// A bit for each seat that the next batch is to be marked for.
+    due: u32,
+    /// By seat, the last entry that it has marked in this term.
+    last: [Option<u64>; 3],
+}
 
 impl Group {
     /// Notes where another replica's log ends. False if it has an entry which this run wrote and has forgotten.
@@ -85,6 +103,59 @@ impl Group {
     /// make way therefore keeps its own branch aside, and says so.
     pub(super) fn would_lose_its_branch_to(&self, append: &Append) -> bool {
         self.seats() == 3 && self.seat != WARD && self.node.fork_in(append).is_some()
+    }
+
+    /// The same for a pulled log, whose fork may lie before its snapshot. A ward that has applied its own
+    /// branch must make way as a whole too, or its records would pass for those that the snapshot names.
+    pub(super) fn would_lose_its_branch_to_copy(&self, copy: &LogCopy) -> bool {
+        let is_off_the_trails = |snapshot: &Snapshot| {
+            let applied = Point { position: snapshot.applied, checksum: snapshot.checksum };
+            snapshot.trails.as_ref().is_some_and(|trails| {
+                self.store.is_applied_off(applied, trails)
+                    || self.seat != WARD && self.store.is_unapplied_off(snapshot.applied, trails)
+            })
+        };
+        self.would_lose_its_branch_to(&copy.tail)
+            || copy.snapshot.as_ref().is_some_and(is_off_the_trails)
+    }
+
+    /// Whether these records come from a ledger of another branch, where others may have their names.
+    pub(super) fn is_of_another_branch(&self, fetched: &Fetched) -> bool {
+        let told = fetched.applied.zip(fetched.trails.as_ref());
+        told.is_some_and(|(applied, trails)| self.store.is_applied_off(applied, trails))
+    }
+
+    /// A guardian that is back from beyond its trail may just have helped to commit, so its mark cannot wait for work.
+    pub(super) fn note_acknowledged(&mut self, from: Seat, turn: &mut Turn) {
+        let may_fork = self.seats() == 3 && !turn.directory.machines_are_never_set_back;
+        let Some(leader) = self.leader.as_mut().filter(|_| may_fork && self.seat == WARD) else {
+            return;
+        };
+        leader.marks.due |= 1 << from;
+        let marked = leader.marks.last[from].or(self.store.marked(from)).unwrap_or(0);
+        if self.node.last().index >= marked.saturating_add(TRAIL_ENTRIES)
+            && self.takes_entries(turn.now)
+            && !turn.disk.is_overloaded()
+        {
+            self.propose(vec![Batch::default().encode_to_vec().into()], turn);
+            turn.out.count("trails_renewed");
+        }
+    }
+
+    /// Adds the marks that are due to the batch of the next entry, if there is room for them.
+    pub(super) fn mark_heard(&mut self, batch: &mut Bytes, turn: &Turn) {
+        let Some(Leader { marks, .. }) = &mut self.leader else { return };
+        let bytes = batch.len() + encoding::uint32::encoded_len(HEARD_TAG, &marks.due);
+        if marks.due == 0 || handover::is_batch_of_one(batch) || !turn.disk.fits(bytes) {
+            return;
+        }
+        let (due, mut marked) = (std::mem::take(&mut marks.due), Vec::with_capacity(bytes));
+        marked.extend_from_slice(batch);
+        encoding::uint32::encode(HEARD_TAG, &due, &mut marked);
+        *batch = marked.into();
+        for seat in (0..marks.last.len()).filter(|seat| due >> seat & 1 == 1) {
+            marks.last[seat] = Some(self.node.last().index + 1);
+        }
     }
 
     /// Whether a pulled log is to replace this one.

@@ -60,7 +60,9 @@ impl Group {
 
     fn fetched(&self, id: u64, turn: &Turn) -> Fetched {
         let has_all_at = self.is_caught_up(turn.disk).then_some(self.store.applied.index);
-        Fetched { id, has_all_at, ..Fetched::default() }
+        let trails = self.store.trails();
+        let applied = trails.is_some().then(|| self.store.applied_point());
+        Fetched { id, has_all_at, applied, trails, ..Fetched::default() }
     }
 
     pub(super) fn expire_copies(&mut self, now: Time) {

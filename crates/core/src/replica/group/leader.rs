@@ -8,6 +8,7 @@ use amalgam_wire::replica::{Append, Appended, Body, InCharge, Poll, Polled};
 
 use super::{
     Group, RETRY, backoff,
+    fork::Marks,
     lease::Answers,
     mover::Move,
     thrift::{Progress, Thrift},
@@ -29,6 +30,7 @@ pub struct Leader {
     /// By seat; the leader's own is unused.
     followers: Vec<Follower>,
     pub answers: Answers,
+    pub marks: Marks,
     thrift: Thrift,
     pub moving: Option<Move>,
     /// How far it had got when an operator last checked its followers.
@@ -61,6 +63,7 @@ impl Leader {
             round: 0,
             followers: vec![Follower::default(); seats],
             answers: Answers::default(),
+            marks: Marks::default(),
             thrift: Thrift::new(seats, quorum),
             moving: None,
             checked: Progress::default(),
@@ -224,6 +227,9 @@ impl Group {
         }
         if self.node.is_behind_window(from) {
             self.tell_holding(from, turn);
+        }
+        if self.node.matched(from) > matched_before {
+            self.note_acknowledged(from, turn);
         }
     }
 

@@ -280,7 +280,10 @@ impl Group {
     }
 
     /// Returns the checksums of their entries.
-    pub fn propose(&mut self, batches: Vec<Bytes>, turn: &mut Turn) -> Vec<Option<u32>> {
+    pub fn propose(&mut self, mut batches: Vec<Bytes>, turn: &mut Turn) -> Vec<Option<u32>> {
+        if let Some(first) = batches.first_mut() {
+            self.mark_heard(first, turn);
+        }
         let checksums = self.node.propose(batches);
         if let Some(leader) = &mut self.leader {
             leader.answers.note_proposed(self.node.last().index, turn.now);

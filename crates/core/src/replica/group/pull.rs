@@ -136,7 +136,7 @@ impl Group {
         let makes_sense = fits && consensus::is_plausible(tail, self.node.term());
         if makes_sense && self.yields_to_copy(holder, tail, turn) && !self.node.has_overruled(tail)
         {
-            if self.would_lose_its_branch_to(tail) {
+            if self.would_lose_its_branch_to_copy(&copy) {
                 return self.note_overruled(turn);
             }
             self.adopt(copy, turn);

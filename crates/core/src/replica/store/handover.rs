@@ -9,7 +9,11 @@ pub fn encode(roster: &Roster) -> Bytes {
 }
 
 pub fn is_one(entry: &Entry) -> bool {
-    entry.batch.first() == Some(&0)
+    is_batch_of_one(&entry.batch)
+}
+
+pub fn is_batch_of_one(batch: &[u8]) -> bool {
+    batch.first() == Some(&0)
 }
 
 pub fn decode(entry: &Entry) -> Option<Roster> {

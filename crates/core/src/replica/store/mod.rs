@@ -11,6 +11,7 @@ mod salvage;
 mod spares;
 #[cfg(test)]
 mod tests;
+pub mod trails;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,7 +23,7 @@ use amalgam_wire::{
     record::{Data, Record},
     replica::{
         Aside, Batch, BatchId, Content, Copies, Dropped, Entered, Entry, Frame, NumberedEntry,
-        Place, Point, Position, Promises, Roster, SetAside, Snapshot,
+        Place, Point, Position, Promises, Roster, SetAside, Snapshot, Trails,
     },
 };
 use prost::Message;
@@ -57,6 +58,7 @@ pub struct Store {
     pub last_batch: BatchId,
     /// That of the entry which holds it.
     pub last_batch_checksum: Option<u32>,
+    trails: Trails,
     pub index: Index,
     gaps: Gaps,
     spares: BTreeMap<(String, Lsn), Data>,
@@ -303,6 +305,7 @@ impl Store {
             ledger: self.ledger.encode(),
             checksum: self.applied_checksum,
             last_batch_checksum: self.last_batch_checksum,
+            trails: self.trails(),
         }
     }
 
@@ -430,9 +433,11 @@ impl Store {
             let next = self.unapplied.pop_front_if(|(entry, _)| !handover::is_one(entry));
             let Some((entry, location)) = next else { break };
             self.unapplied_bytes -= entry.batch.len();
+            let batch = Batch::decode(entry.batch.clone()).ok();
+            let heard = batch.as_ref().map_or(0, Batch::heard);
+            trails::extend(&mut self.trails, self.applied, &entry, heard);
             self.applied = Position { term: entry.term, index: self.applied.index + 1 };
             self.applied_checksum = entry.checksum;
-            let batch = Batch::decode(entry.batch).ok();
             let batch = batch
                 .filter(|batch| batch.records.iter().all(|frame| frame.record.is_some()))
                 .ok_or_else(|| Fatal::Damaged("an entry holds unknown records".into()))?;
@@ -515,6 +520,7 @@ impl Store {
         self.loose.retain(|&index, _| index > snapshot.applied.index);
         (self.applied, self.last_batch) = (snapshot.applied, snapshot.last_batch);
         self.last_batch_checksum = snapshot.last_batch_checksum;
+        self.trails = snapshot.trails.clone().unwrap_or_default();
         (self.ledger, self.applied_checksum) = (ledger, snapshot.checksum);
     }
 }
