@@ -29,4 +29,4 @@ By reading, and nothing was run. A daemon that merely restarts is not taken for 
 Its own origin is durable before it knocks, and goes with it into the next epoch. One that it does not know is told as 0, which nobody notes.
 
 **One false alarm was found.** A guardian whose replica is voided in a seat that it keeps, as after a reopening without a successor for it, goes on with its incarnation but without its origin. The others still have that.
-So its daemon's next restart starts over as a replacement, once, and waits for every member. That costs time and no data. `begin_with` should be given the origin too.
+So its daemon's next restart starts over as a replacement, once, and waits for every member. That costs time and no data. It is [fixed](bug-origins-out-of-step.md).

@@ -236,6 +236,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
 |  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
 |  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
+|  | [After a reopening or two moves, a daemon that restarted could take itself for another copy](bug-origins-out-of-step.md) | fixed |
 |  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](bug-outbid-guardian-ignores-the-word.md) | fixed |
 |  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
 |  | [After a move, a daemon that restarted took its own earlier run for another copy](bug-own-origin-lost-in-a-move.md) | fixed |

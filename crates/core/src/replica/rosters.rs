@@ -274,21 +274,30 @@ impl Replicas {
         // The others may still know the void replica's incarnation, and would take it for a rival's.
         let namesake = if self.groups[at].is_apprentice() { OWN } else { at };
         let incarnation = self.groups[namesake].established_incarnation();
+        // So they may its origin, which its next resumption would take for another copy's.
+        let origin = self.groups[at].own_origin();
         if self.groups[at].is_blank() {
             self.drop_replica(at);
         } else {
             self.set_aside(now, at, excess, out);
         }
-        self.create_as(now, roster, incarnation, out);
+        self.create_as(now, roster, incarnation, origin, out);
         self.groups[at..].rotate_right(1);
     }
 
     fn create(&mut self, now: Time, roster: Roster, out: &mut Outbox) {
-        self.create_as(now, roster, self.groups[OWN].established_incarnation(), out);
+        self.create_as(now, roster, self.groups[OWN].established_incarnation(), 0, out);
     }
 
     /// A member that has no replica may have had one, so it counts as a lost disk.
-    fn create_as(&mut self, now: Time, roster: Roster, incarnation: Option<u64>, out: &mut Outbox) {
+    fn create_as(
+        &mut self,
+        now: Time,
+        roster: Roster,
+        incarnation: Option<u64>,
+        origin: u64,
+        out: &mut Outbox,
+    ) {
         let (host, turn) = (self.shared.directory.host, &mut self.shared.turn(now, out));
         let (is_member, is_own) = (roster.members.contains(&host), roster.group == host);
         let ticket = if is_member { 0 } else { turn.rng.random_range(1..u64::MAX) };
@@ -297,7 +306,7 @@ impl Replicas {
         let mut group =
             Group::new(Store::create(promises, turn.disk), turn.disk, turn.directory, now);
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
-            group.begin_with(incarnation, turn);
+            group.begin_with(incarnation, origin, turn);
         }
         if self.has_forerunner || self.groups.iter().any(Group::is_replacement) {
             group.begin_as_replacement(turn);

@@ -475,6 +475,24 @@ fn after_a_move_a_daemon_may_restart_beside_a_dead_guardian() {
     }
 }
 
+/// Host 1 misses both moves, and must not hold the origin of host 3's former replica against its new one.
+#[test]
+fn nor_is_it_taken_for_another_copy_by_a_member_that_has_missed_its_leaving_and_return() {
+    let mut stage = Stage::with(8, |config| config.disks_are_never_restored = false);
+    stage.lose(|from, to, _| from == 1 || to == 1);
+    for (from, to) in [(3, 6), (6, 3)] {
+        move_guardian(&mut stage, from, to);
+        stage.pass_ms(3000);
+    }
+    stage.heal();
+    stage.pass_ms(3000);
+    assert_eq!(stage.counter(1, "epochs_skipped"), 1);
+    stage.crash(2);
+    stage.restart_daemon(3);
+    stage.pass_ms(1000);
+    assert!(!stage.host(3).replicas().state(0).unwrap().at_gate, "it waits for the dead one");
+}
+
 // Known issue: journal/bug-restart-in-an-unannounced-handover.md
 #[test]
 #[should_panic(expected = "three of the new four run, and nothing is decided")]

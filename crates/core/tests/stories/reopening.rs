@@ -248,6 +248,25 @@ fn a_missing_guardian_that_keeps_its_seat_is_not_taken_for_an_old_copy_of_itself
 }
 
 #[test]
+fn nor_when_its_daemon_restarts_later_beside_a_dead_host() {
+    let mut stage = Stage::with(8, |config| config.disks_are_never_restored = false);
+    commit(&mut stage);
+    stage.lose(|from, to, _| [from, to].iter().any(|it| [0, 3].contains(it)));
+    let reopening = Reopening::begin(&states(&mut stage, &[1, 2]), true).unwrap();
+    let roster = agree_on(&mut stage, &reopening, &[0, 1, 2, 3], &[1, 2], 10).unwrap();
+    stage.crash(0);
+    stage.publish(roster, &[1, 2, 4, 5, 6, 7]);
+    stage.heal();
+    stage.restart(0);
+    stage.pass_ms(5000);
+    assert!(stage.host(3).replicas().is_caught_up());
+    stage.crash(2);
+    stage.restart_daemon(3);
+    stage.pass_ms(1000);
+    assert!(!stage.host(3).replicas().state(0).unwrap().at_gate, "it waits for the dead one");
+}
+
+#[test]
 fn nothing_is_proposed_until_every_survivor_has_every_record() {
     let mut stage = Stage::with(8, |config| config.segment_bytes = 4 << 10);
     let server = stage.server(0, "s");

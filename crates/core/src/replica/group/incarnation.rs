@@ -192,6 +192,11 @@ impl Group {
         self.store.promises.origins.get(seat).copied().unwrap_or(0)
     }
 
+    /// 0 if it has no seat.
+    pub fn own_origin(&self) -> u64 {
+        self.origin_in(self.seat)
+    }
+
     /// Its own origin, unless that is its present incarnation.
     pub(super) fn resumed_origin(&self) -> Option<u64> {
         let own = self.store.promises.incarnations[self.seat];
@@ -206,7 +211,7 @@ impl Group {
         }
     }
 
-    fn set_origin(&mut self, seat: Seat, origin: u64) {
+    pub(super) fn set_origin(&mut self, seat: Seat, origin: u64) {
         let seats = self.seats();
         self.store.promises.origins.resize(seats, 0);
         self.store.promises.origins[seat] = origin;

@@ -15,6 +15,10 @@ use crate::{
 /// A last resort skips so many epochs and terms, to get past any that only the lost replicas knew.
 const LEAP: u64 = 1000;
 
+fn ticket_in(roster: &Roster, seat: Seat) -> u64 {
+    roster.tickets.get(seat).copied().unwrap_or(0)
+}
+
 impl Group {
     /// Takes its seat in a later roster. `incarnation` is the host's own, if it has one to go by.
     pub fn enter(&mut self, roster: Roster, incarnation: Option<u64>, turn: &mut Turn) {
@@ -40,8 +44,17 @@ impl Group {
         let machine_of = |&host| self.machine_in(self.seat_of(host)?);
         let machines = roster.members.iter().map(|it| machine_of(it).unwrap_or(0)).collect();
         // Its own too, or its next resumption would take that for another copy's.
+        // But a host that has left and returned in between has a new replica, with an origin of its own.
         let old_seat_of = |host| old.roster.members.iter().position(|it| it == host);
-        let origin_of = |host| old_seat_of(host).map_or(0, |seat| self.origin_in(seat));
+        let origin_of = |host| {
+            let has_stayed = |&seat: &Seat| {
+                is_next
+                    || seat == self.seat
+                    || roster.members.get(seat) == Some(host)
+                        && ticket_in(&roster, seat) == ticket_in(&old.roster, seat)
+            };
+            old_seat_of(host).filter(has_stayed).map_or(0, |seat| self.origin_in(seat))
+        };
         let origins = roster.members.iter().map(origin_of).collect();
         let stays =
             |seat: Seat| is_next && roster.members.get(seat) == old.roster.members.get(seat);
@@ -65,8 +78,11 @@ impl Group {
     }
 
     /// A new replica goes by its host's incarnation. If it picked a later one, an old copy of the
-    /// host would push out its successor.
-    pub fn begin_with(&mut self, incarnation: u64, turn: &mut Turn) {
+    /// host would push out its successor. `origin` is that of the void replica which it replaces, or 0.
+    pub fn begin_with(&mut self, incarnation: u64, origin: u64, turn: &mut Turn) {
+        if origin != 0 {
+            self.set_origin(self.seat, origin);
+        }
         self.store.promises.incarnations[self.seat] = incarnation;
         self.write_promises(turn);
         self.gate = Some(Gate::again(self.seats()));
