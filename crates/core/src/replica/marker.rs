@@ -8,8 +8,11 @@
 //! | the log | verdict |
 //! | --- | --- |
 //! | reaches the end, and has the same incarnations | those replicas have forgotten nothing |
-//! | ends sooner | it is an old disk, and is rebuilt like a lost one |
+//! | ends sooner, or has an earlier incarnation | it is an old disk, and is rebuilt like a lost one |
 //! | is another, or there is no marker | it may be old |
+//!
+//! A run on an empty disk must not make the machine forget that. So the marker keeps each replica's last
+//! mark, and the last end at which any was current, until there are new ones.
 //!
 //! The driver also remembers, on its disk, the machine on which the host last passed its gates. A start
 //! on any other is a *replacement*, whose forerunner may still run.
@@ -17,15 +20,25 @@
 //! Each start writes new promises. On a full disk a loop of crashes would so use up the cleaner's reserve.
 //! There a start therefore cleans first. Meanwhile its replicas do nothing, and the marker stays as it was.
 
-use amalgam_wire::replica::Marker;
+use amalgam_wire::replica::{Mark, Marker};
 
-use super::{OWN, Replicas, group::Group};
+use super::{
+    OWN, Replicas,
+    group::{Group, count_of},
+};
 use crate::{Fatal, Outbox, Time, log::Location};
 
 /// What the machine knew, until the replicas start.
 pub(super) struct Recalled {
     marker: Option<Marker>,
     is_replacement: bool,
+}
+
+/// The last mark that each replica has had on this machine, and where the log ended when any last had one.
+#[derive(Default)]
+pub(super) struct Marked {
+    marks: Vec<Mark>,
+    end: (u64, u32),
 }
 
 impl Replicas {
@@ -40,10 +53,22 @@ impl Replicas {
         let end = self.shared.disk.durable_end();
         // A run without a current replica has promised nothing, and may have had a log that was erased.
         let is_short = |it: &Marker| (end.segment, end.offset) < (it.segment, it.offset);
-        let is_behind =
-            marker.is_some_and(|it| it.behind || !it.current.is_empty() && is_short(it));
         let is_shown =
             |it: &Group| (!it.store.promises.rebuilding || it.is_salvaged()) && !it.is_halted;
+        if let Some(it) = marker {
+            let marks = [&it.current[..], &it.former].concat();
+            self.marked = Marked { marks, end: (it.segment, it.offset) };
+        }
+        // The ends of two logs do not compare, but a log that was made later has later incarnations.
+        let is_before = |mark: &Mark| {
+            let group = self.groups.iter().find(|it| it.store.group == mark.group && is_shown(it));
+            group.and_then(Group::incarnation).is_some_and(|own| {
+                let (own, marked) = (count_of(own), count_of(mark.incarnation));
+                own < marked || own == marked && marker.is_some_and(is_short)
+            })
+        };
+        let is_behind = self.marked.marks.iter().any(is_before)
+            || marker.is_some_and(|it| it.behind || !it.current.is_empty() && is_short(it));
         let is_news = is_behind && self.groups.iter().any(is_shown);
         self.was_behind = is_news || marker.is_some_and(|it| it.behind);
         self.has_forerunner = is_replacement && !self.groups[OWN].is_unused();
@@ -102,7 +127,31 @@ impl Replicas {
         let Location { segment, offset, .. } = disk.durable_end();
         let marks = self.groups.iter().filter_map(|group| group.mark(disk));
         let current = Vec::from_iter(marks.filter(|_| !self.is_superseded()));
-        Marker { segment, offset, behind: self.was_behind && current.is_empty(), current }
+        let is_former = |mark: &&Mark| current.iter().all(|it| it.group != mark.group);
+        let former = self.marked.marks.iter().filter(is_former).copied().collect();
+        let (segment, offset) =
+            if current.is_empty() { self.marked.end } else { (segment, offset) };
+        Marker { segment, offset, behind: self.was_behind && current.is_empty(), current, former }
+    }
+
+    /// To be called at the end of every turn.
+    pub(super) fn note_marks(&mut self) {
+        let (disk, marks, mut is_any_current) = (&self.shared.disk, &mut self.marked.marks, false);
+        for mark in self.groups.iter().filter_map(|group| group.mark(disk)) {
+            match marks.iter_mut().find(|it| it.group == mark.group) {
+                Some(last) => *last = mark,
+                None => marks.push(mark),
+            }
+            is_any_current = true;
+        }
+        if is_any_current {
+            let Location { segment, offset, .. } = disk.durable_end();
+            self.marked.end = (segment, offset);
+            // If it takes such a seat again, that may be with a lower incarnation.
+            let has_seat =
+                |group| self.groups.iter().any(|it| it.store.group == group && !it.is_apprentice());
+            marks.retain(|mark| has_seat(mark.group));
+        }
     }
 
     /// Whether another copy of this host may run, and some replica has not heard of this one. The

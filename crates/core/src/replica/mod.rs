@@ -42,7 +42,7 @@ use self::{
     cleaner::Cleaner,
     disk::{Disk, Done, Reader},
     group::Group,
-    marker::Recalled,
+    marker::{Marked, Recalled},
     scrubber::Scrubber,
     store::Indexer,
     turn::{Shared, Turn},
@@ -98,6 +98,7 @@ pub struct Replicas {
     put_off: Option<Recalled>,
     /// The log was found behind its marker.
     was_behind: bool,
+    marked: Marked,
     /// This run has taken over from another machine, whose replicas it may not all know of yet.
     has_forerunner: bool,
     /// The last force and the last confirmation that the host has been told of.
@@ -157,6 +158,7 @@ impl Replicas {
             checked_with: None,
             put_off: None,
             was_behind: false,
+            marked: Marked::default(),
             has_forerunner: false,
             forced: Ticket::default(),
             confirmed: Ticket::default(),
@@ -299,6 +301,7 @@ impl Replicas {
         self.shared.disk.flush(now, out);
         self.drain_disk(now, out);
         self.shared.disk.room = self.room_on_disk();
+        self.note_marks();
     }
 
     fn flush_replicas(&mut self, now: Time, out: &mut Outbox) {

@@ -93,6 +93,66 @@ fn logs_that_are_behind_their_markers_count_as_lost_however_often_they_are_resto
     }
 }
 
+/// Hosts 0 to 2 make a commit without host 3. Their daemons then start on each of these disks in turn.
+fn commit_and_start_from(world: &mut World, disks: &[&[MemoryStorage]]) {
+    world.cut_off(3);
+    world.force(100);
+    for disks in disks {
+        (0..3).for_each(|host| _ = world.kill_daemon(world.runs[host]));
+        (0..3).for_each(|host| world.start_from(host, disks[host as usize].clone()));
+        world.pass(ms(100));
+    }
+    world.kill(world.runs[3]);
+    world.weather.cuts.clear();
+    world.start(3);
+}
+
+#[test]
+fn so_they_do_after_starts_on_empty_disks() {
+    let mut world = open(0, 4);
+    world.pass(ms(2000));
+    let backups = [0, 1, 2].map(|host| world.process(host).storage.clone());
+    let empty = [(); 3].map(|()| MemoryStorage::new());
+    commit_and_start_from(&mut world, &[&empty, &empty, &backups]);
+    world.assert_waits(0, &["too few copies"]);
+}
+
+#[test]
+fn and_if_they_are_longer_than_the_logs_that_were_rebuilt_since() {
+    let mut world = open(0, 4);
+    for _ in 0..100 {
+        world.restart_daemon(0);
+        world.reopen().unwrap();
+    }
+    world.pass(ms(2000));
+    let backups = [0, 1, 2].map(|host| world.process(host).storage.clone());
+    world.cut_off(3);
+    for host in 0..3 {
+        let long = world.process(host).replicas.marker();
+        world.kill_daemon(world.runs[host as usize]);
+        world.start_from(host, MemoryStorage::new());
+        world.pass(ms(2000));
+        assert!(world.process(host).replicas.marker().segment + 2 < long.segment);
+    }
+    commit_and_start_from(&mut world, &[&backups]);
+    world.assert_waits(0, &["too few copies"]);
+}
+
+/// As when a daemon has started before its disk was mounted.
+#[test]
+fn the_true_logs_are_not_behind_after_starts_on_empty_disks() {
+    let mut world = open(0, 4);
+    world.force(100);
+    (0..4).for_each(|host| _ = world.kill_daemon(world.runs[host]));
+    let disks = world.shelf.clone();
+    (0..4).for_each(|host| world.start_from(host, MemoryStorage::new()));
+    world.pass(ms(100));
+    (0..4).for_each(|host| _ = world.kill_daemon(world.runs[host]));
+    disks.into_iter().for_each(|(host, disk)| world.start_from(host, disk));
+    assert_nothing_lost(&mut world);
+    assert_eq!(world.count("old_logs_noticed"), 0);
+}
+
 #[test]
 fn a_machine_that_goes_back_together_with_its_marker_catches_up() {
     for host in 0..2 {

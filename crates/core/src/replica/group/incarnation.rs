@@ -56,7 +56,7 @@ const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
 const PROMPT_BIDS: u32 = 3;
 
 /// An incarnation without its random bits.
-fn count_of(incarnation: u64) -> u64 {
+pub fn count_of(incarnation: u64) -> u64 {
     incarnation >> RANDOM_BITS
 }
 
@@ -190,6 +190,11 @@ impl Group {
     /// The last incarnation in this seat that is known to have been drawn anew, or 0.
     pub(super) fn origin_in(&self, seat: Seat) -> u64 {
         self.store.promises.origins.get(seat).copied().unwrap_or(0)
+    }
+
+    /// None if it has no seat.
+    pub fn incarnation(&self) -> Option<u64> {
+        self.store.promises.incarnations.get(self.seat).copied()
     }
 
     /// 0 if it has no seat.
@@ -369,6 +374,8 @@ impl Group {
         }
         self.set_origin(self.seat, incarnation);
         self.take_incarnation(incarnation, gate, turn);
+        // One that is current on the operator's word gets here too. A mark ahead of its disk would make that an old one.
+        self.current_with = self.store.written;
     }
 
     fn take_incarnation(&mut self, incarnation: u64, gate: Gate, turn: &mut Turn) {

@@ -47,6 +47,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
+pub use self::incarnation::count_of;
 use self::{
     backfill::Backfill,
     census::Census,

@@ -166,6 +166,9 @@ impl Group {
         (self.post.term_frame, self.post.promises_frame) = (self.store.written, self.store.written);
         if established.is_some() {
             self.gate = Some(Gate::again(self.seats()));
+        } else {
+            // The roster may have raised its incarnation, and no mark may be ahead of the disk.
+            self.current_with = self.store.written;
         }
         self.report_advance(turn);
     }

@@ -1,0 +1,22 @@
+# Three restored disks lost a commit on machines that had stayed up, if those had run on empty disks in between
+
+New. Fixed.
+
+Found by an independent tester of the core, on real processes.
+
+## How it showed
+Three hosts lost their disks after a commit that the fourth had missed. Their daemons started on the empty directories, and then on backups. The group opened without the commit, although no machine had rebooted.
+So it did if the three logs had been rebuilt between the backup and the commit, and were now shorter than their backups.
+
+## The cause
+A run without a current replica left a marker that said nothing of earlier runs. And a log counted as old only if it ended before the marker, which means nothing between two different logs.
+
+## The fix
+The marker keeps each replica's last mark until that has a new one, and the last end at which any was current. A log is also old if a replica's incarnation has a lower count than its mark, or the same count and the log ends sooner.
+Such *former* marks prove nothing else, so the true log still passes as after a reboot if a daemon has once started without it. A replica has no mark while a newly drawn incarnation is on its way to the disk.
+
+## What it costs
+One optional field in the marker, which is empty while all replicas are current.
+
+## Tests
+`so_they_do_after_starts_on_empty_disks` and `and_if_they_are_longer_than_the_logs_that_were_rebuilt_since`. `the_true_logs_are_not_behind_after_starts_on_empty_disks` guards the harmless case.
