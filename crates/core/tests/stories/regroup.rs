@@ -459,6 +459,18 @@ fn restarts_of_the_daemons_that_stay_delay_no_handover_that_was_never_announced(
     }
 }
 
+#[test]
+fn a_move_ends_if_its_newcomer_is_drained_while_it_copies() {
+    let mut stage = Stage::new(8);
+    let is_copy = |it: &GroupMessage| matches!(it.body, Some(Body::Pulled(_)));
+    stage.lose(move |_, to, it| to == 6 && matches!(it, Message::Replica(it) if is_copy(it)));
+    move_guardian(&mut stage, 3, 6);
+    set_state(&mut stage, 6, State::Draining);
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_eq!((members(&mut stage, 0), stage.counter(0, "moves")), (vec![0, 1, 2, 3], 0));
+}
+
 /// Seed 2199023256969. Each member must carry its own origin into the new epoch, as the others do.
 #[test]
 fn after_a_move_a_daemon_may_restart_beside_a_dead_guardian() {

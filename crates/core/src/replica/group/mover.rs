@@ -24,7 +24,7 @@ use rand::Rng;
 
 use super::Group;
 use crate::{
-    Time,
+    State, Time,
     replica::{Seat, Turn, WARD, directory::is_sensible, store::handover},
 };
 
@@ -104,6 +104,10 @@ impl Group {
     }
 
     pub fn handle_map(&mut self, turn: &mut Turn) {
+        let is_unfit = |it: &Move| turn.directory.map.state(it.newcomer) != Some(State::Active);
+        if self.moving().is_some_and(is_unfit) {
+            self.abandon_move(turn);
+        }
         self.reconsider_look();
         self.mend(turn);
     }

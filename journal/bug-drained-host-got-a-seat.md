@@ -1,0 +1,20 @@
+# A move that was under way gave a seat to a host that had just been drained
+
+New. Fixed.
+
+Found by an independent tester of the operator's commands, on real processes.
+
+## How it showed
+`fleet drain` said that a host guarded nobody while that was still copying a log. Seconds later it had the seat, and a sound guardian had given it up. Nothing was lost.
+
+## The cause
+A move asked only at its beginning whether its newcomer was active.
+
+## The fix
+A leader that gets a map in which its newcomer is not active abandons the move. A handover that it has already proposed still stands, for the one round trip that it takes, and the seat is then moved again.
+
+## What it costs
+Nothing.
+
+## Tests
+`a_move_ends_if_its_newcomer_is_drained_while_it_copies`.
