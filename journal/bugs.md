@@ -373,6 +373,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
 |  | [An old copy that restarted twice could outrank its successor by chance](bug-unheard-resumption-steps-over-a-copy.md) | fixed |
 |  | [One call that waited for the pledge of an abort held up the calls to every server of its host](bug-unpledged-abort-held-up-all-calls.md) | fixed |
+|  | [After an upgrade, a reopening waited for its dead ward until every daemon had restarted once more](bug-upgraded-hosts-passed-for-moved.md) | fixed |
 |  | [On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted](bug-waiters-hung-behind-an-unpledged-abort.md) | fixed |
 |  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |

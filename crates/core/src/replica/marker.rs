@@ -116,6 +116,7 @@ impl Replicas {
                 group.begin_as_replacement(turn);
             }
         }
+        self.groups[OWN].note_if_upgraded(turn);
     }
 
     /// What the driver must store before it carries out this turn's outputs.

@@ -308,7 +308,8 @@ impl Replicas {
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
             group.begin_with(incarnation, origin, turn);
         }
-        if self.has_forerunner || self.groups.iter().any(Group::is_replacement) {
+        let has_forerunner = self.has_forerunner && !self.groups[OWN].is_upgraded();
+        if has_forerunner || self.groups.iter().any(Group::is_replacement) {
             group.begin_as_replacement(turn);
         }
         turn.out.count(if is_member { "replicas_made_late" } else { "apprentices" });

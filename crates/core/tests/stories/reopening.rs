@@ -1114,3 +1114,38 @@ fn a_replacement_that_learns_late_of_its_seat_in_a_reopened_group_must_be_heard_
         assert!(stage.host(10).replicas().is_caught_up());
     });
 }
+
+/// Host 6 starts from a log that names no machine, and gets a seat beside a dead ward. Why does it wait?
+fn stall_of_a_newcomer_after_an_upgrade(has_run_elsewhere: bool) -> Option<String> {
+    let mut stage = Stage::new(8);
+    let before_the_upgrade = stage.backup(6);
+    (0..8).for_each(|host| stage.crash(host));
+    for host in 0..8 {
+        stage.name_machine(host, host + 1);
+        stage.relocate(host);
+    }
+    stage.pass_ms(2000);
+    if has_run_elsewhere {
+        stage.name_machine(6, 100);
+        stage.crash(6);
+        stage.put_disk(6, before_the_upgrade);
+        stage.relocate(6);
+        stage.pass_ms(1000);
+    }
+    commit_and_lose_0_and_3(&mut stage);
+    let roster = agree(&mut stage, &[1, 2], 10).unwrap();
+    stage.publish(roster, &[1, 2, 4, 5, 6, 7]);
+    stage.pass_ms(5000);
+    stage.host(6).replicas().stall(0)
+}
+
+#[test]
+fn a_host_that_was_only_upgraded_takes_a_seat_beside_a_dead_ward() {
+    assert_eq!(stall_of_a_newcomer_after_an_upgrade(false), None);
+}
+
+#[test]
+fn but_not_if_its_guardians_know_it_from_another_machine() {
+    let stall = stall_of_a_newcomer_after_an_upgrade(true).expect("it waits");
+    assert!(stall.contains("--old-machines-are-off"), "{stall}");
+}

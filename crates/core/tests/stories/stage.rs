@@ -173,6 +173,11 @@ impl Stage {
         self.settle();
     }
 
+    /// From its next start on, the host knows which machine it is on.
+    pub fn name_machine(&mut self, host: HostId, machine: u32) {
+        self.configs[host as usize].machine = machine;
+    }
+
     /// All hosts lose power, and start again with their clocks set to `now`.
     pub fn restart_all_at(&mut self, now: Time) {
         let hosts = 0..self.hosts.len() as HostId;
@@ -206,6 +211,11 @@ impl Stage {
         lives(self);
         (self.hosts[at], self.disks[at]) = old;
         self.old_copy = Some(host);
+    }
+
+    /// For its next start.
+    pub fn put_disk(&mut self, host: HostId, disk: MemoryStorage) {
+        self.disks[host as usize] = disk;
     }
 
     /// The host starts again from this disk, and leaves the one that it had.

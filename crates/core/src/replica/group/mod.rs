@@ -113,6 +113,8 @@ pub struct Group {
     current_with: Option<Location>,
     /// Another copy of this host may run, and some member may not have heard of this one.
     is_replacement: bool,
+    /// It is one only since its log is from before machines were noted, and nobody has named another.
+    is_upgraded: bool,
     /// The operator has said that no other copy runs.
     is_alone: bool,
     /// It stops since a newer copy holds its seat in a later term.
@@ -186,6 +188,7 @@ impl Group {
             is_halted: store.promises.aside.is_some(),
             current_with: None,
             is_replacement: false,
+            is_upgraded: false,
             is_alone: false,
             is_superseded: false,
             rival: None,

@@ -38,15 +38,32 @@ impl Group {
         }
     }
 
+    /// For the start of a replacement. A log that has been in service and names no machine is of an earlier version.
+    pub fn note_if_upgraded(&mut self, turn: &Turn) {
+        let promises = &self.store.promises;
+        self.is_upgraded = self.is_replacement
+            && turn.directory.machine != 0
+            && promises.machines.iter().all(|&machine| machine == 0)
+            && !promises.rebuilding
+            && self.node.last().index > 0;
+    }
+
+    pub fn is_upgraded(&self) -> bool {
+        self.is_upgraded
+    }
+
     /// To copy a host's directory is one way to restore it.
     pub(super) fn note_other_copy(&mut self, turn: &Turn) {
         self.is_replacement = !turn.directory.disks_are_never_restored;
+        self.is_upgraded = false;
         (self.is_alone, self.found) = (false, self.found.filter(|_| self.store.promises.founding));
     }
 
     pub(super) fn whereabouts(&self, turn: &Turn) -> Option<Whereabouts> {
+        // A claim would wipe out what the others know of an earlier machine.
+        let has_moved = self.is_replacement && !self.is_upgraded;
         let (machine, is_claim) =
-            (turn.directory.machine, self.is_current || self.is_replacement || self.is_alone);
+            (turn.directory.machine, self.is_current || has_moved || self.is_alone);
         (machine != 0).then_some(Whereabouts { machine, is_claim })
     }
 
@@ -73,7 +90,9 @@ impl Group {
     /// must then hear its claim, so it asks them again.
     pub(super) fn notes_move(&mut self, claimed_by: Option<u32>, turn: &mut Turn) -> bool {
         let is_elsewhere = claimed_by.is_some_and(|machine| machine != turn.directory.machine);
-        if !is_elsewhere || self.gate.is_none() || self.is_replacement || self.is_alone {
+        let was_upgraded = is_elsewhere && std::mem::take(&mut self.is_upgraded);
+        let is_known = self.is_replacement && !was_upgraded;
+        if !is_elsewhere || self.gate.is_none() || is_known || self.is_alone {
             return false;
         }
         self.begin_as_replacement(turn);

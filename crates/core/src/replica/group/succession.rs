@@ -157,6 +157,7 @@ impl Group {
             is_current: self.is_current,
             current_with: self.current_with,
             is_replacement: self.is_replacement,
+            is_upgraded: self.is_upgraded,
             is_alone: self.is_alone,
             is_superseded: self.is_superseded,
             led_in: self.led_in,
