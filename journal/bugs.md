@@ -118,6 +118,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
 | H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
 | H10 | [A cycle through a row's second sharer was not seen](bug-postgres-second-sharer.md) | fixed |
+|  | [A cycle through a row's second sharer stood if its writer was an upsert, or its table had a trigger](bug-postgres-upsert-names-no-row.md) | fixed |
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](bug-postgres-sharer-behind-a-scan.md) | fixed |
 | H10 | [A cycle through a row's second sharer is not seen if no key names the row](bug-postgres-sharer-without-a-key.md) | **open** |
 | H11 | [After a cut from its database, an aborted transaction kept its rows](bug-postgres-cut-keeps-rows.md) | fixed |

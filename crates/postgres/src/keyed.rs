@@ -46,6 +46,16 @@ const HAS_UNNAMED_CALLS: &str = "EXISTS (
                   WHERE contypid >= 16384 AND refclassid = 'pg_proc'::regclass) AS unnamed (function)
     WHERE (SELECT provolatile <> 'i' AND prolang <> 13 FROM pg_proc WHERE oid = function AND oid >= 16384))";
 
+/// In the order in which an `INSERT` without names fills them.
+const COLUMNS: &str = "SELECT attname::text FROM pg_attribute
+                       WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+
+/// The low bits of a trigger's type stand for each row, before, and insert. These run only once an update or a
+/// delete has locked its row.
+const FOR_A_ROW: &str = "tgtype & 1 = 1";
+/// The same for an upsert, whose key a trigger may change before the insert.
+const AFTER_THE_LOCK: &str = "tgtype & 1 = 1 AND tgtype & 6 <> 6";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verb {
     /// `is_exclusive` is nothing if the statement asks for no lock.
@@ -67,6 +77,7 @@ pub struct Shape {
     values: Vec<(String, Token)>,
     /// Its condition says no more than that, and it is not to give up at a lock.
     is_bare: bool,
+    may_insert: bool,
     /// The names that may be those of functions.
     calls: Vec<String>,
 }
@@ -76,6 +87,32 @@ pub struct Key {
     /// With its schema.
     pub table: String,
     columns: Vec<String>,
+}
+
+/// The parts of `INSERT INTO t (columns) VALUES (values) ON CONFLICT (target) DO UPDATE`.
+struct Upsert<'a> {
+    columns: Option<Vec<String>>,
+    values: Vec<&'a [Token]>,
+    target: Vec<String>,
+}
+
+impl<'a> Upsert<'a> {
+    fn of(tokens: &'a [Token]) -> Option<Self> {
+        let names = |list| -> Option<Vec<String>> {
+            let name = |item: &[Token]| match item {
+                [name] => name.name().map(str::to_owned),
+                _ => None,
+            };
+            items(list)?.into_iter().map(name).collect()
+        };
+        let (_, rest) = table(tokens.strip_prefix(&[word("insert"), word("into")])?)?;
+        let (columns, rest) = cut(rest, "values")?;
+        let (values, rest) = cut(rest, "on")?;
+        let (target, rest) = cut(rest.strip_prefix(&[word("conflict")])?, "do")?;
+        rest.first().filter(|it| it.is("update"))?;
+        let columns = if columns.is_empty() { None } else { Some(names(columns)?) };
+        Some(Self { columns, values: items(values)?, target: names(target)? })
+    }
 }
 
 impl Shape {
@@ -132,7 +169,14 @@ impl Shape {
             _ => None,
         });
         let is_bare = values.len() == terms && !tokens.iter().any(|it| it.is("nowait"));
-        Some(Self { verb, table, values, is_bare, calls: calls.collect() })
+        Some(Self {
+            verb,
+            table,
+            values,
+            is_bare,
+            may_insert: verb == Verb::Insert,
+            calls: calls.collect(),
+        })
     }
 
     /// The row that a statement locks of its own accord, before any other. That may also be in
@@ -164,6 +208,30 @@ impl Shape {
         Self::of(&rest).filter(|it| it.verb == Verb::Insert)
     }
 
+    /// An `INSERT` of one row with `ON CONFLICT (..) DO UPDATE`, as the update that it is if that row is there.
+    pub async fn of_upsert(
+        tokens: &[Token],
+        connection: &Connection,
+    ) -> Result<Option<Self>, Trouble> {
+        let Some((shape, upsert)) = Self::of(tokens).zip(Upsert::of(tokens)) else {
+            return Ok(None);
+        };
+        let columns = match upsert.columns {
+            Some(named) => named,
+            None => {
+                let rows = connection.query(COLUMNS, &[&shape.table]).await?;
+                rows.iter().map(|row| row.get(0)).collect()
+            }
+        };
+        let value =
+            |name: String| match upsert.values.get(columns.iter().position(|it| *it == name)?)? {
+                [value @ (Literal(_) | Parameter(_))] => Some((name, value.clone())),
+                _ => None,
+            };
+        let values = upsert.target.into_iter().map(value).collect::<Option<_>>();
+        Ok(values.map(|values| Self { verb: Verb::Update, values, is_bare: true, ..shape }))
+    }
+
     /// Whether a condition only matches columns that this statement fixes with those of `old`.
     fn is_join_on_key(&self, condition: &[Token], old: &Token) -> bool {
         let condition = cut(condition, "returning").map_or(condition, |(condition, _)| condition);
@@ -175,6 +243,11 @@ impl Shape {
             }
             _ => false,
         })
+    }
+
+    /// An upsert locks a row only if that matches in all the columns that it names.
+    pub fn names_a_row_by(&self, key: &Key) -> bool {
+        !self.may_insert || self.is_sure_of(key)
     }
 
     /// Whether others may lock its row too.
@@ -190,6 +263,24 @@ impl Shape {
     /// Asks the catalog afresh each time, since a table may get a trigger or lose its key. The names
     /// are part of the text, so that PostgreSQL plans this only once.
     pub async fn find_key(&self, connection: &Connection) -> Result<Option<Key>, Trouble> {
+        self.look_up(connection, "false").await
+    }
+
+    /// The key of the row that it locks before any other, although triggers and cascades may then read anything.
+    pub async fn find_first_key(&self, connection: &Connection) -> Result<Option<Key>, Trouble> {
+        if self.values.is_empty() || !matches!(self.verb, Verb::Update | Verb::Delete) {
+            return Ok(None);
+        }
+        // Only an upsert runs the triggers of an insert.
+        self.look_up(connection, if self.may_insert { AFTER_THE_LOCK } else { FOR_A_ROW }).await
+    }
+
+    /// Triggers for which `harmless` holds do not count.
+    async fn look_up(
+        &self,
+        connection: &Connection,
+        harmless: &str,
+    ) -> Result<Option<Key>, Trouble> {
         let quote = |name: &String| format!("'{}'", name.replace('\'', "''"));
         let list = |names: Vec<String>| format!("ARRAY[{}]::name[]", names.join(", "));
         let columns = list(self.values.iter().map(|(column, _)| quote(column)).collect());
@@ -226,7 +317,7 @@ impl Shape {
             let action = if self.verb == Verb::Delete { "confdeltype" } else { "confupdtype" };
             text += &format!(
                 " AND NOT EXISTS (SELECT FROM pg_trigger g LEFT JOIN pg_constraint c ON c.oid = tgconstraint
-                    WHERE tgrelid = t.oid
+                    WHERE tgrelid = t.oid AND NOT ({harmless})
                       AND (NOT tgisinternal OR confrelid = t.oid AND {action} NOT IN ('a', 'r')))
                   AND NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
                     WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
@@ -300,6 +391,19 @@ fn cut<'a>(tokens: &'a [Token], word: &str) -> Option<(&'a [Token], &'a [Token])
     Some((&tokens[..at], &tokens[at + 1..]))
 }
 
+/// What the commas divide in one pair of brackets, if there is nothing else.
+fn items(tokens: &[Token]) -> Option<Vec<&[Token]>> {
+    let [Sign('('), inside @ .., Sign(')')] = tokens else { return None };
+    let (mut depth, mut is_one) = (0, true);
+    let items = Vec::from_iter(inside.split(|token| {
+        depth += i32::from(matches!(token, Sign('(' | '[')))
+            - i32::from(matches!(token, Sign(')' | ']')));
+        is_one &= depth >= 0;
+        depth == 0 && *token == Sign(',')
+    }));
+    is_one.then_some(items)
+}
+
 fn table(tokens: &[Token]) -> Option<(String, &[Token])> {
     let quote = |token: &Token| Some(format!("\"{}\"", token.name()?.replace('"', "\"\"")));
     match tokens {
@@ -340,6 +444,29 @@ mod tests {
         let parsed = shape.row(&key, Some(&[Type::INT8, Type::VARCHAR, Type::BYTEA]), parameters);
         assert!(parsed.is_some() && shape.is_sure_of(&key));
         assert_eq!(shape.row(&key, None, parameters), parsed);
+    }
+
+    #[test]
+    fn only_an_upsert_of_one_row_that_names_its_key_is_taken_for_one() {
+        for (text, is_one) in [
+            ("t VALUES (f(1, 2), 3) ON CONFLICT (a) DO UPDATE SET n = 1", true),
+            ("t (n, a) VALUES (1, 3) ON CONFLICT (a) DO UPDATE SET n = 1", true),
+            ("t VALUES (1, 2), (3, 4) ON CONFLICT (a) DO UPDATE SET n = 1", false),
+            (
+                "t (n, a) OVERRIDING USER VALUE VALUES (1, 3) ON CONFLICT (a) DO UPDATE SET n = 1",
+                false,
+            ),
+            ("t VALUES (1, 3) ON CONFLICT (a) WHERE (n > 1) DO UPDATE SET n = 1", false),
+            ("t VALUES (1, 3) ON CONFLICT (lower(a)) DO UPDATE SET n = 1", false),
+            ("t VALUES (1, 3) ON CONFLICT (a) DO NOTHING", false),
+        ] {
+            let tokens = crate::tokens::split(&format!("INSERT INTO {text}")).unwrap().0;
+            assert_eq!(
+                Upsert::of(&tokens).map(|it| it.values.len()),
+                is_one.then_some(2),
+                "{text}"
+            );
+        }
     }
 
     #[test]

@@ -80,6 +80,8 @@ pub struct Rows {
     /// Its rows, as far as keys name them.
     held: Mutex<HashMap<String, Mode>>,
     wanted: Mutex<Option<Wanted>>,
+    /// The same for a statement that names its row, and is not keyed.
+    wanted_first: Mutex<Option<Wanted>>,
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
 }
@@ -103,7 +105,7 @@ impl Rows {
     }
 
     pub fn wanted(&self) -> Option<Wanted> {
-        lock(&self.wanted).clone()
+        lock(&self.wanted).clone().or_else(|| lock(&self.wanted_first).clone())
     }
 }
 
@@ -187,7 +189,11 @@ impl Locking<'_> {
             _ => query.text,
         };
         let way = key.as_ref().map_or(Way::Scanning, |key| Way::Keyed(&shape, key, text));
-        self.persist(query, way).await
+        let is_named = key.is_some() && shape.verb != Verb::Insert;
+        match is_named {
+            true => self.persist(query, way).await,
+            false => self.naming_row(query, &tokens, self.persist(query, way)).await,
+        }
     }
 
     /// Adds no lock to those that the statement takes by itself.
@@ -206,7 +212,30 @@ impl Locking<'_> {
             return self.run_on_row(query, &shape, &key).await;
         }
         self.part.changes.expect(self.connection).await?;
-        query.run(self.connection).await
+        self.naming_row(query, &tokens, query.run(self.connection)).await
+    }
+
+    /// Runs a statement that is not keyed. If it is an upsert, or only triggers keep it from being keyed, it still
+    /// names the row that it locks first. The detector then knows that it waits for all who share that row.
+    async fn naming_row(
+        &self,
+        query: Query<'_>,
+        tokens: &[Token],
+        run: impl Future<Output = Result<Done, Trouble>>,
+    ) -> Result<Done, Trouble> {
+        let upsert = Shape::of_upsert(tokens, self.connection).await?;
+        if let Some(shape) = upsert.or_else(|| Shape::of(tokens))
+            && let Some(key) = shape.find_first_key(self.connection).await?
+            && let Some(row) = shape.row(&key, None, query.parameters)
+            && shape.names_a_row_by(&key)
+        {
+            let is_sure = shape.is_sure_of(&key);
+            *lock(&self.part.rows.wanted_first) =
+                Some(Wanted { row, mode: Mode::Exclusive, is_sure });
+        }
+        let done = run.await;
+        *lock(&self.part.rows.wanted_first) = None;
+        done
     }
 
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.

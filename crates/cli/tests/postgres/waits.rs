@@ -404,6 +404,65 @@ async fn so_is_one_among_unlocked_statements_that_lock_a_row_by_its_key() {
     }
 }
 
+const TOUCH: &str = "CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+                     CREATE TRIGGER touch BEFORE UPDATE ON cells FOR EACH ROW EXECUTE FUNCTION touch()";
+
+#[tokio::test]
+async fn and_if_the_writer_is_an_upsert_or_its_table_has_a_trigger() {
+    let fleet = Fleet::start(4).await;
+    let upsert = "INSERT INTO cells VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET n = 1";
+    let named = "INSERT INTO cells (n, id) VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = 1";
+    for (schema, writes) in [("", [upsert, named]), (TOUCH, [upsert, &bump(0)])] {
+        fleet.bypass(1).await.batch_execute(schema).await.unwrap();
+        for write in writes.into_iter().flat_map(|it| [it.to_owned(), format!("unlocked {it}")]) {
+            let (bystander, sharer, writer) =
+                (fleet.begin().await, fleet.begin().await, fleet.begin_briefly().await);
+            for txn in [&bystander, &sharer] {
+                sql(txn, 1, &get(0)).await.unwrap();
+            }
+            tea(&writer).await.unwrap();
+            let row = async { sql(&writer, 1, &write).await.map(drop) };
+            assert_broken(&write, first_abort(tea(&sharer), row).await);
+        }
+    }
+}
+
+/// The writer names the sharer's row, but a trigger takes it to the bystander's, and it never wants the first.
+#[tokio::test]
+async fn but_a_trigger_that_leads_its_writer_elsewhere_makes_no_victim() {
+    let fleet = Fleet::start(4).await;
+    let upsert = "INSERT INTO cells VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET n = 1";
+    for (when, body, write) in [
+        ("BEFORE INSERT ON cells FOR EACH ROW", "NEW.id = 1", upsert),
+        (
+            "AFTER UPDATE ON cells",
+            "PERFORM FROM cells WHERE id = 1 FOR UPDATE",
+            &format!("{} AND n < 0", bump(0)),
+        ),
+    ] {
+        let schema = format!(
+            "CREATE OR REPLACE FUNCTION lead() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {body}; RETURN NEW; END';
+             CREATE OR REPLACE TRIGGER lead {when} EXECUTE FUNCTION public.lead()"
+        );
+        fleet.bypass(1).await.batch_execute(&schema).await.unwrap();
+        let (bystander, sharer, writer) =
+            (fleet.begin().await, fleet.begin().await, fleet.begin().await);
+        sql(&bystander, 1, &get(1)).await.unwrap();
+        sql(&sharer, 1, &get(0)).await.unwrap();
+        tea(&writer).await.unwrap();
+        let write = async {
+            sql(&writer, 1, write).await?;
+            writer.commit().await
+        };
+        let leave = async {
+            fleet.wait_until_blocked(1, 1).await;
+            sleep(Duration::from_millis(700)).await;
+            bystander.commit().await
+        };
+        tokio::try_join!(write, leave, tea(&sharer)).expect(when);
+    }
+}
+
 // Known issue: journal/bug-postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
