@@ -381,6 +381,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | fixed |
 |  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
+|  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |
+|  | [A rotation that reached one host had the log of a newly added host set aside](bug-seal-covered-an-unknown-host.md) | fixed |
+|  | [Guardians that were near each other deposed a healthy ward that was far away](bug-far-ward-was-deposed.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -106,6 +106,6 @@ fn a_copy_does_not_replace_what_the_leader_counts_as_matched() {
     guardian.hear(1, 3, pulled(pull.id, log(vec![opening(2), opening(3)])));
 
     // Host 2 has committed the decision, and believes that the guardian holds it.
-    guardian.hear(2, 4, Poll { round: 1, commit: 2, has_probe: None });
+    guardian.hear(2, 4, Poll { round: 1, commit: 2, ..Poll::default() });
     assert_ne!(guardian.replicas.ledger(0).unwrap().outcome(txn), Outcome::Aborted);
 }

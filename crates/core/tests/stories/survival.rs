@@ -423,6 +423,33 @@ fn a_host_that_restarts_more_often_than_the_retention_still_forgets() {
 }
 
 /// The milestones that host 0 writes while it is cut off reach its ledger only after it has opened again.
+/// Its guardians are beside each other, so their own round trips tell them nothing of its distance.
+#[test]
+fn a_ward_with_round_trips_of_200_ms_is_not_deposed_by_a_question() {
+    let mut stage = Stage::with(4, |config| config.patience = Duration::from_secs(1));
+    let (owner, store, asker) = (stage.owner(0), stage.server(0, "store"), stage.owner(2));
+    let pass_slowly = |stage: &mut Stage| {
+        for _ in 0..10 {
+            stage.pass_ms(100);
+            stage.hop();
+        }
+    };
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    let txn = stage.begin(owner);
+    for _ in 0..3 {
+        stage.send_call(owner, None, txn, store);
+        pass_slowly(&mut stage);
+        stage.reply_if_called(store);
+        pass_slowly(&mut stage);
+        assert_eq!(stage.returned(owner), Ok(()));
+    }
+    stage.ask(asker, amalgam_wire::local::AskOutcome { tag: 1, txn });
+    pass_slowly(&mut stage);
+    stage.deliver_lost();
+    stage.pass_ms(100);
+    assert_eq!(stage.counter(0, "depositions"), 0);
+}
+
 #[test]
 fn a_host_that_was_deposed_does_not_cut_the_retention_short() {
     let mut stage = Stage::with(4, |config| config.outcome_retention = Duration::from_secs(8));

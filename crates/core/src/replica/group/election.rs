@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_millis(120);
 /// only busy.
 const PATIENCE_WITH_THE_LIVING: Duration = Duration::from_millis(600);
 
+/// The longest round trip that the promises allow. A ward that is slower gets no more time for it.
+const DISTANCE_MAX: Duration = Duration::from_millis(200);
+
 /// How long a doubt lasts unless it is repeated.
 const DOUBT: Duration = Duration::from_secs(1);
 
@@ -57,6 +60,8 @@ pub struct Election {
     began_at: Time,
     is_refused: bool,
     answer_time: Duration,
+    /// The ward's round trip, as it has measured and told it. A guardian's own may all be short.
+    distance: Duration,
     /// The last term that the ward is known to have reached.
     ward_term: u64,
     remind_at: Option<Time>,
@@ -73,9 +78,19 @@ struct Doubt {
 }
 
 impl Election {
-    /// A probe's answer takes two round trips, one after the other.
+    /// A probe's answer takes two round trips, one after the other. A far ward shows after the first
+    /// that it has heard.
     fn patience(&self) -> Duration {
-        PATIENCE.max(3 * self.answer_time)
+        PATIENCE.max(3 * self.answer_time).max(self.distance + PATIENCE / 2)
+    }
+
+    pub fn note_distance(&mut self, round_trip: Duration) {
+        self.distance = round_trip.min(DISTANCE_MAX);
+    }
+
+    /// In milliseconds, unless the usual patience covers it.
+    pub fn distance_to_tell(&self) -> Option<u32> {
+        (self.distance > PATIENCE / 2).then_some(self.distance.as_millis() as u32)
     }
 
     pub fn has_heard_leader(&self, term: u64) -> bool {
@@ -117,7 +132,7 @@ impl Election {
     }
 
     pub fn note_won(&mut self, own: Seat, term: u64) {
-        *self = Self { presumed: own, led_term: term, ..Self::default() };
+        *self = Self { presumed: own, led_term: term, distance: self.distance, ..Self::default() };
     }
 
     pub fn note_probe_heard(&mut self) {

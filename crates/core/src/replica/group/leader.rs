@@ -296,7 +296,9 @@ impl Group {
         let Some(leader) = &self.leader else { return };
         let commit = self.node.committed().min(self.node.matched(seat));
         let has_probe = leader.followers[seat].awaits_round.map(|_| true);
-        self.send_thriftily(seat, Poll { round: leader.round, commit, has_probe }.into(), turn);
+        let round_trip_ms = self.election.distance_to_tell().filter(|_| self.seat == WARD);
+        let poll = Poll { round: leader.round, commit, has_probe, round_trip_ms };
+        self.send_thriftily(seat, poll.into(), turn);
     }
 
     fn answer_probes(&mut self, turn: &mut Turn) {
@@ -337,6 +339,9 @@ impl Group {
         let reached = self.reached_by_majority();
         if self.thrift().is_some_and(|thrift| thrift.observe_majority(turn.now, asked, reached)) {
             turn.out.count("hedges");
+        }
+        if let Some(round_trip) = self.thrift().and_then(|thrift| thrift.round_trip()) {
+            self.election.note_distance(round_trip);
         }
         self.drain_thrift(turn);
     }

@@ -1,6 +1,8 @@
 //! Where each message from another replica goes, once its epoch, incarnations and term have been
 //! checked.
 
+use std::time::Duration;
+
 use amalgam_wire::{
     HostId,
     replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
@@ -131,6 +133,9 @@ impl Group {
         self.note_leader(turn.now, from);
         if poll.commit > self.node.last().index {
             return self.note_set_back(turn);
+        }
+        if from == WARD {
+            self.election.note_distance(Duration::from_millis(poll.round_trip_ms().into()));
         }
         if poll.has_probe() {
             self.election.note_probe_heard();

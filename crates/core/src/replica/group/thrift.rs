@@ -61,6 +61,8 @@ pub struct Thrift {
     /// How many a quorum can do without.
     spare: usize,
     majority: Stopwatch,
+    /// What that took the last two times.
+    majority_times: [Option<Duration>; 2],
     hedge: Hedge,
     /// How often a majority has answered.
     answers: u64,
@@ -98,6 +100,7 @@ impl Thrift {
             spare: seats - quorum,
             replicas: (0..seats).map(|_| Replica::default()).collect(),
             majority: Stopwatch::default(),
+            majority_times: [None; 2],
             hedge: Hedge::default(),
             answers: 0,
             outbox: VecDeque::new(),
@@ -157,6 +160,7 @@ impl Thrift {
     pub fn observe_majority(&mut self, now: Time, asked: Progress, reached: Progress) -> bool {
         if let Some(took) = self.majority.observe(now, asked, reached) {
             self.answers += 1;
+            self.majority_times = [self.majority_times[1], Some(took)];
             if self.answers > WARM_UP {
                 self.rest_the_slowest(now, asked);
             }
@@ -168,6 +172,11 @@ impl Thrift {
             (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
         }
         hedges
+    }
+
+    /// How long a majority takes to answer. One stall does not count.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.majority_times.into_iter().flatten().min()
     }
 
     /// None while nobody rests, or nothing is awaited.
