@@ -17,6 +17,7 @@ mod oversize;
 mod package;
 mod removal;
 mod reopen;
+mod seals;
 mod seeing;
 mod telemetry;
 mod upheaval;

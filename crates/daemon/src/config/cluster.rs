@@ -114,7 +114,8 @@ impl Cluster {
         ))
     }
 
-    pub(crate) fn placement(&self) -> Placement {
+    /// The map as the core needs it.
+    pub fn placement(&self) -> Placement {
         let ids = self.ids();
         let mut domains = FxHashMap::default();
         let sites = (0..).zip(&self.hosts).map(|(host, member)| Site {

@@ -6,7 +6,10 @@
 
 use std::{thread, time::Duration};
 
-use amalgam_wire::fleet::{Admit, Bid, Decree};
+use amalgam_wire::{
+    HostId,
+    fleet::{Admit, Bid, Decree},
+};
 use anyhow::Result;
 
 use super::Fleet;
@@ -29,6 +32,12 @@ impl Fleet {
             self.canvass()?;
         }
         Ok(())
+    }
+
+    /// With the one that another operator may have given out, although only its bid is known here.
+    pub(super) fn ids_in_use(&self) -> HostId {
+        let known = self.cluster.hosts.len() as HostId;
+        known + HostId::from(self.bids(known).next().is_some())
     }
 
     /// Greater than any that went with an earlier map, and unlike any other operator's.

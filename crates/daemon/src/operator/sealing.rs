@@ -5,6 +5,10 @@
 //! the rosters that the hosts knew once they had its decree. Any true roster that is later is found
 //! committed by a host which has that decree, and its copies say so. That is because every majority includes
 //! a member that has answered, and while it holds a handover no host that lacks the decree listens to it.
+//!
+//! A reopening and a new host need no such majority, but another operator must first have told most hosts of
+//! them. So a seal is made only while most hosts answer. Then either that operator has met the decree and
+//! passes it on, or this one has met the claim or the bid, and leaves that group out.
 
 use std::{
     collections::BTreeSet,
@@ -29,11 +33,17 @@ impl Fleet {
             thread::sleep(POLL_PAUSE);
             self.canvass()?;
         }
+        if let Err(why) = self.ensure_majority() {
+            (self.narrate)(&format!(
+                "no roster is sealed: {why}; run `amalgam fleet rotate` later"
+            ));
+            return Ok(());
+        }
         let map = self.cluster.placement();
         let running = self.groups().into_iter().filter(|it| self.is_latest(it)).map(|it| it.ward);
         let dissolved = self.rosters.values().filter(|it| it.members.is_empty()).map(|it| it.group);
         let sure = BTreeSet::from_iter(running.chain(dissolved));
-        let exempt = Vec::from_iter((0..map.hosts()).filter(|group| !sure.contains(group)));
+        let exempt = Vec::from_iter((0..self.ids_in_use()).filter(|group| !sure.contains(group)));
         let is_signed = |roster: &Roster| {
             map.rosters().iter().any(|it| it.group == roster.group && it.epoch >= roster.epoch)
         };
@@ -52,7 +62,12 @@ impl Fleet {
     fn is_latest(&self, group: &GroupView) -> bool {
         let mut states = self.states(group.ward);
         states.retain(|_, state| state.roster.epoch == group.epoch);
+        let is_reopened_elsewhere = self.cluster.reopenings().any(|claim| {
+            (claim.group, claim.epoch) == (group.ward, group.epoch)
+                && !claim.survivors.iter().any(|host| group.sound.contains(host))
+        });
         group.sound.len() >= survivors_needed(group.members.len())
+            && !is_reopened_elsewhere
             && states.values().all(|state| state.handover.is_none())
     }
 }

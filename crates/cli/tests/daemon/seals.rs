@@ -1,0 +1,60 @@
+//! A seal refutes the rosters that its signer did not know, so it must not cover a group that another
+//! operator may have changed out of its sight.
+
+use std::path::Path;
+
+use amalgam_daemon::{Cluster, Probe};
+use amalgam_lab::faults::Fault;
+
+use crate::{fixture::*, fleet::*};
+
+#[test]
+fn a_rotation_that_reaches_one_host_spares_the_log_of_a_host_that_it_has_not_heard_of() {
+    let cluster = Fixture::plain(6);
+    let (directory, second) = (cluster.directory(), another_operator(&cluster));
+    let away = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let added = start(directory, add(directory));
+    cluster.deposit(1, &[6]);
+    let guardian = members(&fleet(directory, "resume 1"), 6)[1];
+    fleet(directory, &format!("move 6 --from {guardian}"));
+    cluster.deposit(1, &[6]);
+
+    let stopped = added.apply(Fault::Kill, &[6]).unwrap();
+    let rest = cluster.apply(Fault::Kill, &[1, 2, 3, 4, 5]).unwrap();
+    cluster.heal(away).unwrap();
+    eventually(|| Probe::connect(&cluster.socket(0), LIMIT)?.status());
+    refused(second.path(), "rotate", "Missed: 1, 2, 3, 4, 5");
+
+    cluster.heal(rest).unwrap();
+    added.heal(stopped).unwrap();
+    fleet(directory, "show --wait");
+    assert_eq!(eventually(|| cluster.begin(1)?.call(6, "billing", "balance acme")), "2");
+}
+
+/// Whether the last seal that this operator knows of covers the group.
+fn is_sealed(operator: &Path, group: u32) -> bool {
+    Cluster::load(&operator.join("cluster.toml")).unwrap().placement().seal_of(group) > 0
+}
+
+#[test]
+fn half_of_a_group_is_not_sealed_while_most_of_the_fleet_is_out_of_reach() {
+    let cluster = Fixture::plain(8);
+    fleet(cluster.directory(), "show --wait");
+    let _rest = cluster.apply(Fault::Kill, &[2, 3, 4, 5, 6, 7]).unwrap();
+    refused(cluster.directory(), "rotate", "no roster is sealed");
+    assert!(!is_sealed(cluster.directory(), 0));
+}
+
+#[test]
+fn nor_if_its_other_half_was_being_reopened() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    fleet(directory, "show --wait");
+    let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
+    let reopen = ["fleet", "reopen", "0", "--no-disk-was-restored", "--dir", ".", "--timeout", "0"];
+    assert_says(amalgam(directory, &reopen).1, "gave up waiting");
+    let _survivors = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
+    cluster.heal(paused).unwrap();
+    refused(directory, "rotate", "Missed: 0, 1");
+    assert_eq!([0, 1].map(|group| is_sealed(directory, group)), [false, true]);
+}
