@@ -87,6 +87,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](bug-postgres-new-column.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](bug-python-gateway-receipt.md) | fixed |
 |  | [Half of the work of a streamed body committed behind other middleware](bug-python-stream-behind-middleware.md) | fixed |
+|  | [Aborts used up the connections of an asynchronous HTTP client](bug-python-abort-leaks-http-connections.md) | fixed |
 | W16 | [A handler could see a mix, in a transaction that was bound to abort](bug-handler-sees-a-mix.md) | fixed |
 | W16 | [A veto could rest on a mix](bug-veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |

@@ -261,3 +261,37 @@ async def test_a_commit_that_waits_for_a_request_heeds_its_veto(cluster: Cluster
                 await is_sent.wait()
         with pytest.raises(amalgam.Vetoed):
             await request
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("is_answered", [True, False])
+async def test_an_abort_lets_a_client_take_its_response_before_it_is_cancelled(
+    cluster: Cluster, is_answered: bool
+) -> None:
+    """One that is cancelled as it gives its connection back may lose that."""
+    response, sendings = asyncio.Event(), []
+
+    async def veto(_: store.Access) -> None:
+        raise amalgam.Vetoed("no")
+
+    async def send(token: str) -> str:
+        sendings.append(asyncio.current_task())
+        await door.enter(token, veto)
+        await response.wait()
+        return token
+
+    door = store.door("till", socket=cluster.socket(1))
+    serving = asyncio.create_task(door.serve())
+    await asyncio.to_thread(cluster.await_server, 1, "till")
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(amalgam.Vetoed):
+            async with host.transaction() as tx:
+                try:
+                    await tx.carry(send, lambda receipt: receipt)
+                finally:
+                    if is_answered:
+                        response.set()
+    [sending] = filter(None, sendings)
+    await asyncio.wait([sending])
+    assert sending.cancelled() != is_answered
+    serving.cancel()

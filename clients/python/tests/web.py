@@ -78,7 +78,7 @@ async def stream(request: Request, late: bool) -> Response:
     async def body() -> AsyncIterator[str]:
         if late:
             await bank(access, b"add debit 1")
-            while not access.tx._is_over:
+            while not access.tx._is_over:  # noqa: ASYNC110
                 await asyncio.sleep(0.01)
             await bank(access, b"add credit 1")
         yield "done"

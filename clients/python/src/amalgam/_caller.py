@@ -25,6 +25,7 @@ P = ParamSpec("P")
 R = TypeVar("R", bound=Response)
 T = TypeVar("T")
 
+_SENDING_GRACE_S = 1.0
 _NAME_BYTES_MAX = 128
 
 
@@ -38,6 +39,17 @@ async def before_commit(deadline: float | None) -> AsyncIterator[None]:
         raise Timeout("its deadline passed") from None
     except Disconnected as error:
         raise Failure(str(error)) from None
+
+
+def _give_up(sending: asyncio.Future[Any]) -> None:
+    """The server answers just as it hears of an abort. A client that is cancelled then may be in
+    the midst of giving its connection back, and httpx then loses that for good. So it gets time.
+    """
+    if not sending.done():
+        cancelling = asyncio.get_running_loop().call_later(_SENDING_GRACE_S, sending.cancel)
+        sending.add_done_callback(lambda _: cancelling.cancel())
+        # Nobody will ask for its error.
+        sending.add_done_callback(lambda _: sending.cancelled() or sending.exception())
 
 
 class AsyncCaller:
@@ -106,8 +118,9 @@ class AsyncCaller:
 
         What `send` returns or raises is passed on if `receipt` finds the token in it, or if nobody
         redeemed the token, and then nobody ever will. Otherwise the transaction aborts, as it does
-        if this is cancelled after the token was redeemed. An abort cancels `send`. So what has no
-        receipt is no handler's: take it for a failure, whatever it says.
+        if this is cancelled after the token was redeemed. So what has no receipt is no handler's:
+        take it for a failure, whatever it says. An abort is raised at once, and cancels `send` if
+        that is still running a second later.
         """
         token = await self._issue()
         try:
@@ -117,8 +130,11 @@ class AsyncCaller:
                     await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
                 if sending.done() and not sending.cancelled() and not sending.exception():
                     token.note(receipt(sending.result()))
-            finally:
+            except asyncio.CancelledError:
                 sending.cancel()
+                raise
+            finally:
+                _give_up(sending)
         finally:
             token.recall()
         await self._close(token)

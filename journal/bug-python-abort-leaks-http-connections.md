@@ -1,0 +1,21 @@
+# Aborts used up the connections of an asynchronous HTTP client
+
+New. Fixed.
+
+Found by an independent tester of the clients, on real processes.
+
+## How it showed
+Eight owners shared an `httpx.AsyncClient`, and some of their transactions deadlocked. About one victim in eight left its connection in the pool for good. After some 800 deadlocks no request got through.
+
+## The cause
+An abort cancelled the request at once. The server answers at that very moment, so the cancellation often came as the client was giving its connection back, which httpcore does not survive.
+
+## The fix
+The abort is still raised at once, but the request gets a second to end by itself before it is cancelled. Its token has been recalled, so it can do no more in the transaction.
+A cancellation by the application is passed on at once, as it would be without the SDK.
+
+## What it costs
+A request that is not answered keeps its connection for a second longer. One whose answer comes just as that second ends can still meet the client's weakness.
+
+## Tests
+`test_an_abort_lets_a_client_take_its_response_before_it_is_cancelled`. The first reproducer lost no connection in 429 deadlocks.
