@@ -11,7 +11,7 @@ Found by an independent tester of the operator's commands, on real processes.
 A move asked only at its beginning whether its newcomer was active.
 
 ## The fix
-A leader that gets a map in which its newcomer is not active abandons the move. A handover that it has already proposed still stands, for the one round trip that it takes, and the seat is then moved again.
+A leader that gets a map in which its newcomer is not active abandons the move, and `fleet move` then fails at once. A handover that it has already proposed still stands, for the one round trip that it takes, and the seat is then moved again.
 
 ## What it costs
 Nothing.

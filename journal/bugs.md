@@ -12,6 +12,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
 | L5 | [The loss of the last page of three logs stalled their groups](bug-last-page-of-three-logs.md) | fixed |
 | L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](bug-log-ends-without-a-mirror.md) | fixed |
+|  | [`fleet add` cannot be run again for a host that never started, once one of its guardians has restarted](bug-add-cannot-be-repeated.md) | **open** |
 |  | [A log that has to clean in its last file does not outlive the loss of that file](bug-cleaning-in-the-last-file.md) | **open** |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](bug-rot-in-the-last-frames.md) | fixed |
@@ -64,6 +65,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W2 | [Half a call committed when its handler rejected after a nested write](bug-rejection-after-nested-write.md) | fixed |
 | W3 | [Through PostgreSQL a reader was shown a mix, and committed](bug-postgres-reads-show-a-mix.md) | fixed |
 | W4 | [A deferred constraint missed an acknowledged commit](bug-postgres-deferred-constraint-is-stale.md) | fixed |
+|  | [With one replica, a backup from before a rotation could never be used again](bug-only-copy-could-not-be-replaced.md) | fixed |
 |  | [A deferred trigger missed an acknowledged commit, and let a violation commit](bug-postgres-deferred-trigger-is-stale.md) | fixed |
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](bug-postgres-snapshot-taken-early.md) | fixed |
 |  | [A PostgreSQL handler that had only locked rows could not reject](bug-postgres-reader-cannot-reject.md) | fixed |

@@ -249,6 +249,56 @@ fn a_guardian_moves_to_a_host_that_runs_and_one_that_never_did_can_be_removed() 
     assert_eq!(cluster.balance(0), 1);
 }
 
+/// A host is added and never started, and then one of its guardians restarts. Returns its address.
+fn add_and_restart_a_guardian(cluster: &Fixture) -> String {
+    let address = free_address();
+    fleet(cluster.directory(), &format!("add {address}"));
+    let map = Cluster::load(&cluster.directory().join("cluster.toml")).unwrap();
+    let guardian = map.hosts[4].guardians[0].trim_start_matches("host-").parse().unwrap();
+    cluster.during(Fault::Kill, &[guardian], || ());
+    (0..4).for_each(|host| _ = cluster.deposit(host, &[0, 1, 2, 3]));
+    address
+}
+
+// Known issue: journal/bug-add-cannot-be-repeated.md
+#[test]
+#[should_panic(expected = "the command cannot be run again")]
+fn a_host_that_never_started_can_be_added_again_after_a_guardian_has_restarted() {
+    let cluster = Fixture::plain(4);
+    let address = add_and_restart_a_guardian(&cluster);
+    let (succeeded, said) = try_fleet(cluster.directory(), &format!("add {address}"));
+    assert!(succeeded, "the command cannot be run again: {said}");
+}
+
+#[test]
+fn until_then_the_commands_name_the_way_out_and_it_works() {
+    let cluster = Fixture::plain(4);
+    let (directory, address) = (cluster.directory(), add_and_restart_a_guardian(&cluster));
+    refused(directory, &format!("add {address}"), "`amalgam fleet remove 4 --dead`");
+    refused(directory, "replace 4", "`amalgam fleet remove 4 --dead`");
+    fleet(directory, "remove 4 --dead --yes");
+    assert_eq!(fleet(directory, &format!("add {address}"))["host"], 5);
+}
+
+#[test]
+fn a_log_without_guardians_can_be_given_to_a_new_machine() {
+    let hosts = Hosts::New { count: 2, replicas: Some(1) };
+    let cluster = Fixture::start(2, |spec| Spec { hosts, ..spec });
+    let operator = another_operator(&cluster);
+    cluster.deposit(1, &[1]);
+    let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    refused(operator.path(), "replace 1", "--old-machine-is-off");
+    let address = free_address();
+    let said =
+        fleet(operator.path(), &format!("replace 1 --address {address} --old-machine-is-off"));
+    assert_says(&said["message"], "`log/`");
+    let log = setup::Layout(operator.path().into()).log(1);
+    fs::remove_dir_all(&log).unwrap();
+    fs::rename(cluster.layout().log(1), log).unwrap();
+    let _successor = start(operator.path(), 1);
+    assert_eq!(eventually(|| cluster.begin(0)?.call(1, "billing", "balance acme")), "1");
+}
+
 #[test]
 fn hosts_guard_each_other_in_copysets_through_a_removal_and_after_growth() {
     let cluster = Fixture::plain(8);

@@ -158,6 +158,17 @@ fn a_group_that_reboots_whole_opens_while_the_other_half_of_the_fleet_is_down() 
     assert!(stage.status(0).open, "all four are back with sound disks");
 }
 
+// Known issue: journal/bug-whole-group-waits-for-the-fleet.md
+#[test]
+#[should_panic(expected = "three of five hosts run")]
+fn a_machine_may_reboot_while_a_bare_majority_of_an_odd_fleet_is_up() {
+    let mut stage = Stage::new(5);
+    (3..5).for_each(|host| stage.crash(host));
+    stage.restart(2);
+    stage.pass_ms(5000);
+    assert!(!stage.host(2).replicas().state(0).unwrap().at_gate, "three of five hosts run");
+}
+
 #[test]
 fn former_members_that_start_again_as_init_made_them_revive_nothing() {
     let mut stage = Stage::new(8);

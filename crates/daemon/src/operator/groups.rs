@@ -24,9 +24,10 @@ impl Fleet {
         let to = self.spares(&others, None).into_iter().find(is_wanted).context(
             "a new guardian must answer, be active, be no edge host, and be alone in its failure domain",
         )?;
+        let is_active = |fleet: &Self| fleet.state(to).is_ok_and(|it| it == State::Active);
         self.wait(|fleet| {
             let Ok(group) = fleet.group(ward) else { return Some("its group is gone".into()) };
-            if !group.members.contains(&from) && group.sound.contains(&to) {
+            if !group.members.contains(&from) && group.sound.contains(&to) || !is_active(fleet) {
                 return None;
             }
             let Some(leader) = group.leader else { return Some("its group has no leader".into()) };
@@ -34,6 +35,7 @@ impl Fleet {
             let _ = fleet.order(leader, MoveGuardian { group: ward, from, to });
             Some(format!("host {to} is copying the log of host {ward}"))
         })?;
+        ensure!(is_active(self), "host {to} has been drained or removed meanwhile");
         Ok(to)
     }
 

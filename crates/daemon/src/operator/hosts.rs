@@ -15,6 +15,15 @@ use crate::{
     setup::{self, Site, VALID_DAYS_DEFAULT},
 };
 
+/// A new directory would either never open, or found anew a log that may have commits.
+fn without_a_trace(host: HostId) -> String {
+    format!(
+        "no guardian has an entry of the log of host {host}, so it has never run or they have all lost \
+         their disks. Start it from the directory that it has. If that is lost or void, run `amalgam \
+         fleet remove {host} --dead`, and add it as a new host"
+    )
+}
+
 impl Fleet {
     /// Puts a new host into the map, and makes its directory. It has yet to be started. If an
     /// earlier try got as far as the map, this one completes it.
@@ -23,20 +32,19 @@ impl Fleet {
             let it = &self.cluster.hosts[host as usize];
             (it.address, &it.failure_domain, it.edge)
                 == (site.address, &site.failure_domain, site.edge)
-                && self.has_surely_never_started(host)
+                && self.has_left_no_trace(host)
         };
         let unfinished = self.cluster.present().find(is_unfinished);
         let (host, serial) = match unfinished {
             Some(host) => {
+                ensure!(self.has_surely_never_started(host), without_a_trace(host));
                 (self.narrate)(&format!(
                     "host {host} has never run; its earlier directory is void"
                 ));
                 let serial = self.revoke(host, site.address)?;
                 // Its guardians refuse the earlier directory now, so this cannot change any more.
-                ensure!(
-                    self.has_surely_never_started(host),
-                    "host {host} has just started; replace it"
-                );
+                ensure!(self.has_left_no_trace(host), "host {host} has just started; replace it");
+                ensure!(self.has_surely_never_started(host), without_a_trace(host));
                 (host, serial)
             }
             None => self.enrol(site).map(|admit| (admit.host, admit.serial))?,
@@ -111,9 +119,9 @@ impl Fleet {
                 })
             })
         };
-        self.check_replacement(host, address)?;
+        self.check_replacement(host, address, is_off)?;
         await_members(self)?;
-        self.check_replacement(host, address)?;
+        self.check_replacement(host, address, is_off)?;
         let settings = self.settings(host);
         let serial = self.revoke(host, address)?;
         await_members(self)?;
@@ -121,16 +129,25 @@ impl Fleet {
         self.equip(host, serial, &settings).map(|()| aside)
     }
 
-    fn check_replacement(&self, host: HostId, address: SocketAddr) -> Result<()> {
+    fn check_replacement(&self, host: HostId, address: SocketAddr, is_off: bool) -> Result<()> {
         self.ensure_present(host)?;
         ensure!(self.reply(host).is_none(), "host {host} answers; stop its daemon first");
-        let has_guardians = !self.cluster.hosts[host as usize].guardians.is_empty();
-        ensure!(has_guardians, "the log of host {host} has no other replica to be rebuilt from");
+        ensure!(
+            self.has_guardians(host) || is_off,
+            "the log of host {host} has no other replica to be rebuilt from. If you have that log or a \
+             backup of it, and the old machine is off for good, say --old-machine-is-off"
+        );
         ensure!(
             !self.has_surely_never_started(host),
             "host {host} has never run; `amalgam fleet add` it again, or remove it"
         );
+        ensure!(!self.has_left_no_trace(host), without_a_trace(host));
         self.ensure_free(address, Some(host))
+    }
+
+    /// Whether its log has other replicas.
+    pub fn has_guardians(&self, host: HostId) -> bool {
+        self.cluster.hosts.get(host as usize).is_some_and(|it| !it.guardians.is_empty())
     }
 
     /// Voids the host's certificates, and returns the serial number for its next.

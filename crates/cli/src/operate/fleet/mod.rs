@@ -124,9 +124,12 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Replace { host, address, old_machine_is_off } => {
             let aside = fleet.replace(host, address.map(|it| it.socket), old_machine_is_off)?;
             let aside = aside.map(|it| format!(" Its directory is kept as {}.", it.display()));
+            let data = match fleet.has_guardians(host) {
+                true => "rebuilds its services' data from the guardians",
+                false => "has no guardians, so put the old `log/` in the place of its empty one",
+            };
             done(format!(
-                "The old machine of host {host} is shut out.{} The new one rebuilds its services' \
-                 data from the guardians.{}\n{}",
+                "The old machine of host {host} is shut out.{} The new one {data}.{}\n{}",
                 aside.unwrap_or_default(),
                 unaware(fleet, host),
                 start(host)

@@ -1,0 +1,20 @@
+# With one replica, a backup from before a rotation could never be used again
+
+New. Fixed.
+
+Found by an independent tester of the operator's commands, on real processes.
+
+## How it showed
+A host without guardians was restored from a backup that was older than the last `fleet rotate`. Its certificate was void, and `fleet replace` refused it, so no command let the last copy of its data in again.
+
+## The cause
+`replace` is the only command that issues a certificate to a host which does not answer, and it assumed that the log would be rebuilt.
+
+## The fix
+With `--old-machine-is-off` it makes the directory for such a host too, and says to put the old `log/` into it. The daemon refuses to start on the empty one, as before.
+
+## What it costs
+Nothing.
+
+## Tests
+`a_log_without_guardians_can_be_given_to_a_new_machine`.
