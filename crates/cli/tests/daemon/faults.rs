@@ -74,9 +74,11 @@ fn an_old_disk_and_an_empty_one_say_whom_they_wait_for_and_lose_nothing() {
         let status = amalgam(cluster.directory(), &["status", "--dir", "."]).1;
         let log = fs::read_to_string(cluster.layout().host(1).join("daemon.out"))?;
         ensure!(status.contains(&format!("group 0: {why}")) && log.contains(why), "{status}{log}");
+        // Host 0 counts its knocks anew when it hears host 1 start, so it may say so a little later.
+        let standing = cluster.status(0)?.standing;
+        ensure!(standing.contains("it waits for host 2"), "{standing}");
         Ok(())
     });
-    assert_says(cluster.status(0).unwrap().standing, "it waits for host 2");
 
     cluster.heal(absent).unwrap();
     assert_eq!(cluster.balance(0), 2);
