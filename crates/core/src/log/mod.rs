@@ -433,7 +433,8 @@ impl SharedLog {
             }
             Ok(Done::Labelled { file, label, free_bytes }) => {
                 self.segments.handle_measured(now, free_bytes);
-                self.segments.handle_labelled(file, label, self.head());
+                self.segments.handle_labelled(file, label);
+                self.segments.review_shortage(self.head(), self.is_cramped(0));
             }
             Ok(Done::Measured { free_bytes }) => self.segments.handle_measured(now, free_bytes),
             Ok(Done::Removed) => self.segments.handle_removed(),

@@ -93,6 +93,11 @@ impl Segments {
     /// Keeps so many spares from now on, within the bounds. A log may be cramped with all of them.
     pub fn want_spares(&mut self, spares: u64, head: u64, is_cramped: bool) {
         self.extra_spares = spares.clamp(SPARES_MIN, SPARES_MAX) - SPARES_MIN;
+        self.review_shortage(head, is_cramped);
+    }
+
+    /// A shortage lasts until it has both its spares and its reserve.
+    pub fn review_shortage(&mut self, head: u64, is_cramped: bool) {
         self.short_of_space &= self.busy || is_cramped || self.end() <= head + self.spares();
     }
 
@@ -181,12 +186,11 @@ impl Segments {
         Label { identity, segment: self.end(), segment_bytes, marks }
     }
 
-    pub fn handle_labelled(&mut self, file: u64, label: Label, head: u64) {
+    pub fn handle_labelled(&mut self, file: u64, label: Label) {
         self.marked = None;
         self.files.push_back(file);
         self.quota.take_if(|quota| self.files.len() as u64 > *quota);
         self.recorded = label.marks;
-        self.short_of_space &= self.end() <= head + self.spares();
     }
 
     pub fn handle_removed(&mut self) {

@@ -137,6 +137,15 @@ fn the_operators_word_ends_the_wait_of_an_empty_disk_beside_reboots_and_a_dead_h
 }
 
 #[test]
+fn an_empty_disk_beside_an_old_one_names_the_last_resort() {
+    let mut world = open(0, 4);
+    let backups = commit_without_host_3(&mut world);
+    world.start_from(0, backups[0].clone());
+    (1..3).for_each(|host| world.start_from(host, MemoryStorage::new()));
+    world.assert_waits(1, &["only on host 0", "fleet refound"]);
+}
+
+#[test]
 fn two_empty_disks_are_not_rebuilt_from_one_that_may_be_old() {
     for is_old in [true, false] {
         let mut world = open(0, 4);

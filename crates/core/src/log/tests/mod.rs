@@ -212,6 +212,20 @@ fn releasing_segments_ends_a_shortage() {
     assert!(!rig.log.is_short_of_space());
 }
 
+#[test]
+fn a_label_that_names_the_end_does_not_interrupt_a_shortage() {
+    let mut rig = Rig::new(0);
+    rig.disk.set_capacity(Some(8 * u64::from(SEGMENT_BYTES)));
+    rig.log.set_reserve(8 * u64::from(SEGMENT_BYTES));
+    rig.force(100);
+    for _ in 0..50 {
+        assert!(rig.log.is_short_of_space(), "at {:?}", rig.now);
+        rig.now = rig.now + Duration::from_millis(10);
+        rig.settle();
+    }
+    assert_eq!(rig.counter("log_ends_marked"), 1);
+}
+
 /// Three segments in files 1 to 3, and two spares.
 fn three_segments() -> Rig {
     let mut rig = Rig::new(0);

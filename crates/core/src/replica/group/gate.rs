@@ -471,7 +471,8 @@ impl Group {
         } else if self.awaits_operator(directory) {
             return Some(format!(
                 "it waits for an operator, since so many copies are lost that a commit may be only \
-                 on {}, and that may be old. If no disk was restored, {VOUCH}",
+                 on {}, and that may be old. If no disk was restored, {VOUCH}. Otherwise see \
+                 `amalgam fleet refound`",
                 unproven?
             ));
         }
