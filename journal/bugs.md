@@ -105,6 +105,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H3 | [A guardian that had filled its disk during a checkpoint stayed full after that was complete](bug-full-guardian-never-heard-the-tail.md) | fixed |
 | H3 | [A server that was too large for a checkpoint filled the disks for everybody](bug-large-server-filled-the-disk.md) | fixed |
 | H3 | [A checkpoint that does not fit on the disks is never given up](bug-no-room-for-a-checkpoint.md) | **open** |
+| H3 | [Hosts with small disks stayed full at rest](bug-small-disks-stayed-full-at-rest.md) | fixed |
+|  | [The mark of a full disk lapsed for a moment](bug-full-disk-mark-lapsed.md) | fixed |
+|  | [An empty disk beside an old one did not name the last resort](bug-wait-did-not-name-the-last-resort.md) | fixed |
 | H3 | [Redo took the room on the disks that the next checkpoint needed](bug-redo-filled-the-disk.md) | fixed |
 | H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](bug-starved-pings.md) | fixed |
 | H5 | [A store that reached `log_mib` could never start again](bug-store-at-log-limit.md) | fixed |

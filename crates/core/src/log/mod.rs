@@ -15,10 +15,16 @@ mod pace;
 mod readback;
 mod recovery;
 mod segments;
+mod slack;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, mem, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -35,6 +41,7 @@ use self::{
     readback::Readback,
     recovery::Found,
     segments::Segments,
+    slack::Slack,
 };
 use crate::{Config, Fatal, Outbox, Output, Time};
 
@@ -98,6 +105,7 @@ pub struct SharedLog {
     waits_since: Option<Time>,
     backlog_bytes: usize,
     reserve_bytes: u64,
+    slack: Slack,
     pace: Pace,
     is_mirrored: bool,
     is_cleaning: bool,
@@ -124,13 +132,20 @@ impl SharedLog {
         config: &Config,
         storage: &mut impl Storage,
         start: Start,
-        visit: impl FnMut(Location, Bytes),
+        mut visit: impl FnMut(Location, Bytes),
     ) -> Result<(Self, Condition), Fatal> {
+        let mut last_frames = BTreeMap::new();
+        let visit = |location: Location, frame| {
+            last_frames.insert(location.segment, location);
+            visit(location, frame)
+        };
         let condition = match recovery::recover(config, storage, start, visit) {
             Ok(Some(found)) => {
                 let readback =
                     found.has_skipped.then(|| Readback::new(found.marks.floor, found.end));
-                return Ok((Self { readback, ..Self::new(config, found) }, Condition::Sound));
+                let mut log = Self { readback, ..Self::new(config, found) };
+                last_frames.into_values().for_each(|frame| log.note_found(frame));
+                return Ok((log, Condition::Sound));
             }
             Ok(None) => Condition::Empty,
             Err(Fatal::Damaged(why)) => Condition::Damaged(why),
@@ -173,6 +188,7 @@ impl SharedLog {
             waits_since: None,
             backlog_bytes: 0,
             reserve_bytes: 0,
+            slack: Slack::default(),
             pace: Pace::new(config.force_pace),
             is_mirrored: mirror::is_wanted(config),
             is_cleaning: false,
@@ -222,6 +238,7 @@ impl SharedLog {
 
     fn close_segment(&mut self) {
         let next = self.open.successor();
+        self.slack.note(self.open.end(), self.segments.segment_bytes());
         self.backlog_bytes += self.open.header_bytes() as usize;
         self.closed.push_back(mem::replace(&mut self.open, next));
     }
@@ -285,6 +302,7 @@ impl SharedLog {
         let is_read = self.reads_back_at().is_none_or(|unread| floor <= unread);
         assert!(is_read, "a release of segments that may not have been read");
         if floor > self.marks.floor {
+            self.slack.forget_below(floor);
             let restart_point = floor.max(self.marks.restart_point);
             self.move_marks(Marks { floor, restart_point, ..self.marks });
         }
@@ -355,7 +373,23 @@ impl SharedLog {
     /// The next of all frames from the floor to where the log ended at the start, if it has been read.
     /// One without contents is a hole, where damage has taken some frames.
     pub fn poll_read_back(&mut self) -> Option<(Location, Option<Bytes>)> {
-        self.readback.as_mut()?.take_frame()
+        self.readback.as_mut()?.take_frame().inspect(|&(frame, _)| self.note_found(frame))
+    }
+
+    fn note_found(&mut self, frame: Location) {
+        if (self.marks.floor..self.head()).contains(&frame.segment) {
+            let end = Position { offset: frame.end_offset(), ..frame.start() };
+            self.slack.note(end, self.segments.segment_bytes());
+        }
+    }
+
+    /// The room that so many bytes of its frames take, with their share of what frames leave unused.
+    pub fn footprint(&self, bytes: u64) -> u64 {
+        let segments = self.head() - self.marks.floor;
+        let all =
+            segments * u64::from(self.segments.segment_bytes()) + u64::from(self.open.end().offset);
+        let (unused, used) = (self.slack.bytes(), all - self.slack.bytes());
+        bytes + (u128::from(unused) * u128::from(bytes.min(used)) / u128::from(used.max(1))) as u64
     }
 
     /// The disk has refused more room, so the log is living on its reserve.

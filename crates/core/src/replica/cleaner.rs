@@ -28,7 +28,7 @@ use crate::{Config, Time, log::Location};
 const SLACK_SEGMENTS: u64 = 3;
 
 /// The least that a sweep must hope to win back.
-const SWEEP_SEGMENTS_MIN: u64 = 2;
+const SWEEP_SEGMENTS_MIN: u64 = 1;
 
 /// About what a full disk needs besides its records: the reserve, the segment that is being written, and
 /// garbage that is not worth a sweep.

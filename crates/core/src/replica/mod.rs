@@ -233,11 +233,16 @@ impl Replicas {
         self.room_on_disk().unwrap_or(u64::MAX).min(self.groups[OWN].room_on_guardians())
     }
 
+    /// The same, of the guardian that has the least.
+    pub fn least_room_on_guardians(&self) -> u64 {
+        self.groups[OWN].least_room()
+    }
+
     fn room_on_disk(&self) -> Option<u64> {
         let disk = &self.shared.disk;
         let records: u64 = self.groups.iter().map(|group| group.store.index.live_bytes()).sum();
         let overhead = cleaner::WORKING_SEGMENTS * disk.limits.frame_bytes as u64;
-        Some(disk.capacity_bytes?.saturating_sub(records + overhead))
+        Some(disk.capacity_bytes?.saturating_sub(disk.log.footprint(records) + overhead))
     }
 
     /// The disk hangs or is full, and has taken all the entries that it can.

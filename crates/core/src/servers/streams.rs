@@ -50,6 +50,8 @@ struct Cursor {
     outgrown_bytes: u64,
     /// What it has written outside transactions since it attached or moved its tail.
     bulk_bytes: u64,
+    /// The redo that it has written since it was last asked for a checkpoint, or may have.
+    redo_bytes: u64,
     /// The room that other servers' checkpoints still needed when it last wrote.
     promised_bytes: u64,
     forces: usize,
@@ -136,6 +138,11 @@ impl Streams {
         };
         for (session, tag) in Vec::from_iter(self.waiting.extract_if(.., may_start)) {
             self.settle(cx, txns, session, tag);
+        }
+        if cx.replicas.least_room_on_guardians() < cx.config.segment_bytes.into() {
+            for (&session, cursor) in &mut self.cursors {
+                cursor.ask_for_early_checkpoint(cx, session, self.quota);
+            }
         }
         self.answer_forces(cx);
     }
@@ -228,6 +235,7 @@ impl Streams {
             data.clear();
         } else if txn.is_some() {
             cursor.reserve_bytes = cursor.reserve_bytes.saturating_add(data.len() as u64);
+            cursor.redo_bytes = cursor.redo_bytes.saturating_add(bytes);
             // The server may have written this before it heard of the checkpoint, which then waits for it.
             if let Some(checkpoint) = &mut cursor.checkpoint {
                 checkpoint.is_way_cleared = false;
@@ -410,6 +418,7 @@ impl Cursor {
             checkpoint: None,
             outgrown_bytes,
             bulk_bytes: 0,
+            redo_bytes: bytes,
             promised_bytes: 0,
             forces: 0,
             scans: 0,
@@ -457,6 +466,16 @@ impl Cursor {
         }
     }
 
+    /// A full guardian holds no server back, so it may stay full of records that a checkpoint would free.
+    /// The redo pays for that checkpoint, whatever the server has said is live.
+    fn ask_for_early_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
+        let worth = (self.live_bytes / 4).max(cx.config.segment_bytes.into());
+        let freed = self.bytes.saturating_sub(self.live_bytes);
+        if self.live_bytes > 0 && freed.min(self.redo_bytes) > worth {
+            self.ask_for_checkpoint(cx, session, quota);
+        }
+    }
+
     /// Asks for one that would free more than it writes, and fit in the log's reserve.
     fn ask_for_small_checkpoint(&mut self, cx: &mut Context, session: SessionId, quota: Quota) {
         if self.kept_bytes < u64::from(cx.config.segment_bytes) && self.bytes > 2 * self.kept_bytes
@@ -472,7 +491,7 @@ impl Cursor {
             self.live_bytes <= room.max(cx.config.segment_bytes.into())
         };
         if self.checkpoint.is_none() && quota.0 > self.outgrown_bytes && fits() {
-            self.checkpoint = Some(Checkpoint::default());
+            (self.checkpoint, self.redo_bytes) = (Some(Checkpoint::default()), 0);
             cx.notify(session, CheckpointWanted {});
         }
     }

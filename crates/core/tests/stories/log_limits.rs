@@ -188,6 +188,48 @@ fn one_guardian_with_a_small_disk_holds_no_server_back() {
     assert_eq!(write_while_forced(&mut stage, server, 0..200), 200);
 }
 
+/// Most of what its last checkpoint kept was redo, so its records are far from having doubled.
+#[test]
+fn a_full_guardian_brings_on_the_checkpoint_that_frees_it() {
+    let mut stage = with_small_disks(3..4);
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..100, None);
+    (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    let call = hears!(stage, server, Invoke).call;
+    write(&mut stage, server, 100..180, Some(txn));
+    let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(240_000));
+    stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+    stage.pass_ms(3000);
+    assert!(stage.host(3).replicas().is_short_of_space());
+    let is_asked = |stage: &mut Stage| {
+        let mut notices = std::iter::from_fn(|| stage.next(server));
+        notices.any(|it| matches!(it, local::Notice::CheckpointWanted(_)))
+    };
+    assert!(is_asked(&mut stage), "the guardian stays full");
+
+    // One that frees nothing calls for no other.
+    stage.ask(server, local::MoveTail { lsn: 0 });
+    stage.pass_ms(3000);
+    assert!(!is_asked(&mut stage));
+    write(&mut stage, server, 180..210, None);
+    stage.ask(server, local::MoveTail { lsn: 180 });
+    stage.ask(server, local::Force { tag: 0 });
+    stage.pass_ms(5000);
+    assert!(!stage.host(3).replicas().is_short_of_space());
+}
+
+/// The records take under 15 segments of 20, which leaves one to write in and four spares.
+#[test]
+fn a_shortage_ends_if_one_segment_of_garbage_is_all_that_it_takes() {
+    let mut stage = with_small_disks(3..4);
+    let server = stage.server(0, "s");
+    assert_eq!(write_while_forced(&mut stage, server, 0..118), 118);
+    assert_all_hosts_work(&mut stage);
+}
+
 /// Each would fit, but half of each would leave no room for either.
 #[test]
 fn two_servers_are_not_asked_at_once_for_checkpoints_that_do_not_fit_together() {
@@ -273,9 +315,7 @@ fn a_diary_that_has_run_out_of_room_may_write_the_checkpoint_that_frees_it() {
     }
 }
 
-// Known issue: journal/bug-no-room-for-a-checkpoint.md
 #[test]
-#[should_panic(expected = "the disks are full")]
 fn a_checkpoint_whose_records_leave_much_of_each_segment_unused_stops_only_its_server_too() {
     let mut stage = on_small_disks();
     let server = stage.server(0, "large");

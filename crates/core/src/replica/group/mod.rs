@@ -267,6 +267,11 @@ impl Group {
         self.rooms.iter().copied().filter(is_common).max().unwrap_or(u64::MAX)
     }
 
+    /// The same, of the one that has the least.
+    pub fn least_room(&self) -> u64 {
+        self.rooms.iter().copied().min().unwrap_or(u64::MAX)
+    }
+
     pub fn standing(&self) -> Standing {
         if self.store.promises.rebuilding {
             Standing::Rebuilding
