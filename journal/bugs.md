@@ -390,6 +390,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |
 |  | [A rotation that reached one host had the log of a newly added host set aside](bug-seal-covered-an-unknown-host.md) | fixed |
 |  | [Guardians that were near each other deposed a healthy ward that was far away](bug-far-ward-was-deposed.md) | fixed |
+|  | [A host that died just after its server's first record was not marked as unsettled](bug-last-record-left-a-host-settled.md) | fixed |
+|  | [A host whose calendar began again in 1970 refused every peer](bug-clock-in-1970-refused-all-peers.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

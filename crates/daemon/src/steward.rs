@@ -248,8 +248,7 @@ fn replicas(host: &Host) -> Vec<Replica> {
     let reports = host.replicas().reports().into_iter().filter(|report| !report.is_apprentice);
     let replica = |report: amalgam_core::replica::Report| Replica {
         state: host.replicas().state(report.roster.group),
-        may_have_outside_state: (host.replicas().ledger(report.roster.group))
-            .map(|it| it.may_have_outside_state()),
+        may_have_outside_state: host.replicas().may_have_outside_state(report.roster.group),
         group: report.roster.group,
         epoch: report.roster.epoch,
         members: report.roster.members,

@@ -186,6 +186,12 @@ impl Replicas {
         stores.find(|store| store.group == group).map(|store| &store.ledger)
     }
 
+    /// Whether a server of this group's ward may keep its state elsewhere, by all that this replica holds.
+    pub fn may_have_outside_state(&self, group: HostId) -> Option<bool> {
+        let mut stores = self.groups.iter().map(|group| &group.store);
+        stores.find(|store| store.group == group).map(|store| store.may_have_outside_state())
+    }
+
     /// Somebody waits for an answer from this guarded group. Unless its ward shows that it is in
     /// charge, the guardians take over. Repeated for as long as the wait lasts.
     pub fn doubt(&mut self, now: Time, group: HostId, out: &mut Outbox) {

@@ -574,6 +574,23 @@ fn a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes() {
     assert!((1..8).all(|host| stage.host(host).replicas().ledger(0).is_none()));
 }
 
+/// Its guardians have the record, but never hear that it is committed.
+#[test]
+fn a_host_that_dies_just_after_its_first_record_may_have_left_something_prepared() {
+    for (name, is_plain) in [("s", true), ("store", false)] {
+        let mut stage = Stage::implicit(4);
+        let server = stage.server(0, name);
+        stage.pass_ms(1000);
+        let record = Write { lsn: 0, txn: None, data: "x".into() };
+        stage.ask(server, record);
+        stage.ask(server, Force { tag: 1 });
+        hears!(stage, server, Forced);
+        stage.crash(0);
+        let says = |host| stage.host(host).replicas().may_have_outside_state(0).unwrap();
+        assert_eq!((1..4).any(says), is_plain);
+    }
+}
+
 /// The removed host was the birth host of the first transaction, and may have had a part in the second.
 #[test]
 fn nothing_is_forgotten_while_a_removed_host_is_unsettled() {

@@ -1,7 +1,10 @@
 //! A cluster's own certificate authority. Its signature is what makes a host a member, and what
 //! changes the map.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::Path,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use amalgam_wire::{
     HostId,
@@ -89,9 +92,9 @@ impl Authority {
         let mut params = CertificateParams::new([holder.name()])?;
         params.distinguished_name.push(DnType::CommonName, holder.name());
         params.serial_number = Some(serial.into());
-        // It is valid from long ago, so a clock that is behind shuts nobody out.
-        params.not_after =
-            (std::time::SystemTime::now() + Duration::from_secs(86_400) * days).into();
+        // A clock that is behind shuts nobody out, even if its battery is dead.
+        params.not_before = UNIX_EPOCH.into();
+        params.not_after = (SystemTime::now() + Duration::from_secs(86_400) * days).into();
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = new_key()?;
@@ -103,6 +106,7 @@ impl Authority {
 fn params(generation: u32) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, format!("Amalgam authority {generation}"));
+    params.not_before = UNIX_EPOCH.into();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params
 }

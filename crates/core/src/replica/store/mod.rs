@@ -172,6 +172,26 @@ impl Store {
         self.unapplied.iter().map(|(entry, _)| entry.clone())
     }
 
+    /// See [`Ledger::may_have_outside_state`]. A ward that has died never said that its last entries were
+    /// committed, so those count too.
+    pub fn may_have_outside_state(&self) -> bool {
+        let batches = self.unapplied().filter_map(|entry| Batch::decode(entry.batch).ok());
+        let mut records = batches.flat_map(|batch| batch.records).filter_map(|frame| frame.record);
+        let mut enrolled = BTreeMap::new();
+        self.ledger.may_have_outside_state()
+            || records.any(|record| match record {
+                Record::Enrolled(it) => {
+                    enrolled.insert(it.server, it.coordinator_log);
+                    false
+                }
+                Record::Data(it) => {
+                    let earlier = || Some(self.ledger.stream(&it.server)?.coordinator_log);
+                    enrolled.get(&it.server).copied().or_else(earlier) != Some(true)
+                }
+                _ => false,
+            })
+    }
+
     pub fn unapplied_bytes(&self) -> usize {
         self.unapplied_bytes
     }

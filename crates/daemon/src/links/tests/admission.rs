@@ -6,6 +6,7 @@ use amalgam_wire::{
     fleet::{Decree, Decrees, News, Restate, Revocation, Revoke},
     frame::Framed,
 };
+use rustls::{pki_types::UnixTime, time_provider::TimeProvider};
 
 use super::*;
 use crate::{certificate, links::admission::STRANGERS_MAX, operator::Fleet};
@@ -157,6 +158,25 @@ fn an_expired_certificate_keeps_peers_away_but_not_the_operator_who_could_renew_
     assert!(operator.join().unwrap());
 }
 
+/// Why a handshake with host 0 fails, if it does.
+fn refusal(client: &Credentials, server: &Credentials) -> Option<String> {
+    let mut ends: [rustls::Connection; 2] =
+        [client.dial(0).unwrap().into(), server.accept().unwrap().into()];
+    (0..4).find_map(|_| {
+        let mut sealed = Vec::new();
+        while ends[0].write_tls(&mut sealed).unwrap() > 0 {}
+        ends.swap(0, 1);
+        let mut unread = &sealed[..];
+        while !unread.is_empty() {
+            ends[0].read_tls(&mut unread).unwrap();
+            if let Err(refusal) = ends[0].process_new_packets() {
+                return Some(refusal.to_string());
+            }
+        }
+        None
+    })
+}
+
 /// The library would search these for a path, for seconds, before it found that no signature is good.
 #[test]
 fn a_strangers_long_chain_is_refused_unread_whoever_dials() {
@@ -169,23 +189,28 @@ fn a_strangers_long_chain_is_refused_unread_whoever_dials() {
     let chain = leaf + &authority.repeat(100);
     let stranger = Credentials::parse(&chain, &key, host.authorities.clone(), clock).unwrap();
     for (client, server) in [(&stranger, &host), (&host, &stranger)] {
-        let mut ends: [rustls::Connection; 2] =
-            [client.dial(0).unwrap().into(), server.accept().unwrap().into()];
-        let refusal = (0..4).find_map(|_| {
-            let mut sealed = Vec::new();
-            while ends[0].write_tls(&mut sealed).unwrap() > 0 {}
-            ends.swap(0, 1);
-            let mut unread = &sealed[..];
-            while !unread.is_empty() {
-                ends[0].read_tls(&mut unread).unwrap();
-                if let Err(refusal) = ends[0].process_new_packets() {
-                    return Some(refusal.to_string());
-                }
-            }
-            None
-        });
+        let refusal = refusal(client, server);
         assert!(refusal.as_ref().unwrap().contains("longer than any of ours"), "{refusal:?}");
     }
+}
+
+#[test]
+fn a_clock_that_has_started_again_in_1970_takes_a_peers_certificate() {
+    #[derive(Debug)]
+    struct Unset;
+    impl TimeProvider for Unset {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(Duration::ZERO))
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let configs = cluster(directory.path(), 2);
+    let peer = Credentials::load(&configs[0]).unwrap();
+    let [chain, key] = [&configs[1].tls.certificate, &configs[1].tls.key]
+        .map(|it| fs::read_to_string(it).unwrap());
+    let late =
+        Credentials::parse(&chain, &key, peer.authorities.clone(), std::sync::Arc::new(Unset));
+    assert_eq!(refusal(&late.unwrap(), &peer), None);
 }
 
 #[test]
