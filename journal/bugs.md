@@ -196,6 +196,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Transactions that were handed over and never taken counted against their user's limit for an hour after they had ended](bug-ended-hand-overs-counted-for-an-hour.md) | fixed |
 |  | [A deep chain of nested calls over slow links never commits](bug-deep-chains-outlast-the-vote.md) | **open** |
 |  | [A host whose clock was behind starved the owners of all other hosts at a busy key](bug-wrong-clock-starved-a-queue.md) | fixed |
+|  | [A rotation that reached only a cut-off machine voided the certificate of its later replacement](bug-rotation-voided-a-replacement.md) | fixed |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
 |  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](bug-diary-waited-for-its-own-garbage.md) | fixed |

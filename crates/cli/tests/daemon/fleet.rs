@@ -446,6 +446,29 @@ fn a_host_is_not_replaced_while_its_old_machine_could_go_on_with_a_member_that_i
 }
 
 #[test]
+fn rotations_that_reached_only_the_old_machine_do_not_void_its_replacement() {
+    let cluster = Fixture::plain(4);
+    let [rotator, replacer] = [(); 2].map(|()| another_operator(&cluster));
+    cluster.deposit(3, &[3]);
+    let away = cluster.apply(Fault::Kill, &[0, 1, 2]).unwrap();
+    (0..3).for_each(|_| refused(rotator.path(), "rotate", "Missed: 0"));
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    cluster.heal(away).unwrap();
+    (0..3).for_each(|host| _ = eventually(|| cluster.try_deposit(host, &[host])));
+    fleet(replacer.path(), "replace 3");
+    let serial_min = |directory: &Path| {
+        Cluster::load(&directory.join("cluster.toml")).unwrap().hosts[3].serial_min
+    };
+    let serial = serial_min(replacer.path());
+
+    // Any command brings the two maps together.
+    fleet(rotator.path(), "resume 0");
+    assert_eq!(serial_min(rotator.path()), serial, "the new machine's certificate is void");
+    let _successor = start(replacer.path(), 3);
+    assert_eq!(eventually(|| cluster.begin(0)?.call(3, "billing", "balance acme")), "1");
+}
+
+#[test]
 fn an_add_that_failed_half_way_is_completed_by_the_next() {
     let cluster = Fixture::plain(4);
     let (directory, command) = (cluster.directory(), format!("add {}", free_address()));

@@ -34,11 +34,12 @@ impl Fleet {
     /// that got one. The others keep what they have.
     pub fn renew(&mut self, hosts: &[HostId], days: u32) -> Result<Vec<HostId>> {
         hosts.iter().try_for_each(|&host| self.ensure_present(host))?;
-        // Below that of a replacement which is made at the same time.
-        let serial = self.first_number();
-        let wanted = self.answering().filter(|host| hosts.is_empty() || hosts.contains(host));
+        let wanted = || self.answering().filter(|host| hosts.is_empty() || hosts.contains(host));
+        // Just above theirs, and so below that of any replacement which this operator has not heard of.
+        let serials = wanted().filter_map(|host| Some(self.reply(host)?.facts.serial));
+        let serial = serials.max().unwrap_or(0) + 1;
         let order = |host| Ok((host, Some(self.authority.issue(host, serial, days)?.into())));
-        let replies = self.tell(wanted.map(order).collect::<Result<Vec<_>>>()?);
+        let replies = self.tell(wanted().map(order).collect::<Result<Vec<_>>>()?);
         let mut renewed = Vec::new();
         for (host, reply) in replies {
             match reply {

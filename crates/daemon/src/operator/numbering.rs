@@ -42,11 +42,7 @@ impl Fleet {
 
     /// Greater than any that went with an earlier map, and unlike any other operator's.
     pub(super) fn next_number(&self) -> u64 {
-        self.first_number() + 1 + u64::from(clock::unique_seed() as u32 >> 1)
-    }
-
-    pub(super) fn first_number(&self) -> u64 {
-        (self.cluster.changes() + 1) << 32
+        ((self.cluster.changes() + 1) << 32) + 1 + u64::from(clock::unique_seed() as u32 >> 1)
     }
 
     /// Whether it is the highest that a majority has.

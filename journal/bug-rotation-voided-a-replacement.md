@@ -1,0 +1,20 @@
+# A rotation that reached only a cut-off machine voided the certificate of its later replacement
+
+New. Fixed.
+
+Found by an independent tester of operations, on real processes.
+
+## How it showed
+A host and a second operator were cut off, who ran `rotate --authority`, or `rotate` twice. The first operator then replaced that host. When the cut healed, the new machine's certificate was void and the old one's valid, and both stopped. Nothing was lost.
+
+## The cause
+The highest serial number wins, and both commands drew theirs from the number of decrees in their own map. So a rotation lost to a replacement only if its side had made no more decrees than the other.
+
+## The fix
+A rotation takes the number just above the highest that its hosts have. A replacement's is still drawn from the map, and is over two billion above any that went with an earlier one.
+
+## What it costs
+Nothing. By reading, a rotation can still win if it also covers a host that was added or replaced on its own side of the cut, since it then starts from that one's number.
+
+## Tests
+`rotations_that_reached_only_the_old_machine_do_not_void_its_replacement`.
