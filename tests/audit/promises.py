@@ -45,6 +45,7 @@ TRIED = {
     19: ("*", "no_false_alarm"),
     20: ("convoys_* healthy* cycles buried_cycles", "honest_work_commits no_false_overload nobody_yields"),
     21: ("retries_at_a_busy_key", AS_TOLD),
+    22: ("begins_wait_half_their_time", AS_TOLD),
     23: ("python_under_kills python_hears_late", f"heirs_keep_locks {WHOLE}"),
     24: ("python_under_kills", f"{WHOLE} {MENDS}"),
     25: ("oddities storm_* participants_forget", f"{RIGHT} {MENDS}"),
@@ -105,16 +106,24 @@ TRIED = {
     83: ("handlers_fail_or_dawdle", AS_TOLD),
     84: ("servers_of_every_style", AS_TOLD),
     85: ("handlers_fail_or_dawdle", AS_TOLD),
+    86: ("alerts_*", AS_TOLD),
     87: ("debian_package", f"{WHOLE} runs_to_its_end"),
     88: ("simulations_are_replayed", AS_TOLD),
+    89: ("a_machine_*", f"{RIGHT} {AS_TOLD}"),
     90: ("postgres_service_moves", AS_TOLD),
 }
+
+# The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.
+ALSO_TRIED = dict.fromkeys([1, 5, 7, 8], ("three_backups_* a_machine_*", "expectations_are_met"))
 
 
 def lines(verdicts):
     for number in range(1, COUNT + 1):
-        patterns, rules = (words.split() for words in TRIED.get(number, ("", "")))
-        ran = [each for each in verdicts.scenarios if any(fnmatch(base(each), pattern) for pattern in patterns)]
-        broken = [each for each in ran if any(each in verdicts.broken.get(rule, ()) for rule in rules)]
+        ran, broken = set(), []
+        for table in (TRIED, ALSO_TRIED):
+            patterns, rules = (words.split() for words in table.get(number, ("", "")))
+            tried = [each for each in verdicts.scenarios if any(fnmatch(base(each), pattern) for pattern in patterns)]
+            broken += [each for each in tried if each not in broken and any(each in verdicts.broken.get(rule, ()) for rule in rules)]
+            ran.update(tried)
         verdict = f"BROKEN in {', '.join(broken)}" if broken else f"held in {len(ran)} scenarios" if ran else "unchecked"
         yield f"P{number:<3} {verdict}"

@@ -3,12 +3,16 @@
 SUFFIX = "+log"
 NEVER_SET_BACK = "machines_are_never_set_back = true\n"
 
-ONLY_WITH_THE_LOG = {"a_restart_waits_and_says_why"}  # With the defaults nothing is trusted: see `a_restart_waits_for_nobody`.
+# With the defaults nothing is trusted: see `a_restart_waits_for_nobody`.
+ONLY_WITH_THE_LOG = {"a_restart_waits_and_says_why", "alerts_tell_of_closed_stores"}
 ONLY_WITH_THE_DEFAULTS = {
     "a_restart_waits_for_nobody",
     "upgrade_in_a_crash",  # The earlier build may not know the setting.
     "upgrade_of_three_replicas_of_five",
     "harms_with_six_replicas",  # It turns the coordinator log off.
+    "a_machine_goes_back_beside_an_empty_disk",  # The setting says that this never happens.
+    "a_machine_of_three_goes_back",
+    "a_machine_of_four_goes_back",
     "first_commands_work",
     "mistakes_are_refused",
     "simulations_are_replayed",

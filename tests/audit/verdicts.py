@@ -40,8 +40,16 @@ PROMISES = {
     ),
 }
 
+MISSES_A_COMMIT = {"expectations_are_met": ".*whether a committed read misses the confirmed commit.*"}
+
 # These rules must fail in these scenarios until the bug is fixed, and only in these words. They still count against their promises.
 KNOWN_ISSUES = {
+    # journal/bug-three-bad-disks-across-reboots.md
+    "three_backups_start_after_reboots": MISSES_A_COMMIT,
+    # journal/bug-cloned-machine-beside-a-bad-disk.md
+    "a_machine_goes_back_beside_an_empty_disk": MISSES_A_COMMIT,
+    # journal/bug-set-back-with-an-odd-number-of-replicas.md
+    "a_machine_of_three_goes_back": MISSES_A_COMMIT,
     # journal/bug-power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
     "last_pages_are_lost_with_no_operator": {"enough_happened": r"only [34]\d\d commits, of 500"},

@@ -261,6 +261,37 @@ def forces_are_counted(seed):
 
 
 @scenario
+def begins_wait_half_their_time(seed):
+    """Open transactions fill a host. First tries and retries must be answered within half of their timeout, and 100 ms for the way."""
+
+    async def script(cluster):
+        async def begin(timeout_ms, **fields):
+            line, since = await Line().open(cluster.socket(0)), cluster.now()
+            line.send(begin={"tag": 1, "timeout_ms": timeout_ms, **fields})
+            kind, _ = await line.next()
+            return line, kind, (cluster.now() - since) // 1000
+
+        async def wait(timeout_ms, **fields):
+            line, kind, took = await begin(timeout_ms, **fields)
+            line.writer.close()
+            cluster.expect(f"whether a begin of {timeout_ms} ms with {fields} was {kind} in time, after {took}", True, took <= timeout_ms / 2 + 100)
+            return took
+
+        await asyncio.sleep(2)
+        cluster.resting = True
+        await asyncio.sleep(1)
+        holders = [asyncio.create_task(begin(60_000)) for _ in range(32)]
+        await asyncio.sleep(1)
+        ways = [{}, {"can_yield": True}, {"age": 0}, {"age": 1, "can_yield": True}]
+        waits = await asyncio.gather(*(wait(timeout_ms, **way) for timeout_ms in (1000, 2000, 4000, 10_000, 20_000) for way in ways))
+        cluster.expect("whether any had to wait", True, max(waits) > 400)
+        for holder in holders:
+            holder.result()[0].writer.close() if holder.done() else holder.cancel()
+
+    return light(seed, settings="transactions_max = 32\n"), script
+
+
+@scenario
 def simulations_are_replayed(seed):
     async def script(cluster):
         for number in cluster.random.sample(range(10**6), 3):

@@ -5,7 +5,7 @@ import shutil
 
 import twins
 
-from . import bad_moments, by_the_book, hazards, isolation, odd_requests, own_servers, packaging  # noqa: F401 (they add their scenarios)
+from . import alerts, bad_moments, by_the_book, gone_back, hazards, isolation, odd_requests, own_servers, packaging  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS
