@@ -6,11 +6,61 @@
 sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give a verdict for each number
 ```
 
-All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, and debug builds since. Findings about time are therefore weak both ways.
+All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before 094eee6 only the second way existed.
 
+## At 4923c7d4
+This is the latest check. It had eight cores of a machine at a load average of 60 to 180, a shared disk, and seed 4101. No existing scenario, rule or limit was changed.
+It ran all 268 scenarios, 72 of the 73 first reproducers, and 27 runs of the kinds below. The histories that the audit's rules judged had 2,612,267 attempts, 1,146,222 commits and 3,084 faults, with no lost, mixed or stale value and no false victim.
+
+A run broke P1, P2, P3, P5, P7, P8, P19, P20, P36, P39, P42, P44, P47, P49, P51, P76, P86 and P89. P10 and P73 were not met on eight cores. P40 and P67 were tried only in part with the defaults, since `operators_look_on` hung.
+Nothing was seen against the other 68, P22 among them. Those of them that have a known issue are still broken, as in the table below.
+
+### What is new
+| scenario | what it gave |
+| --- | --- |
+| `begins_wait_half_their_time` (P22) | It passes both ways, for first tries and retries at a full host. A host that is short of processor time was not tried |
+| `alerts_*` (P86) | A real Prometheus, with the rules' times shortened, saw all 17 alerts fire and all but `AmalgamSlowCommits` end after a cure. **A new bug:** with the setting, a host that died just after its plain server's first record was removed without being marked as unsettled. That repeated in 3 tries of 12, and in none if the host lived 2 s longer |
+| `three_backups_start_after_reboots`, `a_machine_goes_back_beside_an_empty_disk`, `a_machine_of_three_goes_back` | **Each loses a confirmed commit,** as its known issue says, and is expected to fail. That commit is outside the history. The control `a_machine_of_four_goes_back` passes |
+
+### What failed in the audit
+The other known issues of `verdicts.py` failed as listed.
+
+| scenario | why |
+| --- | --- |
+| `small_disk_on_one_guardian` both ways, `small_disks_under_four_writers+log` | A host stayed full, as before |
+| `cycles_on_a_slow_network` both ways, `cycles_that_could_yield` | Four rings ended with an `overload` after 132 to 327 ms, where 100 are allowed |
+| `convoys_with_quitters` | 12 honest waiters got `overload`, as before |
+| `long_logs_restart` both ways | One `failure` each, of a service that was not back after 5 s, as before |
+| `larger_gridlock` both ways | 31 and 36 `failure`s, since the driver's connection met its limit of 8,192 requests. No cycle was late |
+| `postgres_behind_two_hosts+log` | One deadlock of PostgreSQL's own was reported as `conflict` |
+| `python_under_kills` | Its floor: 86 heirs of 100. A second batch of clusters shared its cores then |
+| `operators_look_on` | **The test is wrong:** it calls a restarted service without waiting for it, and then waits for ever. It was left as it is, and its twin passed |
+
+### The tests that once needed virtual machines
+Each machine had its own network, processes, identity and memory, and an ext4 disk that a loss of power shut down without a flush. All but `chaos` ran both ways.
+`amalgam check` judged them all, and the audit's rules all but the series, the waits and the speed.
+
+| run | what it gave |
+| --- | --- |
+| `scripts/series`, 16 hosts on four machines, with a cut and a loss of power of 4 s each | Clean. With the defaults it did not drain after the cut, and 5.6% never committed |
+| Ten hosts on five machines: losses of power in turn, one with empty disks; seven cuts and kills | Clean |
+| All lose power, three times | Nothing was lost or late. With the defaults the recorder took two hosts for silent for 7 s after their return, while they served 1,495 commits of others. That broke `no_false_alarm`, and is not explained |
+| All lose power, and one machine stays down | **Decisions took 15 s,** both ways: [the known issue](bug-power-loss-with-a-host-down.md) |
+| `bench` with slow round trips and stolen time, with and without faults | Clean |
+| `chaos` for 60 s with 4, 5, 8 and 12 hosts, 518 faults | Clean |
+| P10: 20,000 waits and 50 cycles a second on 16 hosts | No waiter was lost and no cycle was late. With the defaults 18,784 waits stood, and 84 of 500 cycles had no victim, which failed the run |
+| P10: 128 hosts at 300 a second, with a kill and a cut | All answers were right. With the setting it passed, and with the defaults 22% never committed |
+| P10: 400 hosts at 300 a second, only with the defaults | **It collapsed** on eight cores: 32% committed, 39 decisions were late, and 532 locks stayed too long |
+| P73: 8 hosts at 3,000 a second, and 40 at 6,000 | Medians of 15 and 14 s with the defaults, and of 14 ms and 9 s with the setting. The README's figures had 32 idle cores, so this neither confirms nor refutes them |
+
+Of the first reproducers 68 passed, three of them once they gave the operator's word. The three collapses exited with 1, with no late decision or cycle; the first could not start in time. The script of the large outage breaks as before, and that of the hung disk too.
+
+**The new rig had mistakes,** and what met them ran again once it was mended. After all lost power, two runs got back disks that were still shut down. The first forms of the scenarios that go back had a bad path, and then a restart that gave the old disks away.
+The first form of `alerts_tell_of_lost_commits` waited for health beside a kept copy, and that of `alerts_tell_of_a_doubt+log` closed no store. One reproducer broke in its own proxy, and passed when run again unchanged. Nobody else has checked the new scenarios.
+
 ## Verdicts
-60 held, 26 are broken, and 4 were not checked. They rest on one pass over all 248 scenarios, spread over 0a941c9a and 13b8ca06, and on 80 runs at 1b719c1c and 8b60b61a. Later commits were not checked.
+These are from before the check above. 60 held, 26 are broken, and 4 were not checked. They rest on one pass over all 248 scenarios, spread over 0a941c9a and 13b8ca06, and on 80 runs at 1b719c1c and 8b60b61a. Later commits were not checked.
 "Held" means only that nothing was seen. A promise with a known issue is broken, whether or not a run here met it; "seen" says that one did.
 
 | | verdict | evidence |
