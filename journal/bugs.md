@@ -393,6 +393,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Guardians that were near each other deposed a healthy ward that was far away](bug-far-ward-was-deposed.md) | fixed |
 |  | [A host that died just after its server's first record was not marked as unsettled](bug-last-record-left-a-host-settled.md) | fixed |
 |  | [A host whose calendar began again in 1970 refused every peer](bug-clock-in-1970-refused-all-peers.md) | fixed |
+|  | [The simulator called a server late at the instant at which it woke from a pause](bug-judge-looked-as-a-server-woke.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

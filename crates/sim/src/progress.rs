@@ -201,8 +201,9 @@ impl World {
 
     /// Who waits on which host for the end of which transaction, and since when.
     pub fn awaited_ends(&self) -> Vec<(ProcessId, HostId, TxnId, Time)> {
+        // One that wakes at this very instant has not yet read what it was sent.
         let awake =
-            self.processes.iter().enumerate().filter(|(_, it)| it.paused_until <= self.now());
+            self.processes.iter().enumerate().filter(|(_, it)| it.paused_until < self.now());
         let ends = awake.flat_map(|(id, process)| {
             let host = self.machines[process.machine].host;
             let awaited = process.actor.iter().flat_map(|actor| actor.awaited());
