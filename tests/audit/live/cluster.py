@@ -131,6 +131,10 @@ class Cluster:
         """After this, no disk is bad."""
         return await self.fleet("show", "--wait")
 
+    async def await_services(self):
+        while any(len(host["services"]) < len(self.services) for host in (await self.settle())["hosts"]):
+            await asyncio.sleep(0.1)
+
     async def found(self):
         founders = self.header.get("founders", self.header["hosts"])
         replicas = ["--replicas", self.header["replicas"]] if "replicas" in self.header else []
@@ -139,8 +143,7 @@ class Cluster:
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])
         await asyncio.gather(*map(self.boot, range(founders)))
         self.ip = (await self.settle())["hosts"][0]["address"].split(":")[0]
-        while any(len(host["services"]) < len(self.services) for host in (await self.settle())["hosts"]):
-            await asyncio.sleep(0.1)
+        await self.await_services()
         self.epoch, self.epoch_by_calendar = time.monotonic(), time.time()
         self.history[:] = [self.history[-1] | {"at_us": 0}]  # The groups as they begin.
 

@@ -153,5 +153,6 @@ async def look_on(cluster):
         for other in cluster.machines
         if other not in group[:3] and len(set(groups[other]) & set(group[1:3])) < 2
     ]
+    await cluster.await_services()
     await of_a_doubt(cluster, *cluster.random.choice(cases))
     await look_round(cluster, [])
