@@ -18,3 +18,7 @@ Nothing.
 
 ## Tests
 `a_move_ends_if_its_newcomer_is_drained_while_it_copies`.
+
+## An independent check
+On real processes the first case passes. Of 30 drains that raced with a move under load, one returned and the host then had the seat. That fits the handover that is already proposed, but was not traced.
+The command `fleet move` is not told that its move was abandoned. It says that the host is copying the log until its time is up.

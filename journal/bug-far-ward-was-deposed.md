@@ -19,3 +19,6 @@ A ward that has only just become slow may still be deposed until it has measured
 
 ## Tests
 `a_ward_with_round_trips_of_200_ms_is_not_deposed_by_a_question`, which fails without the fix. In the tester's case nobody is deposed now, at 150 and 190 ms, with the coordinator log and without.
+
+## An independent check
+On real processes nobody was deposed in 53 rounds at 150 and 190 ms. Those included restarts of the ward and of guardians, also while the lock was held, and moves. The earlier build deposed the ward in four rounds of six.

@@ -20,3 +20,8 @@ One optional field in the marker, which is empty while all replicas are current.
 
 ## Tests
 `so_they_do_after_starts_on_empty_disks` and `and_if_they_are_longer_than_the_logs_that_were_rebuilt_since`. `the_true_logs_are_not_behind_after_starts_on_empty_disks` guards the harmless case.
+
+## An independent check
+On real processes both first cases now wait, as did 20 random histories of lost and restored disks on machines that stayed up. Two faults were found, each in three runs of three. Both need a run on the empty disk that becomes current in some other group.
+If the backup has no replica of that group, three restored disks still open without a confirmed commit, since the marker's one end has moved to the new log.
+And if the true logs come back, all their replicas are given up, so that four logs wait for the last resort. Before this fix they opened by themselves.

@@ -19,3 +19,7 @@ Nothing.
 
 ## Tests
 `nor_when_its_daemon_restarts_later_beside_a_dead_host` and `nor_is_it_taken_for_another_copy_by_a_member_that_has_missed_its_leaving_and_return`.
+
+## An independent check
+On real processes a guardian left a group and returned while another member was cut off or down. Then one host died, and the other daemons restarted in turn.
+All eight histories went on committing, and the earlier build stalled in three of four. The case of a void replica was only read.

@@ -25,3 +25,7 @@ Two optional fields in promises and in answers at the gate, which are empty once
 ## Tests
 `nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth`, which was expected to fail, `nor_however_often_all_four_reboot_before_the_fourth_is_heard` and `nor_if_those_three_are_restored_to_other_machines`.
 `one_disk_that_lacks_a_run_needs_no_operator_beside_laggards_however_often_it_reboots` guards the exception, and `power_losses_and_cuts_alone_never_ask_for_an_operator` passes unchanged.
+
+## An independent check
+On real processes, three hosts were restored to before a run that the fourth had met, and any of the four were then restarted or rebooted up to six times. In 20 random histories the group never opened.
+Two attempts to make a stale list of skipped runs ask for an operator beside one lost disk both opened by themselves. Restores to other machines were only read.

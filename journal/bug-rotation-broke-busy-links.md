@@ -18,3 +18,6 @@ One more question to each host, and an old key stays good for up to 5 s longer i
 
 ## Tests
 `rotation_breaks_no_link_that_is_flooded`, which failed in four runs of four without the wait. The tester's case now breaks no link.
+
+## An independent check
+On real processes the first case broke no link in twenty rotations. With a link cut and a host killed meanwhile, a rotation of the authority still ended well within 3 s, also with timeouts of 1 and 2 s, and every host committed afterwards.

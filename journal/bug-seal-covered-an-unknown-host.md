@@ -19,3 +19,7 @@ Nothing more. The decrees are as they were.
 
 ## Tests
 `a_rotation_that_reaches_one_host_spares_the_log_of_a_host_that_it_has_not_heard_of`, which fails without the fix. The tester's case now keeps every commit. No test has a bid whose host the signer does not know.
+
+## An independent check
+On real processes the first case keeps every commit. But the new host's log was still set aside if the hosts that had the bid in common with the small side died, and the second operator replaced one and rotated, or removed two.
+A replacement answers without the bid, and a removal makes the majority smaller. Each way lost the log in every run, three or more, and kept it if the last command came after the cut had healed.

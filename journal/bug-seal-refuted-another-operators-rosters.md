@@ -19,3 +19,7 @@ While half of the fleet is out of reach, `remove`, `replace` and `rotate` seal n
 
 ## Tests
 `half_of_a_group_is_not_sealed_while_most_of_the_fleet_is_out_of_reach` and `nor_if_its_other_half_was_being_reopened`. Both fail without the fix. The tester's case now keeps every commit.
+
+## An independent check
+On real processes the first case keeps every commit. But the two majorities can be made to miss each other. Ten hosts were cut into four and six, and the six reopened a log and moved a guardian.
+Two of them then died, and the second operator replaced both on the small side and rotated. Six hosts answered, none had the claim, and the log was set aside as forged, in three runs of three. With the rotation after the cut had healed, nothing was lost.

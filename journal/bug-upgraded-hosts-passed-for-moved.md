@@ -19,3 +19,7 @@ A directory of the earlier version that is copied to a new machine, before any g
 
 ## Tests
 `a_host_that_was_only_upgraded_takes_a_seat_beside_a_dead_ward`, and `but_not_if_its_guardians_know_it_from_another_machine` for the exception.
+
+## An independent check
+On real processes the first case passes. The bug returns, in three runs of three, if the upgraded daemons are restarted once while they wait at the gate for the last host.
+The first run has stored its peers' machines by then, so the second no longer takes its log for one of an earlier version. Nothing was lost.

@@ -91,3 +91,12 @@ These were only read.
 | `the_cleaner_does_not_keep_a_disk_full…` | Its forces were first given records, to make it end. That was undone, and it now also bounds the refusals that go unnoticed | **Yes: workload**, and that hid [a bug](bug-full-disk-did-not-show.md) for one commit | Stricter now. The workload is the first one, and the system was fixed |
 | The simulator's operator | It takes the last resort where two newcomers of a reopened group ask for it beside a restored survivor | **Yes**, in seed 545 | For data, yes. **For progress, no:** no judge changed, but `Rest` now passes where the group cannot recover without a last resort. [An expected failure](bug-restored-survivor-stalls-its-newcomers.md) records that. The rescue is also wider than that bug, since it does not ask whether a newcomer has restarted |
 | The audit's `postgres_service_moves`, which is new | At its end the first service comes back on the operator's word, and its fault ends | It seems | Stricter. Every expectation stays, and there is one more |
+
+## With the fixes of seals, markers, skipped runs and trails
+These were only read, by somebody who did not write them.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `assert_both_branches_are_kept` | It also demands that the ward's records are all of one branch, and all there | With its fix | Stricter. The faults and the earlier assertions stay |
+| `so_is_one_that_gives_way_to_a_snapshot`, `nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth` | They are no longer expected to fail | No | Yes, with the same steps |
+| `a_copy_does_not_replace_what_the_leader_counts_as_matched`, and the store's `entry_of` | A message gains an empty field | No | Yes, unchanged |
