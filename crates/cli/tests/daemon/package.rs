@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::symlink,
     path::Path,
     process::{Command, Stdio},
 };
@@ -55,6 +56,28 @@ fn a_host_is_not_installed_without_a_log_that_is_elsewhere() {
     let text = fs::read_to_string(&config).unwrap();
     fs::write(&config, text.replace(r#"log = "log""#, r#"log = "/disk/log""#)).unwrap();
     assert_says(install(directory.path()).1, "the log of host-0 is elsewhere");
+}
+
+#[test]
+fn a_log_behind_a_link_is_still_there_once_the_host_is_installed() {
+    for (place, is_relative) in
+        [("disk", true), ("disk", false), ("host-0/disk", true), ("host-0/disk", false)]
+    {
+        let directory = one_host();
+        // One level down, so that the same relative link leads elsewhere from the new place.
+        let root = directory.path().join("machine");
+        let path = |name| directory.path().join(name);
+        fs::create_dir(&root).unwrap();
+        fs::create_dir(path(place)).unwrap();
+        fs::write(path(place).join("witness"), "").unwrap();
+        _ = fs::remove_dir_all(path("host-0/log"));
+        let relative = place.strip_prefix("host-0/").unwrap_or("../disk");
+        symlink(if is_relative { relative.into() } else { path(place) }, path("host-0/log"))
+            .unwrap();
+        symlink(path("host-0"), root.join("host-0")).unwrap();
+        assert_eq!(install(&root), (true, String::new()));
+        assert!(root.join("state/log/witness").exists(), "{place}, {is_relative}");
+    }
 }
 
 #[test]
