@@ -749,6 +749,17 @@ fn the_last_resort_keeps_what_the_survivor_has_and_tells_nobody_until_that_is_du
 }
 
 #[test]
+fn a_group_of_a_removed_ward_finds_an_executor_while_the_map_keeps_changing() {
+    let mut stage = Stage::new(8);
+    stage.crash(0);
+    for _ in 0..40 {
+        set_state(&mut stage, 0, State::Removed);
+        stage.pass_ms(500);
+    }
+    assert!(!members(&mut stage, 1).contains(&0));
+}
+
+#[test]
 fn many_rosters_on_a_small_disk_leave_the_cleaner_at_rest() {
     let mut stage = Stage::with(60, |config| config.segment_bytes = 2 << 10);
     for host in (0..60).step_by(4) {

@@ -108,7 +108,8 @@ impl Group {
         if self.moving().is_some_and(is_unfit) {
             self.abandon_move(turn);
         }
-        self.reconsider_look();
+        // Never later, or a map that keeps changing would put it off for ever.
+        self.mover.look_at = self.mover.look_at.map(|at| at.min(self.next_look(turn)));
         self.mend(turn);
     }
 
@@ -145,14 +146,18 @@ impl Group {
             self.look(turn);
         }
         if self.mover.look_at.is_none() {
-            let usual = turn.directory.grace / LOOKS_PER_GRACE;
-            let is_wanted =
-                self.store.has_handover() || turn.directory.seat_to_vacate(self.roster()).is_some();
-            let wait = if is_wanted { usual.min(LOOK_SOON) } else { usual };
-            // At random, so that the groups of one dead host do not all begin to copy at once.
-            self.mover.look_at = Some(turn.now + wait.mul_f32(turn.rng.random_range(1.0..2.0)));
+            self.mover.look_at = Some(self.next_look(turn));
         }
         self.tick_move(turn);
+    }
+
+    fn next_look(&self, turn: &mut Turn) -> Time {
+        let usual = turn.directory.grace / LOOKS_PER_GRACE;
+        let is_wanted =
+            self.store.has_handover() || turn.directory.seat_to_vacate(self.roster()).is_some();
+        let wait = if is_wanted { usual.min(LOOK_SOON) } else { usual };
+        // At random, so that the groups of one dead host do not all begin to copy at once.
+        turn.now + wait.mul_f32(turn.rng.random_range(1.0..2.0))
     }
 
     pub(super) fn handle_ready(&mut self, ready: Ready, turn: &mut Turn) {

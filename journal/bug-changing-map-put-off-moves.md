@@ -1,0 +1,20 @@
+# A map that kept changing kept a removed host in its group
+
+New. Fixed.
+
+Found by an independent tester of the operator's tools, as a suspicion, and confirmed by its fixer in a story.
+
+## How it showed
+`fleet remove --dead` seemed not to finish beside a `rotate` that ran without a pause. In the story the map changes twice a second, and after 20 seconds the removed ward still had its seat.
+
+## The cause
+A group without a leader elects one when a guardian next looks at it, one or two seconds after the map says that a member must leave. Every change of the map began that wait anew.
+
+## The fix
+A change of the map can only bring the next look forward.
+
+## What it costs
+Nothing.
+
+## Tests
+`a_group_of_a_removed_ward_finds_an_executor_while_the_map_keeps_changing`.
