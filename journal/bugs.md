@@ -389,6 +389,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | fixed |
 |  | [`amalgam-install-host` left a dangling link in the place of the log](bug-installed-log-dangled.md) | fixed |
 |  | [A map that kept changing kept a removed host in its group](bug-changing-map-put-off-moves.md) | fixed |
+|  | [The last resort went ahead on a log that worked](bug-last-resort-on-a-working-log.md) | fixed |
 |  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
 |  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |
 |  | [A rotation that reached one host had the log of a newly added host set aside](bug-seal-covered-an-unknown-host.md) | fixed |

@@ -208,6 +208,11 @@ impl Steward {
                     it.with_gaps() || !state.is_some_and(|state| state.lacks_records),
                     "its replica has come to lack records; try again"
                 );
+                ensure!(
+                    !host.sound_out(now, it.group),
+                    "it is asking whether the group still works. If it keeps saying so, the log has \
+                     a majority that this machine does not reach"
+                );
                 return host.refound(now, it.group, it.members).map(Some).map_err(Error::msg);
             }
         }

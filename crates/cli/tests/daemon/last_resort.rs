@@ -1,6 +1,6 @@
 //! Which replica `amalgam fleet refound` chooses while some are still fetching records, and what it leaves behind.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use amalgam_daemon::operator::Fleet;
 use amalgam_lab::{
@@ -16,7 +16,7 @@ use anyhow::{Context, bail, ensure};
 
 use crate::{
     fixture::*,
-    fleet::{fleet, gives_up, members, refused},
+    fleet::{another_operator, fleet, gives_up, members, refused},
 };
 
 const PIECES: usize = 128;
@@ -114,6 +114,23 @@ fn the_last_resort_looks_again_and_finds_members_that_were_only_starting() {
     cluster.deposit(0, &[0]);
     let refusal = operator.refound(0, None).err().expect("it has founded a sound group anew");
     assert_says(format!("{refusal:#}"), "has a majority, so nothing need be lost");
+}
+
+#[test]
+fn the_last_resort_is_refused_if_only_the_operator_misses_half_of_the_group() {
+    let cluster = Fixture::plain(6);
+    cluster.deposit(0, &[0]);
+    let report = fleet(cluster.directory(), "show --wait");
+    let operator = another_operator(&cluster);
+    let file = operator.path().join("cluster.toml");
+    let mut map = fs::read_to_string(&file).unwrap();
+    for &host in &members(&report, 0)[..2] {
+        let address = &report["hosts"][host as usize]["address"];
+        map = map.replace(&address.to_string(), &format!("\"127.0.0.1:{}\"", host + 1));
+    }
+    fs::write(&file, map).unwrap();
+    refused(operator.path(), "refound 0 --accept-data-loss", "whether the group still works");
+    assert_eq!(fleet(cluster.directory(), "show --wait")["groups"][0]["epoch"], 0);
 }
 
 #[test]

@@ -145,6 +145,11 @@ impl Host {
         self.cx.replicas.assure_refounded(now, group, epoch, &mut self.cx.out);
     }
 
+    /// What comes before the last resort: see [`Replicas::sound_out`].
+    pub fn sound_out(&mut self, now: Time, group: HostId) -> bool {
+        self.cx.replicas.sound_out(now, group, &mut self.cx.out)
+    }
+
     /// The last resort: see [`Replicas::refound`].
     pub fn refound(
         &mut self,

@@ -167,6 +167,13 @@ impl Replicas {
         self.writer.observe(&mut self.groups[OWN], &mut self.shared.turn(now, out));
     }
 
+    /// Whether this host follows a group that may still work, and is finding that out. The operator may be
+    /// the only one who misses the other members.
+    pub fn sound_out(&mut self, now: Time, group: HostId, out: &mut Outbox) -> bool {
+        find(&mut self.groups, group)
+            .is_some_and(|it| it.sound_out(&mut self.shared.turn(now, out)))
+    }
+
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,
     /// and the other members start from nothing. Returns what may be lost, in plain words.
     pub fn refound(

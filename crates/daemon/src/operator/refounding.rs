@@ -65,18 +65,26 @@ impl Fleet {
     pub fn refound(&mut self, ward: HostId, from: Option<HostId>) -> Result<(Refounding, String)> {
         let before = self.group(ward)?.epoch;
         self.is_mending = true;
-        let attempt = |fleet: &Self| {
+        let attempt = |fleet: &mut Self| {
             let plan = fleet.plan_refounding(ward, from)?;
             let (members, with_gaps) = (plan.members.clone(), Some(plan.gaps.is_some()));
             let reply = fleet.order(plan.survivor, Refound { group: ward, members, with_gaps })?;
             anyhow::Ok((plan, reply.answer.remark.unwrap_or_default()))
         };
-        // An idle leader refuses at first, and then finds out for itself that it has no majority.
-        // Members that were only starting also answer by then.
-        let (plan, lost) = attempt(self).or_else(|_| {
+        // A survivor refuses at first, and then finds out for itself that it has no majority. Members that
+        // were only starting also answer by then. If that changes the choice, the new one needs its time too.
+        let choice = |fleet: &Self| fleet.plan_refounding(ward, from).ok().map(|it| it.survivor);
+        let mut asked = Vec::new();
+        let (plan, lost) = loop {
+            let outcome = attempt(self);
+            let chosen = choice(self);
+            if outcome.is_ok() || asked.contains(&chosen) || chosen.is_none() && !asked.is_empty() {
+                break outcome?;
+            }
+            asked.push(chosen);
             thread::sleep(DOUBT_TIME);
-            self.canvass().and_then(|()| attempt(self))
-        })?;
+            self.canvass()?;
+        };
         (self.narrate)(&lost);
         self.wait(|fleet| {
             let group = fleet.group(ward).ok().filter(|it| it.epoch > before);

@@ -43,6 +43,9 @@ const CANDIDACY: Duration = Duration::from_secs(2);
 /// How often a ward is told of a term that it has not spoken in.
 const REMINDER: Duration = Duration::from_millis(400);
 
+/// For how long a doubt that nobody has answered allows the last resort.
+const SOUNDING_KEPT: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub struct Election {
     /// Who leads or is about to, as far as this replica knows.
@@ -65,6 +68,8 @@ pub struct Election {
     /// The last term that the ward is known to have reached.
     ward_term: u64,
     remind_at: Option<Time>,
+    /// When it doubted the group for the last resort, if no leader has shown a majority since.
+    sounded_at: Option<Time>,
 }
 
 struct Doubt {
@@ -126,6 +131,7 @@ impl Election {
 
     pub fn note_leader(&mut self, now: Time, own: Seat, leader: Seat, term: u64) {
         if term > self.led_term {
+            self.sounded_at = None;
             (self.presumed, self.led_term, self.lost_at, self.attempts) = (leader, term, None, 0);
             self.campaign_at = if own == WARD { now } else { now + self.patience() };
         }
@@ -143,12 +149,12 @@ impl Election {
     }
 
     pub fn note_in_charge(&mut self, now: Time) {
-        (self.doubt, self.content_until) = (None, now + RETRY);
+        (self.doubt, self.sounded_at, self.content_until) = (None, None, now + RETRY);
     }
 
     /// The ledger has reached a later term, which is probably what the doubter waited for.
     pub fn note_term_closed(&mut self) {
-        self.doubt = None;
+        (self.doubt, self.sounded_at) = (None, None);
     }
 
     pub fn note_voter_ready(&mut self, now: Time, own: Seat) {
@@ -180,6 +186,26 @@ impl Group {
         } else if may_take_over {
             self.suspect_leader(turn).campaigns_until = now + DOUBT;
         }
+    }
+
+    /// Whether it is a follower that has yet to doubt the group in vain. If so, it does that now.
+    pub fn sound_out(&mut self, turn: &mut Turn) -> bool {
+        // A ward campaigns anyway. One that lacks records may need the last resort in spite of a majority.
+        if self.seat == WARD
+            || self.leader.is_some()
+            || self.gate.is_some()
+            || self.is_apprentice()
+            || self.store.lacks_records()
+        {
+            return false;
+        }
+        let sounded_at = &mut self.election.sounded_at;
+        sounded_at.take_if(|at| turn.now.since(*at) > SOUNDING_KEPT);
+        let is_unsure = turn.now.since(*sounded_at.get_or_insert(turn.now)) < DOUBT;
+        if is_unsure {
+            self.doubt(turn);
+        }
+        is_unsure
     }
 
     fn suspect_leader(&mut self, turn: &Turn) -> &mut Doubt {

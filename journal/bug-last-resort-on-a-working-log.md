@@ -1,0 +1,20 @@
+# The last resort went ahead on a log that worked
+
+New. Fixed.
+
+Found by an independent tester of the operator's tools, on real processes.
+
+## How it showed
+All four replicas of a log ran and committed, but the operator's machine could not reach the ward and one guardian. `fleet refound --accept-data-loss` declared a guardian's copy to be the log, and the healthy ward stopped.
+
+## The cause
+The command counts the replicas that answer the operator. The survivor checked for itself only if it was the leader.
+
+## The fix
+A follower refuses at first too, and doubts its group. It agrees once that doubt is a second old and no leader has shown a majority since. The command asks again after three seconds, as it did for a leader.
+
+## What it costs
+Three seconds for a last resort from a follower. A replica that is at the gate or lacks records does not ask: the first cannot, and the second may need the last resort in spite of a majority.
+
+## Tests
+`the_last_resort_is_refused_if_only_the_operator_misses_half_of_the_group`.
