@@ -390,6 +390,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`amalgam-install-host` left a dangling link in the place of the log](bug-installed-log-dangled.md) | fixed |
 |  | [A map that kept changing kept a removed host in its group](bug-changing-map-put-off-moves.md) | fixed |
 |  | [The last resort went ahead on a log that worked](bug-last-resort-on-a-working-log.md) | fixed |
+|  | [Two last resorts from different survivors had the same epoch](bug-last-resorts-shared-an-epoch.md) | fixed |
 |  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
 |  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |
 |  | [A rotation that reached one host had the log of a newly added host set aside](bug-seal-covered-an-unknown-host.md) | fixed |

@@ -13,6 +13,7 @@ pub struct Placement {
     shut_outs: u32,
     seals: Arc<[Seal]>,
     is_unsettled: bool,
+    changes: u64,
 }
 
 /// The authority's word that the map has every true roster which was made before some keys were shut out.
@@ -58,6 +59,7 @@ impl Placement {
             shut_outs: 0,
             seals: Arc::default(),
             is_unsettled: false,
+            changes: 0,
         }
     }
 
@@ -106,6 +108,16 @@ impl Placement {
     /// Whether it has such a host, for which an operator may yet need any outcome.
     pub fn is_unsettled(&self) -> bool {
         self.is_unsettled
+    }
+
+    /// The same, as the outcome of so many decrees.
+    pub fn with_changes(self, changes: u64) -> Self {
+        Self { changes, ..self }
+    }
+
+    /// That number.
+    pub fn changes(&self) -> u64 {
+        self.changes
     }
 
     /// From the guardians of each host, in order of host. Each is a failure domain of its own.

@@ -133,6 +133,29 @@ fn the_last_resort_is_refused_if_only_the_operator_misses_half_of_the_group() {
     assert_eq!(fleet(cluster.directory(), "show --wait")["groups"][0]["epoch"], 0);
 }
 
+/// No host that takes part in the second has heard of the first.
+#[test]
+fn the_later_of_two_last_resorts_has_the_later_epoch() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[0]);
+    let group = members(&fleet(directory, "show --wait"), 0);
+    let spares = Vec::from_iter((0..8).filter(|host| !group.contains(host)));
+    let (first, second) = ([group[3], spares[0], spares[1]], [group[2], spares[2], spares[3]]);
+    let refound = |hosts: [HostId; 3]| {
+        hosts.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
+        fleet(directory, "refound 0 --accept-data-loss");
+        let operator = Fleet::open(cluster.layout().clone(), LIMIT, |_| ()).unwrap();
+        operator.survey().groups[0].epoch
+    };
+    let _lost = cluster.apply(Fault::Kill, &group[..2]).unwrap();
+    let away = cluster.apply(Fault::Kill, &second).unwrap();
+    let earlier = refound(first);
+    let _away = cluster.apply(Fault::Kill, &first).unwrap();
+    cluster.heal(away).unwrap();
+    assert!(refound(second) > earlier);
+}
+
 #[test]
 fn what_the_last_resort_has_lost_is_kept_through_restarts_until_it_is_discarded() {
     let cluster = Fixture::plain(7);

@@ -748,6 +748,48 @@ fn the_last_resort_keeps_what_the_survivor_has_and_tells_nobody_until_that_is_du
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
 }
 
+/// The first survivor is cut off before it has told anybody, and has a record more than the second.
+#[test]
+fn a_last_resort_that_is_repeated_from_another_survivor_overrules_the_first() {
+    let force = |stage: &mut Stage, server, lsn, byte| {
+        stage.ask(server, Write { lsn, txn: None, data: vec![byte].into() });
+        stage.ask(server, Force { tag: lsn });
+        hears!(stage, server, Forced);
+    };
+    let refound = |stage: &mut Stage, survivor, members: [HostId; 4], changes| {
+        let map = stage.config(0).placement.clone().with_changes(changes);
+        stage.give_map(map, &[survivor]);
+        let now = stage.now;
+        stage.host(survivor).refound(now, 0, members.to_vec()).unwrap();
+        stage.pass_ms(1000);
+    };
+    let mut stage = Stage::new(8);
+    let server = stage.server(0, "s");
+    force(&mut stage, server, 0, 1);
+    stage.pass_ms(1000);
+    stage.crash(2);
+    force(&mut stage, server, 1, 2);
+    (0..2).for_each(|host| stage.crash(host));
+    stage.lose(|from, to, _| from == 3 || to == 3);
+    stage.restart(2);
+    refound(&mut stage, 3, [0, 3, 2, 4], 1);
+    refound(&mut stage, 2, [0, 2, 4, 5], 2);
+    stage.swap_disk(0, MemoryStorage::new());
+    stage.pass_ms(3000);
+    stage.vouch();
+    stage.pass_ms(1000);
+    let server = stage.server(0, "s");
+    force(&mut stage, server, 1, 3);
+
+    stage.heal();
+    stage.restart(3);
+    stage.pass_ms(5000);
+    assert_eq!(stage.records(server), [[1], [3]]);
+    assert_eq!(members(&mut stage, 3), [0, 2, 4, 5]);
+    let copies = stage.host(3).replicas().copies_aside();
+    assert!(copies.iter().any(|it| it.group == 0 && it.excess.is_some()));
+}
+
 #[test]
 fn a_group_of_a_removed_ward_finds_an_executor_while_the_map_keeps_changing() {
     let mut stage = Stage::new(8);

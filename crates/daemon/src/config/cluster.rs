@@ -137,6 +137,7 @@ impl Cluster {
             .with_reopenings(self.reopenings().filter(|it| it.next.is_none()).cloned().collect())
             .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
+            .with_changes(self.changes())
     }
 
     fn ids(&self) -> FxHashMap<&str, HostId> {

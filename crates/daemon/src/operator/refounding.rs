@@ -5,7 +5,7 @@ use std::{thread, time::Duration};
 
 use amalgam_wire::{
     HostId,
-    fleet::{Refound, Refounded, Replica, State},
+    fleet::{Bid, Refound, Refounded, Replica, State},
 };
 use anyhow::{Context, Result, bail, ensure};
 
@@ -66,6 +66,10 @@ impl Fleet {
         let before = self.group(ward)?.epoch;
         self.is_mending = true;
         let attempt = |fleet: &mut Self| {
+            fleet.plan_refounding(ward, from)?;
+            // A bid for an id that is taken only counts as a change, and the new epoch grows with those.
+            // So it is later than that of an earlier try, on a survivor that has been silent since.
+            fleet.decree(Bid { host: ward, ballot: fleet.next_number(), admit: None })?;
             let plan = fleet.plan_refounding(ward, from)?;
             let (members, with_gaps) = (plan.members.clone(), Some(plan.gaps.is_some()));
             let reply = fleet.order(plan.survivor, Refound { group: ward, members, with_gaps })?;

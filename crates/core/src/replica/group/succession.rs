@@ -15,6 +15,10 @@ use crate::{
 /// A last resort skips so many epochs and terms, to get past any that only the lost replicas knew.
 const LEAP: u64 = 1000;
 
+/// Its epoch is also at least this much for each change of the map. The operator makes one first, so it gets
+/// past an earlier last resort that it has not heard of.
+const EPOCHS_PER_CHANGE: u64 = 1_000_000;
+
 fn ticket_in(roster: &Roster, seat: Seat) -> u64 {
     roster.tickets.get(seat).copied().unwrap_or(0)
 }
@@ -98,7 +102,8 @@ impl Group {
             self.store.turn_to_gaps(Some(&server));
             while self.store.fill_from_spares(turn.now, turn.disk) {}
         }
-        let (old, epoch) = (&self.store.promises, self.roster().epoch + LEAP);
+        let floor = EPOCHS_PER_CHANGE * turn.directory.map.changes();
+        let (old, epoch) = (&self.store.promises, floor.max(self.roster().epoch + LEAP));
         let founding = Founding { after: self.store.applied, ..founding };
         let roster = Roster {
             epoch,
