@@ -393,6 +393,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two last resorts from different survivors had the same epoch](bug-last-resorts-shared-an-epoch.md) | fixed |
 |  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
 |  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |
+|  | [A replacement or two removals let the small side of a cut seal, and a new host's log was set aside](bug-seal-counted-a-replacement.md) | fixed |
 |  | [A rotation that reached one host had the log of a newly added host set aside](bug-seal-covered-an-unknown-host.md) | fixed |
 |  | [Guardians that were near each other deposed a healthy ward that was far away](bug-far-ward-was-deposed.md) | fixed |
 |  | [A host that died just after its server's first record was not marked as unsettled](bug-last-record-left-a-host-settled.md) | fixed |

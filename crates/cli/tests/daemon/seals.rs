@@ -58,3 +58,23 @@ fn nor_if_its_other_half_was_being_reopened() {
     refused(directory, "rotate", "Missed: 0, 1");
     assert_eq!([0, 1].map(|group| is_sealed(directory, group)), [false, true]);
 }
+
+/// The old machine may have been the only one of these five to hear of another operator's bid.
+#[test]
+fn a_replacement_does_not_make_up_the_majority_for_a_seal() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    fleet(directory, "show --wait");
+    let replaced = cluster.apply(Fault::Kill, &[4]).unwrap();
+    let rest = cluster.apply(Fault::Kill, &[5, 6, 7]).unwrap();
+    fleet(directory, "replace 4 --old-machine-is-off");
+    cluster.heal(replaced).unwrap();
+    eventually(|| Probe::connect(&cluster.socket(4), LIMIT)?.status());
+    refused(directory, "rotate", "Missed: 5, 6, 7");
+    assert!(!is_sealed(directory, 0));
+
+    cluster.heal(rest).unwrap();
+    fleet(directory, "show --wait");
+    fleet(directory, "rotate");
+    assert!(is_sealed(directory, 0));
+}

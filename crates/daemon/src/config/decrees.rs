@@ -85,6 +85,30 @@ impl Cluster {
         (self.hosts.len() - self.present().count() + revocations.count()) as u32
     }
 
+    /// The hosts that were removed or replaced, without a seal that knew of it.
+    pub(crate) fn gone_since_seal(&self) -> FxHashSet<u32> {
+        let (mut gone, mut removed, mut revocations) =
+            (FxHashSet::default(), FxHashSet::default(), 0);
+        for decree in self.decrees() {
+            match decree {
+                Decree::Restate(it) if it.state() == State::Removed && removed.insert(it.host) => {
+                    gone.insert(it.host);
+                }
+                Decree::Revoke(it) => {
+                    revocations += 1;
+                    gone.extend(
+                        it.hosts.iter().filter(|it| it.address.is_some()).map(|it| it.host),
+                    );
+                }
+                Decree::Seal(it) if it.shut_outs as usize >= removed.len() + revocations => {
+                    gone.clear()
+                }
+                _ => {}
+            }
+        }
+        gone
+    }
+
     pub(crate) fn digest(&self) -> u64 {
         self.decrees.iter().fold(0, |sum, entry| sum.wrapping_add(entry.name))
     }

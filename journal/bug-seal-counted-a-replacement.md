@@ -1,0 +1,22 @@
+# A replacement or two removals let the small side of a cut seal, and a new host's log was set aside
+
+New. Fixed.
+
+Found by an independent tester who attacked [an earlier fix](bug-seal-covered-an-unknown-host.md), on real processes.
+
+## How it showed
+The large side of a cut added a host, moved one of its guardians and committed there. Then one or two of its hosts died for good, and a second operator on the small side replaced or removed them, and sealed.
+When the cut healed, all four replicas of the new host's log were set aside as forged. No disk was restored, and every word was true.
+
+## The cause
+A seal needs most hosts to answer, so that one of them tells of any bid or claim. But a replacement answers under the old id and knows only what its operator knows, and a removal makes the majority smaller.
+
+## The fix
+For a seal, a host that was removed or replaced since the last one counts as a silent member of the fleet. If every host answers there is no other side, and the seal is made anyway.
+
+## What it costs
+More commands seal nothing, and say so: the removal of one host of four while another is silent, for one. A later `rotate` makes up for it.
+A host whose whole directory was restored still counts, although it may have forgotten a bid. That case was not tried.
+
+## Tests
+`a_replacement_does_not_make_up_the_majority_for_a_seal`. The tester's two cases, with a replacement and with removals, now keep every commit.
