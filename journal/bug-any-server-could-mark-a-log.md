@@ -18,3 +18,6 @@ A service that runs as a user of its own needs that entry for the one start at w
 
 ## Tests
 `only_a_server_whose_user_is_named_for_that_may_have_anothers_log_marked`.
+
+## An independent check
+On real processes. A server of another user, which had the right to its own name, was refused for its own host and for another, with the name of the list. Root's was answered. A user who is on that list was not tried.

@@ -17,3 +17,7 @@ Nothing.
 
 ## Tests
 `a_clock_that_has_started_again_in_1970_takes_a_peers_certificate`, which fails without the fix.
+
+## An independent check
+On real processes. A host that started two seconds into 1970 committed with its peers, also with an added one, and took a new authority. So did a whole fleet that started then, and it had all its data once the clocks were right.
+A fleet of the build before did the same after `rotate --authority`. An operator whose own clock is in 1970 is refused, with "CertificateExpired", and changes nothing.

@@ -17,3 +17,7 @@ One more field in such a replica's promises.
 
 ## Tests
 `nor_if_that_replica_reboots_before_it_is_heard`.
+
+## An independent check
+On real processes, with a cut that let the laggard hear the founder and get no entry. The founder was restored, a guardian was wiped, and the laggard rebooted once or twice after it had met the new run. The founder stayed up, rebooted, or was restored again.
+The group waited in all four cases, and the build of 7223469 opened without the commit in all four. It also waited with a backup from the middle of the founder's first run, and with four replicas of which two were wiped.

@@ -18,3 +18,8 @@ A host may be marked for a record that was never committed. `fleet settle` ends 
 
 ## Tests
 `a_host_that_dies_just_after_its_first_record_may_have_left_something_prepared`, which fails without the fix. In the first case the host was now marked in six tries of six.
+
+## An independent check
+On real processes. The first case marked the host in 14 tries of 14, with paced forces and with the coordinator log.
+So did 14 removals of 14 with three, four and five replicas, also where the guardians had restarted or rebooted after the ward's death, or one was wiped. With two replicas, and with three of which one was wiped, the command refused and changed nothing.
+By reading, the mark is decided before the shut-out, so it can miss a first record of a host that was called dead and still runs.

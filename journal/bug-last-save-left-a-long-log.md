@@ -17,3 +17,6 @@ One more pass and one more save when a log goes idle, only where a save takes mo
 
 ## Tests
 `the_last_save_does_not_leave_an_idle_log_too_long`. Without the trim its log rests with up to 67 segments.
+
+## An independent check
+Only by reading. A trim is an ordinary pass that ends before the save which called for it and before the first hole, and it cannot begin during a readback or another pass. Two cannot follow each other, so the log comes to rest. No way to lose a record was found.

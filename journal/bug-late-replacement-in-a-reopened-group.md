@@ -16,3 +16,7 @@ A host that has run since it was replaced, and gets a seat in a reopening beside
 
 ## Tests
 `a_replacement_that_learns_late_of_its_seat_in_a_reopened_group_must_be_heard_by_all`.
+
+## An independent check
+On real processes. A newcomer of a reopened group was replaced while the other was down. Nothing committed until that one was back, and then nothing was missing. These runs could not make it learn late of its seat, so that case was only read.
+The cost is as described: replaced hosts that got seats beside dead wards waited until the operator's word. But only their own lines in `status` name that word. `reopen` gave up with the advice to remove or replace the ward, and the survivors named `--no-disk-was-restored`.

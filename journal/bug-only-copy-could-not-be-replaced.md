@@ -18,3 +18,7 @@ Nothing.
 
 ## Tests
 `a_log_without_guardians_can_be_given_to_a_new_machine`.
+
+## An independent check
+On real processes, in fleets of two and three, for a founder and an added host, and after a new authority. Each time the daemon refused the empty log, served the old one, and could be rotated again.
+**A fleet of one host is not helped.** `replace` says that no host answers. The restored daemon serves its data, since its own map is old too, but the operator's map refuses it, so no `fleet` command reaches it again.

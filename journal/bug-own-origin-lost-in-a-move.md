@@ -14,3 +14,7 @@ It keeps its own origin too.
 
 ## Tests
 `after_a_move_a_daemon_may_restart_beside_a_dead_guardian`. The seed passes.
+
+## An independent check
+On real processes. After each of 18 moves one guardian was paused, and the daemon of the ward, the newcomer or another member was killed once or three times. The ward committed within two seconds each time.
+No build with the bug was at hand, so nothing shows that these runs would have met it.

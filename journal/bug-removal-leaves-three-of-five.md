@@ -13,3 +13,6 @@ It asks for as many as the group takes, and otherwise refuses before it has chan
 
 ## Tests
 `nor_while_a_group_of_five_would_be_left_with_three`.
+
+## An independent check
+On real processes. With five replicas and a dead guardian, the command refused to remove the ward, alive or dead, and the living ward went on committing. Once that guardian was back, the removal ended well. So did one beside a guardian that had just been wiped.

@@ -17,3 +17,8 @@ If such a newcomer is removed before it was rebuilt, and a survivor has no proof
 
 ## Tests
 `nor_does_one_whose_fellow_newcomer_was_removed`.
+
+## An independent check
+On real processes, with cuts that kept a commit from one survivor. In the case above the group waited, and the build of 7223469 opened without the commit.
+In 120 random cases the members were then wiped, restored to before or after the reopening, replaced, removed, rebooted or left down, with two or three bad disks that the fault model bears. None lost the commit: 11 served it, and 109 served nothing within 5 s. That earlier build lost it in 6 of 42.
+Whether each of those waits was needed was not judged.

@@ -16,3 +16,7 @@ Every answer at the gate says which incarnation came before the present one. If 
 
 ## Tests
 `a_run_that_resumes_above_another_copy_does_not_take_its_disk_for_whole`.
+
+## An independent check
+Only by reading, together with the later rule about origins. Whichever of two copies with one count resumes above the other, a replica at which the other has knocked names it, and the run starts over. No gap was found.
+Two copies of one marker share their origin, which is [the case of a cloned machine](bug-cloned-machine-beside-a-bad-disk.md).

@@ -18,3 +18,8 @@ Nothing. By reading, a rotation can still win if it also covers a host that was 
 
 ## Tests
 `rotations_that_reached_only_the_old_machine_do_not_void_its_replacement`.
+
+## An independent check
+On real processes. Both of the first cases now leave the new machine running with its commit, and stop the old one.
+**The case that is left is real.** The cut-off operator rotated, replaced another host, and rotated again. After the cut both machines of the first host stopped, in three runs of three, and not without that other replacement.
+A number for each host, just above its own, would seem to close it.

@@ -25,3 +25,7 @@ With `machines_are_never_set_back` such a read still takes a round trip to the l
 `an_issuer_that_is_set_back_leaves_no_request_under_way_that_shows_a_mix` has the same faults and the same last assertion. But it had taken for granted that the writer commits in the second history, which is now found out.
 So the writer commits only if it is served, as it is without the fix. New are `nor_if_it_forgets_a_return_from_another_host`, `nor_if_it_draws_the_same_secret_again`, `nor_if_it_is_a_handler_that_forces_after_its_lock`,
 `a_reply_that_waits_for_the_sake_of_a_token_ends_with_its_transaction`, and with real processes `a_handlers_read_costs_a_pledge_only_while_it_has_a_token_out` and its twins in Python and for PostgreSQL. The last of those counts no pledge, and fails, if a statement does not call `pledge_locks`.
+
+## An independent check
+Only by reading, and only the core's part. A return to before the token, to between the token and a read, and to while a reply is held were traced, for an owner and a handler, and none shows a mix.
+The issuer also takes a secret in its undated form, but no token shows that. The stores of the SDKs were not read.

@@ -13,3 +13,6 @@ Once it is confirmed, it waits aside.
 
 ## Tests
 `a_call_that_waits_for_such_an_abort_holds_up_none_to_other_servers`.
+
+## An independent check
+Only by reading. A call that stands aside is delivered once its force is done, in the order of forces and then of calls, and a later call to that server waits for the same force or a later one. A host that closes gives up both kinds. No gap was found.

@@ -100,3 +100,24 @@ These were only read, by somebody who did not write them.
 | `assert_both_branches_are_kept` | It also demands that the ward's records are all of one branch, and all there | With its fix | Stricter. The faults and the earlier assertions stay |
 | `so_is_one_that_gives_way_to_a_snapshot`, `nor_does_it_if_those_three_reboot_again_before_they_meet_the_fourth` | They are no longer expected to fail | No | Yes, with the same steps |
 | `a_copy_does_not_replace_what_the_leader_counts_as_matched`, and the store's `entry_of` | A message gains an empty field | No | Yes, unchanged |
+
+## With the fixes of the guard, of certificates and of two judges
+Somebody who did not write them read these, and ran those that say so.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `an_old_disk_and_an_empty_one_say_whom_they_wait_for…` | Host 0's message is demanded inside the wait for host 1's, and not at once after it | **Yes: timing** | Yes, in faults, words and the one limit of 30 s. It no longer demands that host 0 speaks first, which nothing promises: its count of knocks does begin anew when host 1 starts |
+| The simulator's `awaited_ends` | A server is not judged at the very instant at which its pause ends | **Yes: a judge**, in seed 2201724366932 | Yes, but for that instant, in which it cannot have read anything. The next look judges it by the same limit, from the same beginning. No test holds that case |
+| The audit's `operators_look_on` | It waits for all services before the scene of a doubt | **Yes: timing.** It had hung | Yes. The expectations are the same, and a service that never returns still fails the run, after 300 s. Of two runs, one failed for another reason: `deadlines_are_kept` blames a `timeout` for votes that a pause made late, which the protocol allows |
+| The audit's `promises.py`, `twins.py` and known issues | New scenarios count for P22, P86 and P89, and three of them are expected to lose a commit | No | Stricter: no earlier scenario or rule is dropped or excused. All the new ones were run, and those three failed in just the given words. But the four about disks and machines that go back accept a group that serves nothing, so `a_machine_of_four_goes_back` shows no progress. Without Prometheus those of the alerts do not exist, and P86 is unchecked |
+| The guard's fuzzer `accounts`, and its tests' `ask` | They say whether a transaction is active, in place of the time | With the fix | Yes. No assertion changed, offers still end in mid-run and all at the end, and none ends in `ask` |
+| `a_strangers_long_chain_is_refused_unread…` | Its handshake has moved into a helper | No | Yes, unchanged |
+| The tripwire's `hold`, and `Fleet::retire` | A `Followed` is held only if it says `Told`. The second is split in two | No | Yes. No earlier test held that kind |
+| `a_marker_that_is_blank_or_torn…`, the stories' `follow`, and the rigs of the SDK's store and its fuzzer | A value gains empty fields | No | Yes, unchanged |
+| `a_checkpoint_whose_records_leave_much_of_each_segment_unused…` | It is no longer expected to fail | No | Yes, with the same steps |
+
+## Two earlier changes
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `outlasts_liars`, in the stories of witnesses | Each liar has a host and a user, and `nor_do_many_that_take_turns` is no longer expected to fail | With [the fix](bug-many-liars-can-shield-a-cycle.md) | Yes. The earlier callers get host 7, as before, and user 0, which is what a server without one has. Lies, phases and limits are the same. That test now shows only liars of one user, and an expected failure has those of many. All 26 were run, and pass |
+| `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names…`, `so_it_is_if_that_writer_is_unlocked`, `so_is_one_through_any_kind_of_sharer_and_writer` | They became expected failures when the search for sharers was undone | **Yes: the fix was taken out** | **No: the system does less**, and [that is a known issue](bug-postgres-sharer-without-a-key.md). Their steps and demands are the same, and only a `timeout` satisfies them. But the third stops at the first of its seven cases that fails, so the later ones are no longer run, and a wrong end there would go unseen |
