@@ -19,4 +19,4 @@ More commands seal nothing, and say so: the removal of one host of four while an
 A host whose whole directory was restored still counts, although it may have forgotten a bid. That case was not tried.
 
 ## Tests
-`a_replacement_does_not_make_up_the_majority_for_a_seal`. The tester's two cases, with a replacement and with removals, now keep every commit.
+`a_replacement_does_not_make_up_the_majority_for_a_seal`. The tester's three cases, with a replacement, with removals and with a reopening's claim in the place of the bid, now keep every commit.

@@ -23,3 +23,4 @@ Nothing more. The decrees are as they were.
 ## An independent check
 On real processes the first case keeps every commit. But the new host's log was still set aside if the hosts that had the bid in common with the small side died, and the second operator replaced one and rotated, or removed two.
 A replacement answers without the bid, and a removal makes the majority smaller. Each way lost the log in every run, three or more, and kept it if the last command came after the cut had healed.
+That is [fixed](bug-seal-counted-a-replacement.md) too.

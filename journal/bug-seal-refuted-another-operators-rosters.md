@@ -23,3 +23,4 @@ While half of the fleet is out of reach, `remove`, `replace` and `rotate` seal n
 ## An independent check
 On real processes the first case keeps every commit. But the two majorities can be made to miss each other. Ten hosts were cut into four and six, and the six reopened a log and moved a guardian.
 Two of them then died, and the second operator replaced both on the small side and rotated. Six hosts answered, none had the claim, and the log was set aside as forged, in three runs of three. With the rotation after the cut had healed, nothing was lost.
+That is [fixed](bug-seal-counted-a-replacement.md) too.
