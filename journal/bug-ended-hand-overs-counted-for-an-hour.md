@@ -18,3 +18,6 @@ One look at each of them, at most once in a turn, and only for a user at a limit
 
 ## Tests
 `one_that_was_handed_over_and_has_ended_untaken_counts_no_longer`.
+
+## An independent check
+On real processes, the first tester's script now passes. The limit still holds: three times in a row a user could hand over exactly 20 transactions, and 20 more once those had ended.

@@ -18,3 +18,6 @@ Nothing.
 
 ## Tests
 `a_label_that_names_the_end_does_not_interrupt_a_shortage`.
+
+## An independent check
+The change was read, and nothing was found. On real processes, hosts whose disks were filled and freed in 50 rounds always went back to work. The lapse itself was not looked for.

@@ -18,3 +18,6 @@ A question, an answer and a warning each second for each of those peers, while t
 
 ## Tests
 `a_host_that_could_not_store_a_change_takes_it_by_itself_once_it_can`.
+
+## An independent check
+On real processes, a host was full during a replacement, a removal, the rotation of another host and that of all. It was full for 3 to 30 s afterwards, and each time committed within a second of having room.

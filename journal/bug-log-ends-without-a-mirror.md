@@ -29,3 +29,11 @@ The last force of each segment overlaps no other, and takes three fsyncs in a ro
 `a_log_that_stopped_just_after_a_seal_outlives_the_loss_of_its_last_file`, `so_does_one_that_had_no_room_for_a_spare` and `nor_is_one_whose_seal_has_gone_too` were expected to fail.
 New are `no_crash_on_a_disk_of_any_size_makes_the_loss_of_the_last_file_a_hole`, `the_first_force_of_a_log_waits_for_its_mirror` and `a_mirror_that_came_after_the_first_force_does_not_pass_for_that_of_an_empty_segment`.
 The store's tests of rot now harm the mirror too, since a new log's first force has one.
+
+## An independent check
+On real processes, four hosts went through 175 rounds with 48,000 commits. As a rule one was killed at some write or fsync just after a seal, then all were killed, and most lost their last file, page or mirror.
+Some runs had full disks or slow fsyncs, began on logs of 7223469, or took turns with 4923c7d4. No balance was wrong, and no operator was needed. Where the file of an empty segment was lost, the earlier build had to salvage its log seven times, and this one never. No write was torn.
+
+Two gaps were found. The earlier build has them too. In each, three hosts of a group count as lost disks.
+- A start copies the last segment to its mirror only if that file is there. So the first segment of a new or rebuilt log has half a mirror for its first run, and so has one whose spare was damaged. Neither outlives the loss of its file.
+- On a full disk, a last file that is cut short is not mended, since that asks for a free segment before it gives up the short one. The log then goes on over its whole mirror. A confirmed commit was lost so.

@@ -20,3 +20,6 @@ With a tenth of a core, five more of them took over 3 s, and up to 5.3 s, where 
 
 ## Tests
 `nor_from_32_000_waits_that_it_meets_in_two_looks` and `nor_from_a_young_knot_of_middling_size_after_a_large_one_has_taken_its_time`.
+
+## An independent check
+The change was only read, and nothing was found. No knot of this size was made on real processes.

@@ -18,3 +18,7 @@ Nothing for a server that keeps to the protocol. One that does not is held back 
 
 ## Tests
 `one_that_waits_for_no_force_gets_no_further_ahead_of_the_disk_than_one_that_does`.
+
+## An independent check
+On real processes, with fsyncs of 0.1 s, a transaction beside such a server took 0.3 to 0.8 s, and 0.9 to 1.5 s with the earlier build.
+Servers wrote up to 30 MB without a force, in records of 0 bytes to 1 MiB, also while two guardians were paused for 3 s. None hung, and the log had counted every record.

@@ -22,3 +22,7 @@ Large records are refused or held back a little sooner. While a guardian is full
 ## Tests
 `a_checkpoint_whose_records_leave_much_of_each_segment_unused_stops_only_its_server_too` was expected to fail. New are `a_full_guardian_brings_on_the_checkpoint_that_frees_it` and `a_shortage_ends_if_one_segment_of_garbage_is_all_that_it_takes`.
 Of twelve runs of the three scenarios on a very busy machine, none left a host full. One failed for two unknown outcomes, which were not explained.
+
+## An independent check
+On real processes, six clusters with some or all disks of 41 to 65 MiB took values of 40 to 450 kB for 30 s, and then rested. No log went on cleaning, and no sampled value was lost when all hosts then lost their last file.
+In the three whose data grew until it was refused, 10 of 12 hosts took a small write at rest, and 4 of 12 with the earlier build. In one of them the earlier build did better: it stored 27 MB and not 22, and all its hosts took that write.

@@ -19,3 +19,6 @@ Waits beyond the limits are turned away one sweep later. A pause between a sweep
 
 ## Tests
 `a_sweep_that_was_paused_while_it_gathered_turns_nobody_away` and `nor_does_it_put_a_host_on_rations`.
+
+## An independent check
+The change was only read, and nothing was found. No knot of this size was made on real processes.

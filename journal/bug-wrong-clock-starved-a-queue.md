@@ -21,3 +21,7 @@ The detector still compares the ages as they were given, since all hosts must ag
 
 ## Tests
 `a_host_whose_clock_is_wrong_neither_passes_the_others_in_a_queue_nor_is_passed` and `old_work_of_a_host_whose_clock_is_right_keeps_its_age`.
+
+## An independent check
+On real processes, the busy host's clock was behind by 1 s, 2 s, a minute and an hour. Then the lone owner's was a minute ahead, and the server's a minute off either way. Every transaction committed, and none took 2 s.
+By reading, a pause of the receiving daemon cannot pass for a lead, since it looks at its clock after it has read its links. A clock that stands still was not tried.

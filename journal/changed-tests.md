@@ -121,3 +121,12 @@ Somebody who did not write them read these, and ran those that say so.
 | --- | --- | --- | --- |
 | `outlasts_liars`, in the stories of witnesses | Each liar has a host and a user, and `nor_do_many_that_take_turns` is no longer expected to fail | With [the fix](bug-many-liars-can-shield-a-cycle.md) | Yes. The earlier callers get host 7, as before, and user 0, which is what a server without one has. Lies, phases and limits are the same. That test now shows only liars of one user, and an expected failure has those of many. All 26 were run, and pass |
 | `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names…`, `so_it_is_if_that_writer_is_unlocked`, `so_is_one_through_any_kind_of_sharer_and_writer` | They became expected failures when the search for sharers was undone | **Yes: the fix was taken out** | **No: the system does less**, and [that is a known issue](bug-postgres-sharer-without-a-key.md). Their steps and demands are the same, and only a `timeout` satisfies them. But the third stops at the first of its seven cases that fails, so the later ones are no longer run, and a wrong end there would go unseen |
+
+## The log's last file, and hand-overs
+These were only read, by somebody who did not write them.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `restart_without`, in the store's tests | A frame of the last segment rots in the mirror too | With [the fix](bug-log-ends-without-a-mirror.md) | Yes. The assertions are the same, and demand that the frame is gone, which a mirror would prevent |
+| The guard's `accounts` and `ask` | The guard is told whether a transaction is active, in place of the time | With [the fix](bug-ended-hand-overs-counted-for-an-hour.md) | Yes. No assertion changed, and hand-overs now also end in the middle of a run |
+| Three tests of the mirror, and `a_checkpoint_whose_records_leave_much…` | They are no longer expected to fail | No | Yes, unchanged |
