@@ -18,3 +18,7 @@ Nothing.
 
 ## Tests
 `an_unlocked_setting_or_a_rejection_takes_no_snapshot`.
+
+## An independent check
+On real processes, the first reproducer passes, and so do `LOCK` and a rejection after `SHOW`. But as of b7ef3f74 an unlocked `SAVEPOINT` or `SET CONSTRAINTS` takes the snapshot, and the first query then misses an acknowledged commit.
+The version before did not, for a transaction that ran alone, and nor does PostgreSQL by itself. The cause is the count of changed rows, which is now read before such a statement.

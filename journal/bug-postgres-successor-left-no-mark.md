@@ -25,3 +25,8 @@ So it stops neither a service that was given the retired name, nor one that has 
 ## Tests
 `but_it_stays_out_once_its_successor_has_run_under_this_version` reads the old value if the mark is not heeded. `a_late_mark_does_not_stop_a_service_that_was_given_the_retired_name` and
 `nor_one_that_has_committed_since_its_database_was_copied` fail if every mark is. And the story `a_mark_with_a_subject_does_not_stand_for_one_with_another`.
+
+## An independent check
+On real processes, a service was moved under the last version without marks, its successor was upgraded, and the database was restored to before the move. The former service refused to start, twice in a row.
+So it did if it had never committed, had restarted, or had been followed twice, if its host was down during the upgrade, and if all daemons restarted. With the version before the fix it served the old value.
+A service that was moved back restarted without a further word. Nothing was found. A retired name and a copied database were only read.

@@ -18,3 +18,7 @@ One more query of the catalog for such a statement, and two for an upsert that d
 
 ## Tests
 `and_if_the_writer_is_an_upsert_or_its_table_has_a_trigger`. `but_a_trigger_that_leads_its_writer_elsewhere_makes_no_victim` guards the exceptions.
+
+## An independent check
+On real processes, the first reproducer's five cycles were broken within 0.2 s. Ten owners then took rows in one order in two databases, by shared reads, updates and upserts, in tables with and without triggers.
+There was no victim in 1,761 transactions, nor in 1,930 with unlocked reads. With a deferred trigger and locked reads there were deadlocks, as there were before the fix, and PostgreSQL's own detector found some of them. Nothing was found against the fix.

@@ -19,3 +19,7 @@ A request that is not answered keeps its connection for a second longer. One who
 
 ## Tests
 `test_an_abort_lets_a_client_take_its_response_before_it_is_cancelled`. The first reproducer lost no connection in 429 deadlocks.
+
+## An independent check
+On real processes, the first reproducer's owners lost no connection in 1,122 deadlocks. But as of 45925e8c a handler that makes the same requests lost 10 in 775, and an owner that makes them in a `TaskGroup` lost 7 in 619 aborts.
+By reading, the SDK cancels the handler on an abort, and the group cancels its other tasks. Both pass for the application's cancellation, which gets no time.

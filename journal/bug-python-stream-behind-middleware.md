@@ -20,3 +20,7 @@ A handler whose stray task is refused before the response is complete now fails 
 
 ## Tests
 `test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware`.
+
+## An independent check
+On real processes, the first reproducer aborted 20 times in 20. But as of 2f387425 the first write still commits alone, with a whole response, if the body raises an error of its own before the second write.
+So it does if the response is complete before that write, by its `Content-Length` or as a 204. Each showed at least 19 times in 20, as before the fix, and never without the other middleware.
