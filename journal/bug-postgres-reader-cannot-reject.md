@@ -17,7 +17,7 @@ A transaction that has really notified is still vetoed, at its vote.
 The vote does not go by the counts, since a write that they missed would commit too soon. So such a reader is still prepared.
 
 ## What it costs
-One more query in a transaction that has a statement which is not keyed, unless it has already written by a key. A write that was undone counts as one, and so does any function that names `pg_logical_emit_message`.
+One more query in a transaction that has a statement which is not keyed, unless it has already written by a key. A write that was undone counts as one, and so do an update that joins a row to its old value and finds none, and any function that names `pg_logical_emit_message`.
 
 ## Tests
 `a_handler_that_has_only_locked_rows_may_reject`. `but_not_one_that_has_written_in_any_way` guards the other side.

@@ -69,6 +69,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A deferred trigger missed an acknowledged commit, and let a violation commit](bug-postgres-deferred-trigger-is-stale.md) | fixed |
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](bug-postgres-snapshot-taken-early.md) | fixed |
 |  | [A PostgreSQL handler that had only locked rows could not reject](bug-postgres-reader-cannot-reject.md) | fixed |
+|  | [A cursor that was older than its table's lock gave an old answer](bug-postgres-cursor-older-than-its-lock.md) | fixed |
+|  | [A cursor `WITH HOLD` could write at a reader's vote, outside its transaction](bug-postgres-cursor-with-hold-writes.md) | fixed |
+|  | [`DEALLOCATE ALL` spoiled a connection for later transactions](bug-postgres-deallocate.md) | fixed |
+|  | [A user's trigger that the catalog calls internal read without locks](bug-postgres-partition-trigger-on-14.md) | fixed |
 | W4 | [With two services on one database, reads were stale and cycles were not seen](bug-postgres-second-service.md) | fixed |
 | W5 | [A cycle through a deferred constraint ended as a conflict](bug-cycle-through-a-deferred-constraint.md) | fixed |
 | W5 | [With default settings, one real cycle in twenty ended as `conflict`](bug-cycles-ended-as-conflict.md) | fixed |
@@ -90,6 +94,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](bug-python-gateway-receipt.md) | fixed |
 |  | [Half of the work of a streamed body committed behind other middleware](bug-python-stream-behind-middleware.md) | fixed |
 |  | [Aborts used up the connections of an asynchronous HTTP client](bug-python-abort-leaks-http-connections.md) | fixed |
+|  | [`transact` passed on a rejection that it had not been able to confirm](bug-rejection-unconfirmed-at-a-limit.md) | fixed |
 | W16 | [A handler could see a mix, in a transaction that was bound to abort](bug-handler-sees-a-mix.md) | fixed |
 | W16 | [A veto could rest on a mix](bug-veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |

@@ -9,7 +9,7 @@ from cluster import HOSTS, TESTS, Cluster, eventually
 from helpers import once, once_async, storing
 from services import bank
 
-from amalgam import AsyncHost, Host, Overload, Refused, Transient, store
+from amalgam import AsyncHost, Host, Overload, Refused, Rejected, Transient, store
 from amalgam._link import Link, answer
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
@@ -79,6 +79,15 @@ async def test_a_token_that_finds_no_room_hangs_nobody(cluster: Cluster) -> None
         with pytest.raises(Overload):
             async with host.transaction() as tx:
                 await tx.call(1, "gateway", "")
+
+
+def test_a_rejection_that_cannot_be_confirmed_is_not_passed_on(cluster: Cluster) -> None:
+    def reject(_: object) -> None:
+        raise Rejected("on grounds that may be stale")
+
+    cluster.set_limits(1, "connection.requests = 0")
+    with Host(cluster.socket(1), patience=0) as host, pytest.raises(Overload):
+        host.transact(reject)
 
 
 def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Cluster) -> None:

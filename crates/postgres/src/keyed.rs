@@ -318,7 +318,7 @@ impl Shape {
             text += &format!(
                 " AND NOT EXISTS (SELECT FROM pg_trigger g LEFT JOIN pg_constraint c ON c.oid = tgconstraint
                     WHERE tgrelid = t.oid AND NOT ({harmless})
-                      AND (NOT tgisinternal OR confrelid = t.oid AND {action} NOT IN ('a', 'r')))
+                      AND (NOT tgisinternal OR tgfoid >= 16384 OR confrelid = t.oid AND {action} NOT IN ('a', 'r')))
                   AND NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
                     WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
                       AND (classid, objid) IN (

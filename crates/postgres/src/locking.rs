@@ -26,7 +26,7 @@ use crate::{
     lock,
     part::Part,
     reasons::reason,
-    scans::{self, Scans},
+    scans::{self, Cursors, Scans},
     sql::first_word,
     tables::Tables,
     tokens::{self, Token},
@@ -43,8 +43,9 @@ const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrit
 
 const CHECK_DEFERRED: Query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
 /// Nothing if no table that it has written can defer a check. True if that may be a trigger of the user's.
+/// PostgreSQL 14 calls a partition's copy of such a trigger internal.
 const DEFERRED: &str = "
-    SELECT bool_or(NOT tgisinternal) FROM pg_trigger WHERE tgdeferrable AND 0 <
+    SELECT bool_or(NOT tgisinternal OR tgfoid >= 16384) FROM pg_trigger WHERE tgdeferrable AND 0 <
         pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
 const OPEN: &str = "SAVEPOINT amalgam; SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
@@ -84,6 +85,7 @@ pub struct Rows {
     wanted_first: Mutex<Option<Wanted>>,
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
+    cursors: Mutex<Cursors>,
 }
 
 /// The row that the running statement locks.
@@ -205,9 +207,9 @@ impl Locking<'_> {
         if let Some(shape) = Shape::of_first_lock(&tokens)
             && let Some(key) = shape.find_key(self.connection).await?
         {
-            // A statement that joins the row to its old value has the shape of its subquery.
+            // A statement that joins the row to its old value has the shape of its subquery, and is an update.
             if Shape::of(&tokens).is_none() {
-                self.part.changes.expect(self.connection).await?;
+                self.part.changes.note_write();
             }
             return self.run_on_row(query, &shape, &key).await;
         }
@@ -256,7 +258,7 @@ impl Locking<'_> {
         while goes_on {
             // They were not written for this moment, and may not come to an end. They run again at the end.
             self.command("SAVEPOINT amalgam; SET LOCAL statement_timeout = '1s'").await?;
-            let unlocked = match self.try_scanning(CHECK_DEFERRED).await {
+            let unlocked = match self.try_scanning(CHECK_DEFERRED, false).await {
                 Err(trouble) if trouble.is(&SqlState::QUERY_CANCELED) => BTreeMap::new(),
                 trial => trial?.1,
             };
@@ -310,7 +312,7 @@ impl Locking<'_> {
                 Way::Keyed(shape, key, text) => {
                     self.try_keyed(Query { text, ..query }, shape, key).await
                 }
-                Way::Scanning => self.try_scanning(query).await?,
+                Way::Scanning => self.try_scanning(query, may_move_cursor).await?,
                 Way::Own => (query.run(self.connection).await, BTreeMap::new()),
             };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
@@ -396,7 +398,11 @@ impl Locking<'_> {
         done
     }
 
-    async fn try_scanning(&self, query: Query<'_>) -> Result<Trial, Trouble> {
+    async fn try_scanning(
+        &self,
+        query: Query<'_>,
+        may_move_cursor: bool,
+    ) -> Result<Trial, Trouble> {
         // The two share a round trip.
         let (before, ()) = tokio::try_join!(
             Scans::look(self.connection),
@@ -409,6 +415,15 @@ impl Locking<'_> {
             done => done,
         };
         let after = Scans::look(self.connection).await?;
+        if may_move_cursor
+            && let Some(table) = after.locked_too_late(&before, &lock(&self.part.rows.cursors))
+        {
+            let why = format!(
+                "it may have read {table} by a cursor that is older than that table's lock. Lock it first"
+            );
+            return Err(Trouble::Refused(Reason::Vetoed, why));
+        }
+        after.note_cursors(&before, &mut lock(&self.part.rows.cursors));
         let done =
             done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
         let verb = first_word(query.text);

@@ -39,7 +39,8 @@ const MAY_HAVE_NOTIFIED: &str = "
 const PREPARE_AS: &str =
     "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE; SET LOCAL client_min_messages = warning";
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
-const LET_GO: &str = "SET LOCAL synchronous_commit = off; COMMIT";
+/// A commit would run the rest of a cursor `WITH HOLD`, whose functions may write.
+const LET_GO: &str = "CLOSE ALL; SET LOCAL synchronous_commit = off; COMMIT";
 
 pub struct Part {
     pub txn: Caller,

@@ -4,7 +4,7 @@
 //! those whose locks went with an error. An insert is no scan, but one whose error is caught tells
 //! that a row is there. Nor is a read by a row's address, which shows only in the count of blocks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use amalgam::Reason;
 
@@ -30,10 +30,12 @@ const LOOK: &str = "
         UNION ALL SELECT relation, false, ARRAY[mode], 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
-    SELECT ids, current_setting('transaction_isolation') AS isolation, t.*, (
+    SELECT ids, current_setting('transaction_isolation') AS isolation, cursors, t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
-    FROM (SELECT count(*) AS ids FROM held WHERE locktype = 'transactionid') AS whole
+    FROM (SELECT count(*) AS ids, ARRAY(
+              SELECT concat(name, extract(epoch FROM creation_time)) FROM pg_cursors WHERE name <> '') AS cursors
+          FROM held WHERE locktype = 'transactionid') AS whole
     LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}'";
 /// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
 /// 12 to 14 cannot. Or a function, view, rule, default, check or policy may read by address, or run SQL that is made
@@ -71,7 +73,12 @@ pub struct Scans {
     tables: HashMap<u32, Table>,
     /// A savepoint gets an id of its own, beside its transaction's, when it first writes.
     pub has_written_in_savepoint: bool,
+    /// Each by its name and the time at which it was opened.
+    cursors: Vec<String>,
 }
+
+/// For each cursor, the tables that were locked when it took its snapshot. A later lock comes too late for it.
+pub type Cursors = HashMap<String, HashSet<u32>>;
 
 #[derive(Default)]
 struct Table {
@@ -88,6 +95,10 @@ struct Table {
 impl Table {
     fn has(&self, mode: &str) -> bool {
         self.modes.iter().any(|it| it == mode)
+    }
+
+    fn is_covered(&self) -> bool {
+        COVERING.iter().any(|it| self.has(it))
     }
 }
 
@@ -112,7 +123,31 @@ impl Scans {
             Some((id, table))
         });
         let has_written_in_savepoint = rows.iter().any(|row| row.get::<_, i64>("ids") > 1);
-        Ok(Self { tables: tables.collect(), has_written_in_savepoint })
+        let cursors = rows.first().map_or_else(Vec::new, |row| row.get("cursors"));
+        Ok(Self { tables: tables.collect(), has_written_in_savepoint, cursors })
+    }
+
+    /// Notes the cursors that have been opened since `before`.
+    pub fn note_cursors(&self, before: &Self, known: &mut Cursors) {
+        known.retain(|cursor, _| self.cursors.contains(cursor));
+        for cursor in self.cursors.iter().filter(|it| !before.cursors.contains(it)) {
+            let covered = before.tables.iter().filter(|(_, table)| table.is_covered());
+            known.insert(cursor.clone(), covered.map(|(&id, _)| id).collect());
+        }
+    }
+
+    /// A table that has been read since `before`, and was locked only after some cursor had been opened.
+    pub fn locked_too_late(&self, before: &Self, known: &Cursors) -> Option<&str> {
+        let (_, table) = self.tables.iter().find(|(id, table)| {
+            let lacks_it = |cursor| known.get(cursor).is_none_or(|it| !it.contains(id));
+            let is_read = |old: &Table| {
+                table.scans != old.scans
+                    || table.blocks != old.blocks && table.inserts == old.inserts
+            };
+            before.tables.get(id).is_some_and(|old| old.is_covered() && is_read(old))
+                && before.cursors.iter().any(lacks_it)
+        })?;
+        Some(table.name.as_deref().unwrap_or("a table"))
     }
 
     /// The tables that were read since `before`, and that others could write then. True for each that
@@ -134,7 +169,7 @@ impl Scans {
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
-            if COVERING.iter().any(|it| before.has(it)) {
+            if before.is_covered() {
                 continue;
             }
             let is_new = |mode| table.has(mode) && !before.has(mode);

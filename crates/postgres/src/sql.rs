@@ -13,7 +13,8 @@ use crate::{
 };
 
 /// The adapter alone may do what these do.
-const RESERVED: [&str; 7] = ["abort", "begin", "commit", "end", "prepare", "rollback", "start"];
+const RESERVED: [&str; 8] =
+    ["abort", "begin", "commit", "deallocate", "end", "prepare", "rollback", "start"];
 
 /// A handler's way to its transaction's connection. It is also a [`Caller`].
 ///

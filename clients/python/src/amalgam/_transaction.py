@@ -10,6 +10,7 @@ from ._errors import (
     Error,
     Failure,
     OutcomeUnknown,
+    Overload,
     Refused,
     Requested,
     Timeout,
@@ -90,6 +91,10 @@ class AsyncTransaction(AsyncCaller):
             await self.confirm()
         except Transient:
             raise
+        except Refused as refusal:
+            if not self._is_over:
+                # The daemon had no room for the question, so the grounds are unproven.
+                raise Overload(str(refusal)) from error
         except Error:
             pass  # It has ended for a reason that another try would meet too.
 

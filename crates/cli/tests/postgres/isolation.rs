@@ -555,6 +555,46 @@ async fn nor_does_one_that_a_function_fetches_from() {
     }
 }
 
+/// Nothing shows that the cursor will read the table, and by its first row that table has been written and locked.
+#[tokio::test]
+async fn a_cursor_that_is_older_than_its_tables_lock_gives_no_old_answer() {
+    let fleet = Fleet::start(2).await;
+    let reader = fleet.begin().await;
+    let declare = format!("unlocked {}\nDECLARE c CURSOR FOR {}", get(1), get(0));
+    sql(&reader, 1, &declare).await.unwrap();
+    fleet.hosts[0].transact(|txn| async move { sql(&txn, 1, &bump(0)).await }).await.unwrap();
+    assert_eq!(sql(&reader, 1, "SELECT sum(n)::text FROM cells").await.unwrap(), "1");
+    match sql(&reader, 1, "FETCH c").await {
+        Ok(read) => assert_eq!(read, "1"),
+        Err(error) => assert!(error.to_string().contains("Lock it first"), "{error}"),
+    }
+}
+
+/// A commit runs what is left of such a cursor, and a reader's comes at its vote.
+#[tokio::test]
+async fn a_cursor_with_hold_writes_nothing_at_a_readers_vote() {
+    let fleet = Fleet::start(2).await;
+    let function = format!("CREATE FUNCTION bump() RETURNS void LANGUAGE sql AS '{}'", bump(0));
+    fleet.bypass(1).await.batch_execute(&function).await.unwrap();
+    let txn = fleet.begin().await;
+    sql(&txn, 1, "DECLARE c CURSOR WITH HOLD FOR SELECT bump()").await.unwrap();
+    txn.commit().await.unwrap();
+    assert_eq!(fleet.read(1, 0).await, 0);
+}
+
+/// As PostgreSQL 14 marks the copy that a partition has of its table's trigger.
+#[tokio::test]
+async fn a_users_trigger_that_is_called_internal_still_has_its_reads_locked() {
+    let fleet = Fleet::start(4).await;
+    fleet.bypass(1).await.batch_execute(BOOKINGS).await.unwrap();
+    let mark = "UPDATE pg_trigger SET tgisinternal = true WHERE tgname = 'fits'";
+    fleet.session(1, "postgres").await.batch_execute(mark).await.unwrap();
+    let (txn, held) =
+        (fleet.begin().await, "SELECT mode FROM pg_locks WHERE relation = 'bookings'::regclass");
+    sql(&txn, 1, "INSERT INTO bookings VALUES (0)").await.unwrap();
+    assert!(fleet.peek(1, held).await.contains(&"ShareRowExclusiveLock".into()));
+}
+
 /// The cursor stays closed when the statement is undone, so a second run would find no row in it.
 #[tokio::test]
 async fn nor_one_that_a_function_fetches_from_and_closes() {

@@ -303,6 +303,14 @@ async fn but_not_one_that_has_written_in_any_way() {
     }
 }
 
+/// It would take the adapter's own parsed statements from the only connection.
+#[tokio::test]
+async fn no_handler_spoils_its_connection_for_the_next() {
+    let fleet = Fleet::start(1).await;
+    _ = sql(&*fleet.begin().await, 1, "DEALLOCATE ALL").await;
+    assert_eq!(fleet.try_read(1, 0).await.unwrap(), "0");
+}
+
 /// The request could pass its rows on, and outlive a machine that is set back to before the statement.
 #[tokio::test]
 async fn a_statement_costs_a_pledge_only_while_its_handler_has_a_token_out() {

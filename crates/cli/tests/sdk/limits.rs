@@ -39,6 +39,15 @@ async fn an_owner_can_commit_after_its_token_was_refused() {
 }
 
 #[tokio::test]
+async fn a_rejection_that_cannot_be_confirmed_is_not_passed_on() {
+    let fleet = Fleet::start(&[]).await;
+    set_limits(&fleet, "connection.requests = 0").await;
+    let host = fleet.hosts[1].with_patience(Duration::ZERO);
+    let ended = host.transact(|_| ready(Err::<(), _>(Error::rejected("it may be stale")))).await;
+    assert_eq!(ended.unwrap_err().reason(), Some(Reason::Overload));
+}
+
+#[tokio::test]
 async fn a_handler_whose_token_finds_no_room_is_aborted_as_overload_and_answers() {
     static ANSWERED: AtomicUsize = AtomicUsize::new(0);
     async fn gateway(txn: Access, _: Bytes) -> Result<Bytes> {

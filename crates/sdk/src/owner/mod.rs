@@ -147,7 +147,11 @@ impl Host {
     {
         let value = match work(Caller::clone(&txn)).await {
             Err(error) if !error.is_transient() => {
-                let doubt = txn.confirm().await.err().filter(Error::is_transient);
+                let doubt = match txn.confirm().await {
+                    // The daemon had no room for the question, so the grounds are unproven.
+                    Err(Error::Refused(why)) => Some(Abort::new(Reason::Overload, why).into()),
+                    confirmed => confirmed.err().filter(Error::is_transient),
+                };
                 return Err(doubt.unwrap_or(error));
             }
             worked => worked?,

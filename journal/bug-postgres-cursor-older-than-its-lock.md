@@ -1,0 +1,20 @@
+# A cursor that was older than its table's lock gave an old answer
+
+New. Fixed.
+
+Found by an independent tester of the clients, by reading.
+
+## How it showed
+A transaction had used a table without locking it, and declared a cursor on it. Another's write committed. The first then scanned the table and saw that write, and its cursor did not.
+
+## The cause
+A cursor takes its snapshot when it is opened, and reads nothing until it is fetched from. Only a lock of PostgreSQL's that is new to the transaction showed which tables it would read. A fetch from a locked table was taken to be safe.
+
+## The fix
+The adapter notes which tables were locked when each cursor was opened. A statement that may move a cursor is vetoed if it reads a table that was locked later than that.
+
+## What it costs
+Tables must be locked before a cursor is opened, not only before it is used. A cursor that an unlocked statement has opened must be read by unlocked ones.
+
+## Tests
+`a_cursor_that_is_older_than_its_tables_lock_gives_no_old_answer`.

@@ -1,0 +1,20 @@
+# A cursor `WITH HOLD` could write at a reader's vote, outside its transaction
+
+New. Fixed.
+
+Found by an independent tester of the clients, by reading.
+
+## How it showed
+A handler declared such a cursor over a function that writes, and fetched nothing. The write was committed at the vote, whatever the outcome.
+
+## The cause
+A reader ends with `COMMIT`, which runs what is left of such a cursor to keep its rows.
+
+## The fix
+All cursors are closed first. So none is left on the connection for a later transaction either.
+
+## What it costs
+Nothing.
+
+## Tests
+`a_cursor_with_hold_writes_nothing_at_a_readers_vote`.
