@@ -7,7 +7,7 @@ Several transactions share a row of PostgreSQL, and they or its writer do not na
 first sharer then stands until the earlier ones have ended, or until a deadline.
 
 ## The cause
-PostgreSQL waits for the sharers one after the other, and names only the one in hand. The adapter [knows the others](bug-postgres-second-sharer.md) only from keyed statements.
+PostgreSQL waits for the sharers one after the other, and names only the one in hand. The adapter [knows the others](bug-postgres-second-sharer.md) only from statements that name the row, as [upserts and writes with triggers](bug-postgres-upsert-names-no-row.md) now do too.
 
 ## The fix
 A search was built (939ca9a2, 13b8ca06, eff6d75a), and undone. It read the row's list of lockers by `xmax` and `pg_get_multixact_members`. That list has the ids of savepoints, so each part looked at `pg_locks` as it released one.
@@ -22,7 +22,12 @@ a cycle stood for over 3 s in 5 runs of 8, and there were 246 to 643 commits. Wi
 
 **The undoing does not make that scenario pass on two busy cores.** The adapter of bc0829a9 passed there once in five runs beside this daemon, with 255 to 543 commits. Beside its own daemon it passed once in two, with 719 and 736, so a part of the loss may lie outside the adapter.
 
-Left to try is a search that costs nothing until one holder has been waited for a second or so, measured on a quiet machine. To take the whole table instead makes cycles with those who have only other rows.
+A second search cost nothing until a statement had waited for a second, and cancelled nothing. It took the row's address from the waiter's lock of type `tuple`, read that row's keys, and so found those who had read it by a key.
+It broke such cycles in 1.1 s, and made no victim in the tests. It was not kept. In eight alternating pairs of that scenario, in debug builds on two and four cores of a very busy machine, there were 3,024 commits with it and 3,453 without, and two runs of each passed.
+Runs differed by far more than that, but it was not shown to be harmless. It is worth measuring on a quiet machine.
+
+It would have passed none of the tests below. A search that costs nothing beforehand cannot: a savepoint's id must be noted before its release, and an unlocked waiter can be run again only from a savepoint.
+To take the whole table instead makes cycles with those who have only other rows.
 
 ## Tests
 These are expected to fail: `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken`, `so_it_is_if_that_writer_is_unlocked`, `so_is_one_through_any_kind_of_sharer_and_writer`,
