@@ -18,3 +18,7 @@ Three seconds for a last resort from a follower. A replica that is at the gate o
 
 ## Tests
 `the_last_resort_is_refused_if_only_the_operator_misses_half_of_the_group`.
+
+## An independent check
+On real processes. The first case is refused. So were three tries each in seven others, on an idle log: the operator reached one or two members, with or without the ward and with or without `--from`, and in two the ward was really dead beside three guardians.
+The build before went ahead in five of those seven.

@@ -21,3 +21,6 @@ the last resort wants the hosts that it leaves out to be gone for good.
 
 ## Tests
 `a_last_resort_that_is_repeated_from_another_survivor_overrules_the_first` and `the_later_of_two_last_resorts_has_the_later_epoch`.
+
+## An independent check
+Only by reading. Each try adds a decree before its order, and the order carries the map, so an operator who has met an earlier try's decree gets a later epoch. The bid names an id that is taken, so it changes neither the next id nor a seal. No gap was found.

@@ -20,3 +20,9 @@ A host whose whole directory was restored still counts, although it may have for
 
 ## Tests
 `a_replacement_does_not_make_up_the_majority_for_a_seal`. The tester's three cases, with a replacement, with removals and with a reopening's claim in the place of the bid, now keep every commit.
+
+## An independent check
+On real processes. The two cases with replacements, of a bid and of a claim, now keep every commit. **Three others do not end well**, each in every run, and none if the last command comes after the cut has healed:
+- **A restored directory does make up the majority.** A host that had heard the bid went back to a backup and came to the small side. `rotate` sealed there, and all replicas of the new host's log were set aside.
+- **`add` still counts a replacement.** Both sides gave out the same id, and both machines confirmed commits. Afterwards the second's were set aside, and the first was out of reach.
+- **So does `reopen`.** Both halves of one log were reopened. Its host then stayed closed, while `reopen` and `refound` said that it had a majority.
