@@ -148,7 +148,7 @@ impl Steward {
 
     fn answer(&mut self, order: Order, parts: &mut Parts) -> Answer {
         let unproven_peers = match &order.action {
-            Some(Action::ListLinks(it)) => parts.links.unproven_peers(it.serial),
+            Some(Action::ListLinks(it)) => parts.links.unproven_peers(&it.hosts),
             _ => Vec::new(),
         };
         let done = self.learn(order.decrees, parts).and_then(|()| self.act(order.action, parts));

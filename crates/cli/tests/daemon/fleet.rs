@@ -445,6 +445,18 @@ fn a_host_is_not_replaced_while_its_old_machine_could_go_on_with_a_member_that_i
     assert_eq!(eventually(|| cluster.begin(0)?.call(3, "billing", "balance acme")), "1");
 }
 
+/// Or it would outrank a replacement that its operator has not heard of.
+#[test]
+fn a_rotation_gives_no_host_the_high_number_of_one_that_was_added() {
+    let cluster = Fixture::plain(4);
+    let directory = cluster.directory();
+    let _added = start(directory, add(directory));
+    fleet(directory, "show --wait");
+    fleet(directory, "rotate");
+    let hosts = Cluster::load(&directory.join("cluster.toml")).unwrap().hosts;
+    assert!(hosts[0].serial_min < 1 << 32 && hosts[4].serial_min > 1 << 32);
+}
+
 #[test]
 fn rotations_that_reached_only_the_old_machine_do_not_void_its_replacement() {
     let cluster = Fixture::plain(4);

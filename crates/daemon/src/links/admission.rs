@@ -5,7 +5,7 @@ use std::{cmp::Reverse, io, net::IpAddr};
 
 use amalgam_wire::{
     HostId,
-    fleet::{News, Renewed},
+    fleet::{News, Renewed, Revocation},
     frame::Framed,
 };
 use bytes::BytesMut;
@@ -141,14 +141,13 @@ impl Links {
         (0..self.peers.len() as HostId).for_each(|host| self.show_certificate(host));
     }
 
-    /// The peers whose links would break if every certificate below `serial` became void.
-    pub fn unproven_peers(&self, serial: u64) -> Vec<HostId> {
-        let is_unproven = |host: &HostId| {
-            let link = self.peers[*host as usize].link;
-            let identity = link.and_then(|(id, _)| self.connections[&id].identity);
-            identity.is_some_and(|it| it.facts.serial < serial)
+    /// The peers whose links would break if these certificates became void.
+    pub fn unproven_peers(&self, revocations: &[Revocation]) -> Vec<HostId> {
+        let unproven = |it: &Revocation| {
+            let (id, _) = self.peers.get(it.host as usize)?.link?;
+            (self.connections[&id].identity?.facts.serial < it.serial).then_some(it.host)
         };
-        (0..self.peers.len() as HostId).filter(is_unproven).collect()
+        revocations.iter().filter_map(unproven).collect()
     }
 
     pub(super) fn show_certificate(&mut self, host: HostId) {

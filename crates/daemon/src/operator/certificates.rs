@@ -2,6 +2,7 @@
 //! then moves the hosts over, and only then narrows it.
 
 use std::{
+    collections::BTreeMap,
     thread,
     time::{Duration, Instant},
 };
@@ -34,12 +35,13 @@ impl Fleet {
     /// that got one. The others keep what they have.
     pub fn renew(&mut self, hosts: &[HostId], days: u32) -> Result<Vec<HostId>> {
         hosts.iter().try_for_each(|&host| self.ensure_present(host))?;
-        let wanted = || self.answering().filter(|host| hosts.is_empty() || hosts.contains(host));
-        // Just above theirs, and so below that of any replacement which this operator has not heard of.
-        let serials = wanted().filter_map(|host| Some(self.reply(host)?.facts.serial));
-        let serial = serials.max().unwrap_or(0) + 1;
-        let order = |host| Ok((host, Some(self.authority.issue(host, serial, days)?.into())));
-        let replies = self.tell(wanted().map(order).collect::<Result<Vec<_>>>()?);
+        let wanted = self.answering().filter(|host| hosts.is_empty() || hosts.contains(host));
+        // Just above its own, and so below that of any replacement which this operator has not heard of.
+        let next = |host| Some((host, self.reply(host)?.facts.serial + 1));
+        let serials = BTreeMap::from_iter(wanted.filter_map(next));
+        let order =
+            |(&host, &serial)| Ok((host, Some(self.authority.issue(host, serial, days)?.into())));
+        let replies = self.tell(serials.iter().map(order).collect::<Result<Vec<_>>>()?);
         let mut renewed = Vec::new();
         for (host, reply) in replies {
             match reply {
@@ -47,9 +49,10 @@ impl Fleet {
                 Err(error) => (self.narrate)(&format!("host {host}: {error:#}")),
             }
         }
-        self.await_proofs(&renewed, serial);
-        let revocation = |&host| Revocation { host, serial, address: None };
-        self.decree(Revoke { hosts: renewed.iter().map(revocation).collect() })?;
+        let revocation = |&host| Revocation { host, serial: serials[&host], address: None };
+        let revocations = Vec::from_iter(renewed.iter().map(revocation));
+        self.await_proofs(&revocations);
+        self.decree(Revoke { hosts: revocations })?;
         self.seal()?;
 
         let (oldest, generation) = self.credentials.generations();
@@ -62,15 +65,14 @@ impl Fleet {
 
     /// A host's proof of its new key waits behind the calls on each link. A peer that heard first that
     /// the old key is void would break that link.
-    fn await_proofs(&self, renewed: &[HostId], serial: u64) {
+    fn await_proofs(&self, revocations: &[Revocation]) {
         let until = (Instant::now() + PROVING_TIME).min(self.deadline);
         let mut waiting = Vec::from_iter(self.answering());
         loop {
-            let order = |&host| (host, Some(ListLinks { serial }.into()));
+            let order = |&host| (host, Some(ListLinks { hosts: revocations.to_vec() }.into()));
             let replies = self.tell(waiting.iter().map(order));
             waiting.retain(|host| {
-                let lacks_proof = |peers: &[HostId]| peers.iter().any(|it| renewed.contains(it));
-                replies[host].as_ref().is_ok_and(|it| lacks_proof(&it.answer.unproven_peers))
+                replies[host].as_ref().is_ok_and(|it| !it.answer.unproven_peers.is_empty())
             });
             if waiting.is_empty() || Instant::now() >= until {
                 return;
