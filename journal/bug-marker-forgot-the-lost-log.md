@@ -12,16 +12,21 @@ So it did if the three logs had been rebuilt between the backup and the commit, 
 A run without a current replica left a marker that said nothing of earlier runs. And a log counted as old only if it ended before the marker, which means nothing between two different logs.
 
 ## The fix
-The marker keeps each replica's last mark until that has a new one, and the last end at which any was current. A log is also old if a replica's incarnation has a lower count than its mark, or the same count and the log ends sooner.
+The marker keeps each replica's last mark until that has a new one, with the end that its log had then. A log is also old if a replica's incarnation has a lower count than its mark, or the same count and the log ends sooner.
 Such *former* marks prove nothing else, so the true log still passes as after a reboot if a daemon has once started without it. A replica has no mark while a newly drawn incarnation is on its way to the disk.
+
+A first version kept one end for all marks, and gave one verdict for the whole log. An independent tester broke it with a seat in another group, which the run on the empty disk had filled.
+That hid a backup from before the seat, and made the true log pass for old in all its groups. Now a replica that reaches its own former mark is spared.
 
 ## What it costs
 One optional field in the marker, which is empty while all replicas are current.
 
 ## Tests
 `so_they_do_after_starts_on_empty_disks` and `and_if_they_are_longer_than_the_logs_that_were_rebuilt_since`. `the_true_logs_are_not_behind_after_starts_on_empty_disks` guards the harmless case.
+`a_seat_that_an_empty_disk_has_filled_hides_no_old_log` and `nor_does_it_spoil_the_other_replicas_of_the_true_log` are the tester's two.
 
 ## An independent check
 On real processes both first cases now wait, as did 20 random histories of lost and restored disks on machines that stayed up. Two faults were found, each in three runs of three. Both need a run on the empty disk that becomes current in some other group.
 If the backup has no replica of that group, three restored disks still open without a confirmed commit, since the marker's one end has moved to the new log.
 And if the true logs come back, all their replicas are given up, so that four logs wait for the last resort. Before this fix they opened by themselves.
+Both are now fixed, as told above. The tester has not checked that.

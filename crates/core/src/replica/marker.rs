@@ -12,7 +12,7 @@
 //! | is another, or there is no marker | it may be old |
 //!
 //! A run on an empty disk must not make the machine forget that. So the marker keeps each replica's last
-//! mark, and the last end at which any was current, until there are new ones.
+//! mark, with the end of its log, until there is a new one. A replica that reaches its mark is not old for another's sake.
 //!
 //! The driver also remembers, on its disk, the machine on which the host last passed its gates. A start
 //! on any other is a *replacement*, whose forerunner may still run.
@@ -20,7 +20,12 @@
 //! Each start writes new promises. On a full disk a loop of crashes would so use up the cleaner's reserve.
 //! There a start therefore cleans first. Meanwhile its replicas do nothing, and the marker stays as it was.
 
-use amalgam_wire::replica::{Mark, Marker};
+use std::cmp::Ordering;
+
+use amalgam_wire::{
+    HostId,
+    replica::{Mark, Marker, Place},
+};
 
 use super::{
     OWN, Replicas,
@@ -32,13 +37,14 @@ use crate::{Fatal, Outbox, Time, log::Location};
 pub(super) struct Recalled {
     marker: Option<Marker>,
     is_replacement: bool,
+    /// The groups whose replicas reach their former marks, even if the log is old for others.
+    whole: Vec<HostId>,
 }
 
-/// The last mark that each replica has had on this machine, and where the log ended when any last had one.
+/// The last mark that each replica has had on this machine, each with its end.
 #[derive(Default)]
 pub(super) struct Marked {
     marks: Vec<Mark>,
-    end: (u64, u32),
 }
 
 impl Replicas {
@@ -55,22 +61,29 @@ impl Replicas {
         let is_short = |it: &Marker| (end.segment, end.offset) < (it.segment, it.offset);
         let is_shown =
             |it: &Group| (!it.store.promises.rebuilding || it.is_salvaged()) && !it.is_halted;
-        if let Some(it) = marker {
-            let marks = [&it.current[..], &it.former].concat();
-            self.marked = Marked { marks, end: (it.segment, it.offset) };
+        if let Some(&Marker { segment, offset, ref current, ref former, .. }) = marker {
+            let with_end =
+                |it: &Mark| Mark { end: it.end.or(Some(Place { segment, offset })), ..*it };
+            self.marked.marks = current.iter().chain(former).map(with_end).collect();
         }
         // The ends of two logs do not compare, but a log that was made later has later incarnations.
-        let is_before = |mark: &Mark| {
+        let compare = |mark: &Mark| {
             let group = self.groups.iter().find(|it| it.store.group == mark.group && is_shown(it));
-            group.and_then(Group::incarnation).is_some_and(|own| {
-                let (own, marked) = (count_of(own), count_of(mark.incarnation));
-                own < marked || own == marked && marker.is_some_and(is_short)
-            })
+            let is_short =
+                mark.end.is_some_and(|it| (end.segment, end.offset) < (it.segment, it.offset));
+            let counts = count_of(group?.incarnation()?).cmp(&count_of(mark.incarnation));
+            Some(counts.then(if is_short { Ordering::Less } else { Ordering::Equal }))
         };
-        let is_behind = self.marked.marks.iter().any(is_before)
+        let was_behind = marker.is_some_and(|it| it.behind);
+        let is_behind = self.marked.marks.iter().any(|it| compare(it) == Some(Ordering::Less))
             || marker.is_some_and(|it| it.behind || !it.current.is_empty() && is_short(it));
+        // A run on another log may have filled other seats. It has promised nothing in these.
+        let former = marker.iter().flat_map(|it| &it.former);
+        let whole = former
+            .filter(|it| !was_behind && it.end.is_some() && compare(it) == Some(Ordering::Equal));
+        let whole = Vec::from_iter(whole.map(|it| it.group));
         let is_news = is_behind && self.groups.iter().any(is_shown);
-        self.was_behind = is_news || marker.is_some_and(|it| it.behind);
+        self.was_behind = is_news && whole.is_empty() || was_behind;
         self.has_forerunner = is_replacement && !self.groups[OWN].is_unused();
         let turn = &mut self.shared.turn(now, out);
         if is_news {
@@ -84,7 +97,7 @@ impl Replicas {
             tracing::warn!("the log lacks what the last run wrote, and will be rebuilt");
             turn.out.count("old_logs_noticed");
         }
-        let recalled = Recalled { marker: marker.cloned(), is_replacement };
+        let recalled = Recalled { marker: marker.cloned(), is_replacement, whole };
         self.cleaner.set_reserve(&self.groups, turn);
         if turn.disk.log.is_cramped(0) && !is_behind {
             turn.out.count("starts_put_off");
@@ -107,7 +120,7 @@ impl Replicas {
         let turn = &mut self.shared.turn(now, out);
         for group in self.groups.iter_mut().filter(|it| !it.is_halted) {
             let mut marks = recalled.marker.iter().flat_map(|it| &it.current);
-            if is_old {
+            if is_old && !recalled.whole.contains(&group.store.group) {
                 group.give_up_disk(turn);
             } else if let Some(mark) = marks.find(|it| it.group == group.store.group) {
                 group.resume(mark.incarnation, turn);
@@ -130,15 +143,15 @@ impl Replicas {
         let current = Vec::from_iter(marks.filter(|_| !self.is_superseded()));
         let is_former = |mark: &&Mark| current.iter().all(|it| it.group != mark.group);
         let former = self.marked.marks.iter().filter(is_former).copied().collect();
-        let (segment, offset) =
-            if current.is_empty() { self.marked.end } else { (segment, offset) };
         Marker { segment, offset, behind: self.was_behind && current.is_empty(), current, former }
     }
 
     /// To be called at the end of every turn.
     pub(super) fn note_marks(&mut self) {
         let (disk, marks, mut is_any_current) = (&self.shared.disk, &mut self.marked.marks, false);
+        let Location { segment, offset, .. } = disk.durable_end();
         for mark in self.groups.iter().filter_map(|group| group.mark(disk)) {
+            let mark = Mark { end: Some(Place { segment, offset }), ..mark };
             match marks.iter_mut().find(|it| it.group == mark.group) {
                 Some(last) => *last = mark,
                 None => marks.push(mark),
@@ -146,8 +159,6 @@ impl Replicas {
             is_any_current = true;
         }
         if is_any_current {
-            let Location { segment, offset, .. } = disk.durable_end();
-            self.marked.end = (segment, offset);
             // If it takes such a seat again, that may be with a lower incarnation.
             let has_seat =
                 |group| self.groups.iter().any(|it| it.store.group == group && !it.is_apprentice());

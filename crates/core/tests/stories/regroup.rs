@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam_core::{Config, Host, Output, Placement, Site, State, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
-    local::{AskOutcome, Force, Write},
+    local::{AskOutcome, Force, Notice, Write},
     peer::Message,
     replica::{Body, GroupMessage, Invite, Roster},
 };
@@ -457,6 +457,61 @@ fn restarts_of_the_daemons_that_stay_delay_no_handover_that_was_never_announced(
         stage.pass_ms(5000);
         assert!(stage.next(middle).is_some(), "nothing is decided after {restarts:?}");
     }
+}
+
+/// Hosts 0 to 2 take seats in other logs, and commit without host 3. Their daemons run once on empty disks,
+/// where they fill those seats again, and then on their true logs or on backups from before the seats.
+fn start_after_empty_disks_with_seats_elsewhere(is_restored: bool) -> Stage {
+    let mates = |host: HostId| (1..4).map(|it| host / 4 * 4 + (host + it) % 4).collect();
+    let mut stage =
+        Stage::with(8, |config| config.placement = Placement::new((0..8).map(mates).collect()));
+    let server = stage.server(0, "s");
+    let force = |stage: &mut Stage, lsn| {
+        stage.ask(server, Write { lsn, txn: None, data: vec![0; 10_000].into() });
+        stage.ask(server, Force { tag: lsn });
+        stage.pass_ms(100);
+        let notices = Vec::from_iter(std::iter::from_fn(|| stage.next(server)));
+        assert!(notices.iter().any(|it| matches!(it, Notice::Forced(_))));
+    };
+    (0..30).for_each(|lsn| force(&mut stage, lsn));
+    stage.pass_ms(3000);
+    stage.crash(3);
+    let backups = [0, 1, 2].map(|host| stage.backup(host));
+    for host in 0..3 {
+        let (now, ward) = (stage.now, 4 + host);
+        stage.host(ward).move_guardian(now, ward, 7, Some(host)).unwrap();
+        stage.pass_ms(1000);
+    }
+    force(&mut stage, 30);
+    let last = if is_restored { backups } else { [0, 1, 2].map(|host| stage.backup(host)) };
+    for disks in [Default::default(), last] {
+        stage.lose(|_, _, _| true);
+        for (host, disk) in (0..).zip(disks) {
+            stage.put_disk(host, disk);
+            stage.restart_daemon(host);
+        }
+        stage.heal();
+        stage.pass_ms(5000);
+        let marks = stage.host(0).replicas().marker().current;
+        assert!(marks.iter().any(|it| it.group == 4), "that seat is filled");
+    }
+    stage.restart(3);
+    stage.pass_ms(5000);
+    stage
+}
+
+#[test]
+fn a_seat_that_an_empty_disk_has_filled_hides_no_old_log() {
+    let stage = start_after_empty_disks_with_seats_elsewhere(true);
+    assert!(!stage.status(0).open, "it has opened without the commit");
+}
+
+#[test]
+fn nor_does_it_spoil_the_other_replicas_of_the_true_log() {
+    let mut stage = start_after_empty_disks_with_seats_elsewhere(false);
+    assert!(stage.status(0).open, "the true logs were given up");
+    assert!(stage.host(0).replicas().is_caught_up());
+    assert_eq!(stage.host(0).replicas().own_ledger().stream("s").unwrap().next, 31);
 }
 
 #[test]
