@@ -404,6 +404,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that died just after its server's first record was not marked as unsettled](bug-last-record-left-a-host-settled.md) | fixed |
 |  | [A host whose calendar began again in 1970 refused every peer](bug-clock-in-1970-refused-all-peers.md) | fixed |
 |  | [The simulator called a server late at the instant at which it woke from a pause](bug-judge-looked-as-a-server-woke.md) | fixed |
+|  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](bug-restart-during-an-upgrade.md) | **open** |
+|  | [A replacement that guarded nobody crashed as it gave up its own replica](bug-giving-up-the-only-replica-crashed.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -308,7 +308,9 @@ impl Replicas {
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
             group.begin_with(incarnation, origin, turn);
         }
-        let has_forerunner = self.has_forerunner && !self.groups[OWN].is_upgraded();
+        // Its own replica may be the one that is being made anew.
+        let has_forerunner =
+            self.has_forerunner && !self.groups.get(OWN).is_some_and(Group::is_upgraded);
         if has_forerunner || self.groups.iter().any(Group::is_replacement) {
             group.begin_as_replacement(turn);
         }

@@ -803,6 +803,24 @@ fn the_last_resort_keeps_what_the_survivor_has_and_tells_nobody_until_that_is_du
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
 }
 
+/// For a moment it then has no replica at all.
+#[test]
+fn a_replacement_that_guards_nobody_can_give_up_its_own_replica() {
+    let guardians = |host| Vec::from_iter((0..4).filter(|&it| it != host).take(3));
+    let sites =
+        Vec::from_iter((0..7).map(|host| Site { guardians: guardians(host), ..site(host) }));
+    let mut stage = Stage::with(7, |config| config.placement = Placement::of(sites.clone()));
+    [4, 0, 1].into_iter().for_each(|host| stage.crash(host));
+    stage.restart(2);
+    stage.pass_ms(3000);
+    let now = stage.now;
+    stage.host(2).refound(now, 4, vec![4, 2, 5, 6]).unwrap();
+    stage.pass_ms(1000);
+    stage.relocate(4);
+    stage.pass_ms(3000);
+    assert_eq!(stage.host(4).replicas().roster(4).unwrap().members, [4, 2, 5, 6]);
+}
+
 /// The first survivor is cut off before it has told anybody, and has a record more than the second.
 #[test]
 fn a_last_resort_that_is_repeated_from_another_survivor_overrules_the_first() {

@@ -1116,13 +1116,20 @@ fn a_replacement_that_learns_late_of_its_seat_in_a_reopened_group_must_be_heard_
 }
 
 /// Host 6 starts from a log that names no machine, and gets a seat beside a dead ward. Why does it wait?
-fn stall_of_a_newcomer_after_an_upgrade(has_run_elsewhere: bool) -> Option<String> {
+fn stall_of_a_newcomer_after_an_upgrade(
+    has_run_elsewhere: bool,
+    restarts_early: bool,
+) -> Option<String> {
     let mut stage = Stage::new(8);
     let before_the_upgrade = stage.backup(6);
     (0..8).for_each(|host| stage.crash(host));
     for host in 0..8 {
         stage.name_machine(host, host + 1);
         stage.relocate(host);
+        if restarts_early && host == 6 {
+            stage.pass_ms(500);
+            stage.relocate(6);
+        }
     }
     stage.pass_ms(2000);
     if has_run_elsewhere {
@@ -1141,11 +1148,18 @@ fn stall_of_a_newcomer_after_an_upgrade(has_run_elsewhere: bool) -> Option<Strin
 
 #[test]
 fn a_host_that_was_only_upgraded_takes_a_seat_beside_a_dead_ward() {
-    assert_eq!(stall_of_a_newcomer_after_an_upgrade(false), None);
+    assert_eq!(stall_of_a_newcomer_after_an_upgrade(false, false), None);
+}
+
+// Known issue: journal/bug-restart-during-an-upgrade.md
+#[test]
+#[should_panic(expected = "--old-machines-are-off")]
+fn and_one_that_was_restarted_while_it_waited_for_the_last_upgraded_host() {
+    assert_eq!(stall_of_a_newcomer_after_an_upgrade(false, true), None);
 }
 
 #[test]
 fn but_not_if_its_guardians_know_it_from_another_machine() {
-    let stall = stall_of_a_newcomer_after_an_upgrade(true).expect("it waits");
+    let stall = stall_of_a_newcomer_after_an_upgrade(true, false).expect("it waits");
     assert!(stall.contains("--old-machines-are-off"), "{stall}");
 }
