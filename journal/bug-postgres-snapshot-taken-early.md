@@ -13,11 +13,13 @@ Any unlocked statement counted as one that may have written. So the adapter's ow
 ## The fix
 `SET`, `RESET`, `SHOW` and `LOCK` write nothing, locked or not, and no query follows them. Nor does one follow a rejection if no statement may have written.
 
+A second tester found the same after an unlocked `SAVEPOINT` or `SET CONSTRAINTS`. So until something may have been written, no query follows any statement for which PostgreSQL takes no snapshot.
+
 ## What it costs
 Nothing.
 
 ## Tests
-`an_unlocked_setting_or_a_rejection_takes_no_snapshot`.
+`an_unlocked_setting_or_a_rejection_takes_no_snapshot` and `nor_does_any_other_statement_for_which_postgres_takes_none`.
 
 ## An independent check
 On real processes, the first reproducer passes, and so do `LOCK` and a rejection after `SHOW`. But as of b7ef3f74 an unlocked `SAVEPOINT` or `SET CONSTRAINTS` takes the snapshot, and the first query then misses an acknowledged commit.

@@ -68,7 +68,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [With one replica, a backup from before a rotation could never be used again](bug-only-copy-could-not-be-replaced.md) | fixed |
 |  | [A deferred trigger missed an acknowledged commit, and let a violation commit](bug-postgres-deferred-trigger-is-stale.md) | fixed |
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](bug-postgres-snapshot-taken-early.md) | fixed |
-|  | [A PostgreSQL handler that had only locked rows could not reject](bug-postgres-reader-cannot-reject.md) | fixed |
+|  | [A PostgreSQL handler that has only locked rows cannot always reject](bug-postgres-reader-cannot-reject.md) | **open** |
+|  | [Half a call committed when PostgreSQL's counts missed its write](bug-postgres-counts-miss-a-write.md) | fixed |
 |  | [A cursor that was older than its table's lock gave an old answer](bug-postgres-cursor-older-than-its-lock.md) | fixed |
 |  | [A cursor `WITH HOLD` could write at a reader's vote, outside its transaction](bug-postgres-cursor-with-hold-writes.md) | fixed |
 |  | [`DEALLOCATE ALL` spoiled a connection for later transactions](bug-postgres-deallocate.md) | fixed |

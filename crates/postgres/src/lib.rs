@@ -5,7 +5,7 @@
 //!
 //! | module | |
 //! | --- | --- |
-//! | `sql`, `part`, `changes` | run a part's statements, prepare it and finish it |
+//! | `sql`, `part` | run a part's statements, prepare it and finish it |
 //! | `locking`, `keyed`, `scans`, `tables` | lock what a statement reads: the row that a key finds, or else the table |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
@@ -14,7 +14,6 @@
 //! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod adapter;
-mod changes;
 mod connection;
 mod control;
 mod history;

@@ -37,6 +37,8 @@ const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
 /// A handler cannot roll back to a savepoint, so its own would have one effect: an error would free the
 /// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
 const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
+/// PostgreSQL takes no snapshot for these either. The first is the empty statement.
+const SIGNALS: [&str; 5] = ["", "checkpoint", "listen", "notify", "unlisten"];
 
 /// These may read a row by its address: its name, a name with escapes, and functions that run a query.
 const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
@@ -121,10 +123,9 @@ impl Query<'_> {
         SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
     }
 
-    /// For a text that could not be split into its words.
-    fn starts_like_setting(self) -> bool {
-        SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
-            && !self.mentions("constraints")
+    fn takes_no_snapshot(self) -> bool {
+        let verb = first_word(self.text);
+        SETTINGS.iter().chain(&SAVEPOINTS).chain(&SIGNALS).any(|it| it.eq_ignore_ascii_case(verb))
     }
 
     /// Runs it as it is.
@@ -201,19 +202,16 @@ impl Locking<'_> {
     /// Adds no lock to those that the statement takes by itself.
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
         let (tokens, _) = tokens::split(query.text).unwrap_or_default();
-        if is_setting(&tokens) || tokens.is_empty() && query.starts_like_setting() {
+        // Before any write, even `SET CONSTRAINTS` has no trigger to fire.
+        let is_idle = query.takes_no_snapshot() && !self.part.may_have_written();
+        if is_idle || is_setting(&tokens) {
             return self.run_setting(query).await;
         }
         if let Some(shape) = Shape::of_first_lock(&tokens)
             && let Some(key) = shape.find_key(self.connection).await?
         {
-            // A statement that joins the row to its old value has the shape of its subquery, and is an update.
-            if Shape::of(&tokens).is_none() {
-                self.part.changes.note_write();
-            }
             return self.run_on_row(query, &shape, &key).await;
         }
-        self.part.changes.expect(self.connection).await?;
         self.naming_row(query, &tokens, query.run(self.connection)).await
     }
 
@@ -390,10 +388,6 @@ impl Locking<'_> {
             Ok(done)
         };
         let done = done.await;
-        if !matches!(shape.verb, Verb::Select { .. }) && done.as_ref().is_ok_and(|it| it.count > 0)
-        {
-            self.part.changes.note_write();
-        }
         *lock(&self.part.rows.wanted) = None;
         done
     }
@@ -403,11 +397,7 @@ impl Locking<'_> {
         query: Query<'_>,
         may_move_cursor: bool,
     ) -> Result<Trial, Trouble> {
-        // The two share a round trip.
-        let (before, ()) = tokio::try_join!(
-            Scans::look(self.connection),
-            self.part.changes.expect(self.connection)
-        )?;
+        let before = Scans::look(self.connection).await?;
         let done = match query.run(self.connection).await {
             Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
             // This error too may be owed to what was read without a lock.

@@ -9,7 +9,6 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     Task,
     adapter::Adapter,
-    changes::{Changes, EMITS},
     connection::{Backend, Connection, Trouble},
     history, janitor, lock,
     locking::{Done, Locking, Query, Rows},
@@ -47,7 +46,6 @@ pub struct Part {
     /// No other part of this run has the same.
     pub serial: u64,
     pub rows: Rows,
-    pub changes: Changes,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
@@ -102,8 +100,8 @@ struct Effects {
 
 impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
-        let (rows, changes, state, loan, has_ended) = Default::default();
-        Self { txn, serial, rows, changes, state, loan, has_ended }
+        let (rows, state, loan, has_ended) = Default::default();
+        Self { txn, serial, rows, state, loan, has_ended }
     }
 
     /// One that refuses every statement.
@@ -163,9 +161,6 @@ impl Part {
             );
         }
         lock(&self.state).may_notify |= query.mentions("notify");
-        if query.mentions(EMITS) {
-            self.changes.note_write();
-        }
         lock(&self.state).call = Some(call.clone());
         self.attempt(adapter, async {
             caught_up?;
@@ -206,6 +201,10 @@ impl Part {
         .await
     }
 
+    pub fn may_have_written(&self) -> bool {
+        lock(&self.state).may_have_written
+    }
+
     pub fn has_deferred(&self) -> bool {
         lock(&self.state).deferred.is_some()
     }
@@ -236,17 +235,15 @@ impl Part {
         granted.await
     }
 
-    /// Whether it has changed anything. If it has notified, its vote will fail in any case.
+    /// Whether it may have changed anything. If it has notified, its vote will fail in any case.
+    /// Row locks can pass for a write: see `journal/bug-postgres-reader-cannot-reject.md`.
     pub async fn has_written(&self, adapter: &Adapter) -> Result<bool, Abort> {
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return Ok(false) };
-        if !lock(&self.state).may_have_written {
+        if !self.may_have_written() {
             // It may have run no query yet, and one of ours would take its snapshot too soon.
             return self.check().map(|()| false);
         }
-        self.attempt(adapter, async {
-            Ok(self.effects(connection).await?.has_any && self.changes.has_any(connection).await?)
-        })
-        .await
+        Ok(self.attempt(adapter, self.effects(connection)).await?.has_any)
     }
 
     pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {

@@ -469,6 +469,20 @@ async fn an_unlocked_setting_or_a_rejection_takes_no_snapshot() {
     assert_eq!(sql(&reader, 1, &format!("unlocked {}", get(0))).await.unwrap(), "1");
 }
 
+#[tokio::test]
+async fn nor_does_any_other_statement_for_which_postgres_takes_none() {
+    let fleet = Fleet::start(4).await;
+    let openings = ["SAVEPOINT a", "SET CONSTRAINTS ALL DEFERRED", "UNLISTEN *", ";"];
+    for (before, opening) in openings.into_iter().enumerate() {
+        let reader = fleet.begin().await;
+        let set = "unlocked SET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
+        sql(&reader, 1, &format!("{set}\nunlocked {opening}")).await.unwrap();
+        fleet.hosts[0].transact(|txn| async move { sql(&txn, 1, &bump(0)).await }).await.unwrap();
+        let seen = sql(&reader, 1, &format!("unlocked {}", get(0))).await.unwrap();
+        assert_eq!(seen, (before + 1).to_string(), "{opening}");
+    }
+}
+
 /// PostgreSQL checks these on the rows as they were, without waiting for a prepared transaction.
 #[tokio::test]
 async fn no_constraint_fails_for_want_of_what_may_have_been_acknowledged() {
