@@ -12,13 +12,13 @@ An abort cancelled the request at once. The server answers at that very moment, 
 
 ## The fix
 The abort is still raised at once, but the request gets a second to end by itself before it is cancelled. Its token has been recalled, so it can do no more in the transaction.
-A cancellation by the application is passed on at once, as it would be without the SDK.
+A cancellation gives the request the same second. A second tester had shown that connections were still lost without that, since an abort cancels a handler, and a task group the other requests, at that same moment.
 
 ## What it costs
 A request that is not answered keeps its connection for a second longer. One whose answer comes just as that second ends can still meet the client's weakness.
 
 ## Tests
-`test_an_abort_lets_a_client_take_its_response_before_it_is_cancelled`. The first reproducer lost no connection in 429 deadlocks.
+`test_an_abort_lets_a_client_take_its_response_before_it_is_cancelled` and `test_so_does_a_cancellation`. The first reproducer lost no connection in 429 deadlocks. The second lost none from handlers in 69 deadlocks, and one from task groups in 725 aborts on a very busy machine. Why that one was lost was not shown.
 
 ## An independent check
 On real processes, the first reproducer's owners lost no connection in 1,122 deadlocks. But as of 45925e8c a handler that makes the same requests lost 10 in 775, and an owner that makes them in a `TaskGroup` lost 7 in 619 aborts.

@@ -176,6 +176,35 @@ def test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware(
     assert once(host, 1, "layered", "count debit") == "0"
 
 
+def stop_halfway(cluster: Cluster, host: Host, client: httpx.Client, how: str) -> str:
+    url = cluster.uvicorn(1, "web:layered")
+    cluster.await_server(1, "layered")
+    with suppress(amalgam.Aborted), host.transaction() as tx:
+        tx.request(client.post, f"{url}/{how}")
+    return once(host, 1, "layered", "count debit")
+
+
+@pytest.mark.parametrize("how", ["raises", "rejects", "length", "empty"])
+def test_nor_if_that_body_raises_or_its_response_seems_whole(
+    cluster: Cluster, host: Host, client: httpx.Client, how: str
+) -> None:
+    assert stop_halfway(cluster, host, client, how) == "0"
+
+
+# Known issue: journal/bug-python-middleware-hides-an-error.md
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_nor_if_other_middleware_hides_that_error(
+    cluster: Cluster, host: Host, client: httpx.Client
+) -> None:
+    assert stop_halfway(cluster, host, client, "hidden") == "0"
+
+
+def test_a_response_does_not_wait_for_the_end_of_a_background_task(
+    cluster: Cluster, host: Host, client: httpx.Client
+) -> None:
+    assert stop_halfway(cluster, host, client, "background") == "1"
+
+
 def test_a_gateway_may_pass_on_the_headers_and_the_rejection_of_a_response(
     cluster: Cluster, host: Host, client: httpx.Client, desk: str
 ) -> None:
@@ -295,3 +324,25 @@ async def test_an_abort_lets_a_client_take_its_response_before_it_is_cancelled(
     await asyncio.wait([sending])
     assert sending.cancelled() != is_answered
     serving.cancel()
+
+
+@pytest.mark.anyio
+async def test_so_does_a_cancellation(cluster: Cluster) -> None:
+    """An abort cancels a handler, and a task group its other requests, as they are answered."""
+    is_sent, response, sendings = asyncio.Event(), asyncio.Event(), []
+
+    async def send(_: str) -> None:
+        sendings.append(asyncio.current_task())
+        is_sent.set()
+        await response.wait()
+
+    async with AsyncHost(cluster.socket(0)) as host, host.transaction() as tx:
+        request = asyncio.create_task(tx.carry(send, lambda _: None))
+        await is_sent.wait()
+        request.cancel()
+        await asyncio.wait([request])
+        response.set()
+    [sending] = filter(None, sendings)
+    await asyncio.wait([sending])
+    assert request.cancelled()
+    assert not sending.cancelled()

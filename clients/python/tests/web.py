@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import httpx
-from fastapi import FastAPI, Request, Response
+from fastapi import BackgroundTasks, FastAPI, Request, Response
 from fastapi.responses import StreamingResponse
 from services import bank
+from starlette.types import ASGIApp, Receive, Scope, Send
 
 import amalgam
 from amalgam import store
@@ -67,6 +68,18 @@ async def pass_on(request: Request, inner: Callable[[Request], Awaitable[Respons
     return await inner(request)
 
 
+def hiding_errors(inner: ASGIApp) -> ASGIApp:
+    async def app(scope: Scope, receive: Receive, send: Send) -> None:
+        try:
+            await inner(scope, receive, send)
+        except ValueError:
+            if scope["path"] != "/hidden":
+                raise
+
+    return app
+
+
+layered.add_middleware(hiding_errors)
 layered.add_middleware(Join, door=layered_door)
 
 
@@ -84,3 +97,32 @@ async def stream(request: Request, late: bool) -> Response:
         yield "done"
 
     return StreamingResponse(body())
+
+
+@layered.post("/background")
+async def go_on_for_ever(request: Request, tasks: BackgroundTasks) -> str:
+    access = joined(request, layered_door)
+    assert access
+    await bank(access, b"add debit 1")
+    tasks.add_task(asyncio.Event().wait)
+    return "done"
+
+
+@layered.post("/{how}")
+async def stop_halfway(request: Request, how: str) -> Response:
+    access = joined(request, layered_door)
+    assert access
+
+    async def body() -> AsyncIterator[str]:
+        await bank(access, b"add debit 1")
+        if how in ("raises", "hidden"):
+            raise ValueError("a bug")
+        if how == "rejects":
+            raise amalgam.Rejected("no such account")
+        if how == "length":
+            yield "ok"
+        await asyncio.sleep(0.3)
+        await bank(access, b"add credit 1")
+
+    headers = {"content-length": "2"} if how == "length" else {}
+    return StreamingResponse(body(), 204 if how == "empty" else 200, headers)

@@ -119,8 +119,8 @@ class AsyncCaller:
         What `send` returns or raises is passed on if `receipt` finds the token in it, or if nobody
         redeemed the token, and then nobody ever will. Otherwise the transaction aborts, as it does
         if this is cancelled after the token was redeemed. So what has no receipt is no handler's:
-        take it for a failure, whatever it says. An abort is raised at once, and cancels `send` if
-        that is still running a second later.
+        take it for a failure, whatever it says. An abort or a cancellation is raised at once, and
+        cancels `send` if that is still running a second later.
         """
         token = await self._issue()
         try:
@@ -130,9 +130,6 @@ class AsyncCaller:
                     await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
                 if sending.done() and not sending.cancelled() and not sending.exception():
                     token.note(receipt(sending.result()))
-            except asyncio.CancelledError:
-                sending.cancel()
-                raise
             finally:
                 _give_up(sending)
         finally:
