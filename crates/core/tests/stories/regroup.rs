@@ -816,6 +816,7 @@ fn a_replacement_that_guards_nobody_can_give_up_its_own_replica() {
     let now = stage.now;
     stage.host(2).refound(now, 4, vec![4, 2, 5, 6]).unwrap();
     stage.pass_ms(1000);
+    stage.put_disk(4, MemoryStorage::new());
     stage.relocate(4);
     stage.pass_ms(3000);
     assert_eq!(stage.host(4).replicas().roster(4).unwrap().members, [4, 2, 5, 6]);
