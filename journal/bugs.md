@@ -408,6 +408,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The simulator called a server late at the instant at which it woke from a pause](bug-judge-looked-as-a-server-woke.md) | fixed |
 |  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](bug-restart-during-an-upgrade.md) | **open** |
 |  | [A replacement that guarded nobody crashed as it gave up its own replica](bug-giving-up-the-only-replica-crashed.md) | fixed |
+|  | [A replacement let the small side of a cut give out a host's id, or reopen a log, a second time](bug-replacement-made-up-a-majority.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

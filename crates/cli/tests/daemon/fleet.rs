@@ -94,6 +94,19 @@ fn operators_who_add_hosts_at_the_same_time_get_different_ones() {
     }
 }
 
+/// With the old machine, the silent hosts may have given the same id to another host.
+#[test]
+fn a_replacement_does_not_make_up_the_majority_for_a_new_id() {
+    let cluster = Fixture::plain(9);
+    let directory = cluster.directory();
+    let replaced = cluster.apply(Fault::Kill, &[4]).unwrap();
+    let _rest = cluster.apply(Fault::Kill, &[5, 6, 7, 8]).unwrap();
+    fleet(directory, "replace 4 --old-machine-is-off");
+    cluster.heal(replaced).unwrap();
+    eventually(|| amalgam_daemon::Probe::connect(&cluster.socket(4), LIMIT)?.status());
+    refused(directory, &format!("add {}", free_address()), "only 4 of 9 do");
+}
+
 #[test]
 fn a_host_that_was_down_through_many_changes_learns_them_from_its_peers_even_on_an_empty_disk() {
     let cluster = Fixture::plain(5);

@@ -203,11 +203,19 @@ impl Fleet {
     }
 
     /// Of two operators who each write a decree and read all back, one then sees the other's.
+    ///
+    /// A host that was removed or replaced may have taken a claim or a bid with it. So it counts as silent
+    /// until a seal has met a majority without it, or nobody is left who could be on another side.
     fn ensure_majority(&self) -> Result<()> {
-        let (answering, hosts) = (self.answering().count(), self.replies.len());
+        let mut missing = self.cluster.gone_since_seal();
+        let silent = Vec::from_iter(self.cluster.present().filter(|&it| self.reply(it).is_none()));
+        let witnesses = self.answering().filter(|host| !missing.contains(host)).count();
+        missing.extend(&silent);
         ensure!(
-            2 * answering > hosts,
-            "this needs most hosts to answer, and only {answering} of {hosts} do"
+            silent.is_empty() || witnesses > missing.len(),
+            "this needs most hosts to answer, and only {witnesses} of {} do, if those that were \
+             removed or replaced since the last seal count as silent",
+            witnesses + missing.len()
         );
         Ok(())
     }

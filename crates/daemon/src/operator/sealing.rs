@@ -18,7 +18,7 @@ use std::{
 
 use amalgam_core::replica::reopening::survivors_needed;
 use amalgam_wire::{fleet::Seal, replica::Roster};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::{Fleet, GroupView, POLL_PAUSE};
 
@@ -33,7 +33,7 @@ impl Fleet {
             thread::sleep(POLL_PAUSE);
             self.canvass()?;
         }
-        if let Err(why) = self.ensure_witnesses() {
+        if let Err(why) = self.ensure_majority() {
             (self.narrate)(&format!(
                 "no roster is sealed: {why}; run `amalgam fleet rotate` later"
             ));
@@ -50,22 +50,6 @@ impl Fleet {
         let rosters = self.rosters.values().filter(|it| !is_signed(it) && sure.contains(&it.group));
         let rosters = rosters.map(|it| Roster { shut_outs: None, ..it.clone() }).collect();
         self.decree(Seal { shut_outs: map.shut_outs(), rosters, exempt })
-    }
-
-    /// A host that was removed or replaced may have taken a claim or a bid with it. So it counts as silent
-    /// until a seal has met a majority without it, or nobody is left who could be on another side.
-    fn ensure_witnesses(&self) -> Result<()> {
-        let mut missing = self.cluster.gone_since_seal();
-        let silent = Vec::from_iter(self.cluster.present().filter(|&it| self.reply(it).is_none()));
-        let witnesses = self.answering().filter(|host| !missing.contains(host)).count();
-        missing.extend(&silent);
-        ensure!(
-            silent.is_empty() || witnesses > missing.len(),
-            "this needs most hosts to answer, and only {witnesses} of {} do, if those that were \
-             removed or replaced since the last seal count as silent",
-            witnesses + missing.len()
-        );
-        Ok(())
     }
 
     fn is_settling(&self, group: &GroupView) -> bool {

@@ -1,0 +1,20 @@
+# A replacement let the small side of a cut give out a host's id, or reopen a log, a second time
+
+New. Fixed.
+Found by the fixer of [the same mistake in seals](bug-seal-counted-a-replacement.md), by reading.
+
+## How it showed
+With five hosts of nine silent, one of them was replaced. `fleet add` then found its majority, although the only host that two majorities need share was gone.
+That two hosts then get one id, or both halves of a log are reopened, was not run.
+
+## The cause
+Bids and claims rest on two majorities sharing a host that remembers. A replacement answers under the old id, and remembers nothing.
+
+## The fix
+All three count alike: a host that was removed or replaced since the last seal is silent, unless every host answers.
+
+## What it costs
+`add` and `reopen` are refused where the silent and such hosts together are half of the fleet. They go ahead once more hosts are back, or all that are missing have been replaced.
+
+## Tests
+`a_replacement_does_not_make_up_the_majority_for_a_new_id`, which fails without the fix.
