@@ -18,3 +18,8 @@ All three count alike: a host that was removed or replaced since the last seal i
 
 ## Tests
 `a_replacement_does_not_make_up_the_majority_for_a_new_id`, which fails without the fix.
+
+## An independent check
+On real processes, across a cut. Before the fix two machines became one host and both confirmed commits, in two runs of two, and both halves of one log were reopened, which then stalled, in six of six.
+With it the second `add` and the second `reopen` are refused, and every commit is kept, in two runs each.
+[A restored directory](bug-seal-counted-a-replacement.md) still counts. That was shown for a seal, and by reading it holds for an id and a reopening too.

@@ -24,4 +24,4 @@ Nothing.
 ## An independent check
 On real processes. Both of the first cases now leave the new machine running with its commit, and stop the old one.
 The first form of the fix left a case. The cut-off operator rotated, replaced another host, and rotated again. After the cut both machines of the first host stopped, in three runs of three, and not without that other replacement.
-With a number for each host that case passes.
+With a number for each host that case passed in three runs of three, and twenty rotations under calls of 900 kB broke no link and aborted nothing.

@@ -26,3 +26,5 @@ On real processes. The two cases with replacements, of a bid and of a claim, now
 - **A restored directory does make up the majority.** A host that had heard the bid went back to a backup and came to the small side. `rotate` sealed there, and all replicas of the new host's log were set aside.
 - **`add` still counts a replacement.** Both sides gave out the same id, and both machines confirmed commits. Afterwards the second's were set aside, and the first was out of reach.
 - **So does `reopen`.** Both halves of one log were reopened. Its host then stayed closed, while `reopen` and `refound` said that it had a majority.
+
+The last two [have since been fixed](bug-replacement-made-up-a-majority.md).

@@ -130,3 +130,13 @@ These were only read, by somebody who did not write them.
 | `restart_without`, in the store's tests | A frame of the last segment rots in the mirror too | With [the fix](bug-log-ends-without-a-mirror.md) | Yes. The assertions are the same, and demand that the frame is gone, which a mirror would prevent |
 | The guard's `accounts` and `ask` | The guard is told whether a transaction is active, in place of the time | With [the fix](bug-ended-hand-overs-counted-for-an-hour.md) | Yes. No assertion changed, and hand-overs now also end in the middle of a run |
 | Three tests of the mirror, and `a_checkpoint_whose_records_leave_much…` | They are no longer expected to fail | No | Yes, unchanged |
+
+## With the second round of fixes
+These were only read, by somebody who did not write them.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `a_handler_that_has_only_locked_rows_may_reject` | It has become an expected failure | **Yes: its fix was undone** | **No: the system does less**, and [that is a known issue](bug-postgres-reader-cannot-reject.md). It must fail at the first of its seven cases, so the other six are no longer run. One of those has a test of its own now. Any other error in the first case satisfies it too |
+| The Python tests' `layered` application | It has more routes, and one more middleware | No | Yes. That middleware passes everything on, but for one error on one new path |
+| `stall_of_a_newcomer_after_an_upgrade` | It can restart the host early | No | Yes. Its two earlier callers do not, and demand the same |
+| `a_replacement_that_guards_nobody_can_give_up_its_own_replica` | The replacement starts on an empty disk | No. It seems that it had not met its bug | Yes, with the same demand. A start on the former disk is no longer run there |
