@@ -70,6 +70,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](bug-postgres-snapshot-taken-early.md) | fixed |
 |  | [A PostgreSQL handler that has only locked rows cannot always reject](bug-postgres-reader-cannot-reject.md) | **open** |
 |  | [Half a call committed when PostgreSQL's counts missed its write](bug-postgres-counts-miss-a-write.md) | fixed |
+|  | [A cancelled PostgreSQL statement could abort as `vetoed`](bug-postgres-second-error-hides-the-first.md) | fixed |
 |  | [A cursor that was older than its table's lock gave an old answer](bug-postgres-cursor-older-than-its-lock.md) | fixed |
 |  | [A cursor `WITH HOLD` could write at a reader's vote, outside its transaction](bug-postgres-cursor-with-hold-writes.md) | fixed |
 |  | [`DEALLOCATE ALL` spoiled a connection for later transactions](bug-postgres-deallocate.md) | fixed |

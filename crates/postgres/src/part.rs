@@ -5,6 +5,7 @@ use std::{collections::HashSet, sync::Mutex};
 use amalgam::{Abort, Caller, Error, Lsn, Reason, Vote};
 use futures::FutureExt;
 use tokio::{sync::watch, time::Instant};
+use tokio_postgres::error::SqlState;
 
 use crate::{
     Task,
@@ -174,7 +175,7 @@ impl Part {
                 false => locking.run_unlocked(query).await?,
             };
             // The two share a round trip.
-            let (deferred, ()) = tokio::try_join!(
+            let both = tokio::join!(
                 async { if done.may_have_written { locking.deferred().await } else { Ok(None) } },
                 async {
                     if done.may_have_written {
@@ -183,7 +184,13 @@ impl Part {
                         Ok(())
                     }
                 },
-            )?;
+            );
+            let deferred = match both {
+                // Whichever runs after a failure fails too, and does not say why.
+                (Err(it), Err(cause)) if it.is(&SqlState::IN_FAILED_SQL_TRANSACTION) => Err(cause),
+                (Ok(_), Err(cause)) => Err(cause),
+                (deferred, _) => deferred,
+            }?;
             let has_trigger = locks_reads && done.may_hide_code && deferred == Some(true);
             // Once for each text, or a loop of statements would take quadratic time.
             if has_trigger && lock(&self.state).rehearsed.insert(query.text.to_owned()) {

@@ -342,6 +342,22 @@ async fn a_keyed_reader_may_reject_whatever_its_columns_are_called() {
     txn.commit().await.unwrap();
 }
 
+/// Two of the adapter's queries follow a write together, if another part has locks. Here the first fails.
+#[tokio::test]
+async fn an_abort_has_the_reason_of_the_query_that_failed_first() {
+    let fleet = Fleet::start(4).await;
+    let (holder, admin) = (fleet.begin().await, fleet.session(1, "postgres").await);
+    sql(&holder, 1, "SHOW lock_timeout").await.unwrap();
+    for _ in 0..30 {
+        let txn = fleet.begin().await;
+        sql(&txn, 1, "SET LOCAL lock_timeout = 10").await.unwrap();
+        admin.batch_execute("BEGIN; LOCK pg_trigger").await.unwrap();
+        let error = sql(&txn, 1, "unlocked SELECT 1").await.unwrap_err();
+        admin.batch_execute("ROLLBACK").await.unwrap();
+        assert_eq!(error.reason(), Some(Reason::Conflict), "{error}");
+    }
+}
+
 /// The request could pass its rows on, and outlive a machine that is set back to before the statement.
 #[tokio::test]
 async fn a_statement_costs_a_pledge_only_while_its_handler_has_a_token_out() {
