@@ -18,3 +18,7 @@ Nothing.
 
 ## Tests
 `a_group_of_a_removed_ward_finds_an_executor_while_the_map_keeps_changing`.
+
+## An independent check
+On real processes, once with each build, while a second operator changed the map several times a second. `remove --dead` took 1.5 seconds, and a dead guardian lost its seat after 7, with a grace of 6.
+The build before did neither, in 15 and 20 seconds. Nothing was found.

@@ -18,3 +18,7 @@ Links become absolute and direct.
 
 ## Tests
 `a_log_behind_a_link_is_still_there_once_the_host_is_installed`.
+
+## An independent check
+With the script itself, its places moved, and a real daemon that then read back a commit. Fourteen layouts passed: relative, absolute and chained links, odd names, and links for the key, the config and the source. A log that dangled already was refused.
+One contrived layout fails: if a file of a log on another disk is itself a link back into the source, it is deleted with that. The daemon refused a linked segment anyway.

@@ -22,3 +22,9 @@ Three seconds for a last resort from a follower. A replica that is at the gate o
 ## An independent check
 On real processes. The first case is refused. So were three tries each in seven others, on an idle log: the operator reached one or two members, with or without the ward and with or without `--from`, and in two the ward was really dead beside three guardians.
 The build before went ahead in five of those seven.
+
+Another tester found **two cases in which it still goes ahead** beside a working majority, on real processes. In both the operator reaches one guardian of the group.
+- That guardian has lost only its link to the ward, and reaches the other two. They trust their leader and ignore its trial. In three runs of three, over a hundred confirmed commits were left on the other host only.
+- That guardian was cut off, and is back between the command's two tries. Its verdict is kept for 30 seconds, whatever it hears. It went ahead in three runs of three, and one lost three commits.
+
+Without the fault among the hosts it is refused.

@@ -24,3 +24,6 @@ the last resort wants the hosts that it leaves out to be gone for good.
 
 ## An independent check
 Only by reading. Each try adds a decree before its order, and the order carries the map, so an operator who has met an earlier try's decree gets a later epoch. The bid names an id that is taken, so it changes neither the next id nor a seal. No gap was found.
+
+Another tester ran it twice on real processes, with two last resorts that reached no host in common. The later one counted, and the first one's copies were set aside, also where it had confirmed a commit.
+With its epoch in the millions the log then went through a rotation, a move, a reopening and a lost disk, and kept every later commit.

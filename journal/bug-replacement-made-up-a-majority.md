@@ -23,3 +23,7 @@ All three count alike: a host that was removed or replaced since the last seal i
 On real processes, across a cut. Before the fix two machines became one host and both confirmed commits, in two runs of two, and both halves of one log were reopened, which then stalled, in six of six.
 With it the second `add` and the second `reopen` are refused, and every commit is kept, in two runs each.
 [A restored directory](bug-seal-counted-a-replacement.md) still counts. That was shown for a seal, and by reading it holds for an id and a reopening too.
+
+On real processes, with nine hosts cut four to five and one of the five replaced. Before the fix both commands went ahead, and `fleet show` then said that all was well.
+With one id given out twice, a read found 0 in place of 100. With both halves reopened, one lost disk later took a confirmed commit, in three runs of three. With the fix both are refused, in one run each, and nothing is lost.
+If all five die and are replaced, every host answers, and `add` does give out the id of a living host again. That was run once, and another log had lost three disks by then.

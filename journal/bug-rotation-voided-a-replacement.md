@@ -25,3 +25,5 @@ Nothing.
 On real processes. Both of the first cases now leave the new machine running with its commit, and stop the old one.
 The first form of the fix left a case. The cut-off operator rotated, replaced another host, and rotated again. After the cut both machines of the first host stopped, in three runs of three, and not without that other replacement.
 With a number for each host that case passed in three runs of three, and twenty rotations under calls of 900 kB broke no link and aborted nothing.
+
+Another tester saw that on real processes. Three operators also made about 270 rotations at once, a third of them killed midway, beside an added host, a replaced one, six crashes and a removal. No host stopped, and all 959 commits gave the right replies.

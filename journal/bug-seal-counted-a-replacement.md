@@ -28,3 +28,5 @@ On real processes. The two cases with replacements, of a bid and of a claim, now
 - **So does `reopen`.** Both halves of one log were reopened. Its host then stayed closed, while `reopen` and `refound` said that it had a majority.
 
 The last two [have since been fixed](bug-replacement-made-up-a-majority.md).
+
+Another tester ran all three first cases again, also that with removals, and each kept every commit.

@@ -140,3 +140,6 @@ These were only read, by somebody who did not write them.
 | The Python tests' `layered` application | It has more routes, and one more middleware | No | Yes. That middleware passes everything on, but for one error on one new path |
 | `stall_of_a_newcomer_after_an_upgrade` | It can restart the host early | No | Yes. Its two earlier callers do not, and demand the same |
 | `a_replacement_that_guards_nobody_can_give_up_its_own_replica` | The replacement starts on an empty disk | No. It seems that it had not met its bug | Yes, with the same demand. A start on the former disk is no longer run there |
+
+## An end for each mark
+Only read, by somebody who did not write it. `a_marker_that_is_blank_or_torn_proves_nothing` names the new field of a mark, and is as strict as before.
