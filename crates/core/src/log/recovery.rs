@@ -164,11 +164,16 @@ pub fn recover(
         survey.identity = Identity::new(config, end.segment + 1);
     }
     survey.marks.durable = end;
-    let kept = survey.settle(storage, end, buffer, lost_pages, mirror::is_wanted(config))?;
+    let is_mirrored = mirror::is_wanted(config);
+    let mut kept = survey.settle(storage, end, &mut buffer, lost_pages, is_mirrored)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         if !survey.may_hold_missing_segment(file) {
             storage.remove(file)?;
         }
+    }
+    // The running log would make that file too, but give it only the frames that follow.
+    if is_mirrored && survey.marks.floor + kept.len() as u64 == end.segment + 1 {
+        kept.extend(survey.make_mirror(storage, end, &buffer)?);
     }
     let Survey { identity, segment_bytes, marks, unfit, .. } = survey;
     let mut segments = Segments::new(identity, segment_bytes, marks, kept, storage.free_bytes());
@@ -529,7 +534,7 @@ impl Survey {
         &self,
         storage: &mut impl Storage,
         end: Position,
-        mut last: Vec<u8>,
+        last: &mut [u8],
         mut lost_pages: Vec<u32>,
         is_mirrored: bool,
     ) -> Result<VecDeque<u64>, Fatal> {
@@ -558,7 +563,7 @@ impl Survey {
         // Zeros replace the torn tail, whose pieces might otherwise line up with future frames.
         last[end.offset as usize..].fill(0);
         lost_pages.retain(|&page| page < end.offset);
-        write_around(storage, self.file(end.segment)?, &last, &lost_pages)?;
+        write_around(storage, self.file(end.segment)?, last, &lost_pages)?;
         // The last force may have reached only one of the two.
         if let Some(&mirror) = self.files.get(&(end.segment + 1))
             && is_mirrored
@@ -566,7 +571,7 @@ impl Survey {
         {
             let label = label(end.segment + 1);
             last[..label.len()].copy_from_slice(&label);
-            write_around(storage, mirror, &last, &lost_pages)?;
+            write_around(storage, mirror, last, &lost_pages)?;
         }
         // To write a part of a page, the kernel would have to read the rest.
         let first = end.segment + u64::from(lost_pages.contains(&0));
@@ -574,6 +579,37 @@ impl Survey {
             write_durably(storage, file, 0, &label(segment))?;
         }
         Ok(kept.into_iter().map(|(_, file)| file).collect())
+    }
+
+    /// Makes the file after the last segment, with the frames of that, unless the disk refuses.
+    fn make_mirror(
+        &self,
+        storage: &mut impl Storage,
+        end: Position,
+        last: &[u8],
+    ) -> Result<Option<u64>, Fatal> {
+        let Self { identity, segment_bytes, marks, .. } = *self;
+        let segment = end.segment + 1;
+        if !identity.is_keyed(end.segment) || !create_if_room(storage, segment, segment_bytes)? {
+            return Ok(None);
+        }
+        // The label comes last, so that a part of the frames never passes for all.
+        let frames = &last[LABEL_BYTES as usize..end.offset as usize];
+        write_durably(storage, segment, LABEL_BYTES, frames)?;
+        let label = Label { identity, segment, segment_bytes, marks };
+        write_durably(storage, segment, 0, &label.encode_for_spare(frames.is_empty()))?;
+        Ok(Some(segment))
+    }
+}
+
+/// False, and no file, if the disk is full.
+fn create_if_room(storage: &mut impl Storage, file: u64, len: u32) -> Result<bool, Fatal> {
+    match storage.create(file, len.into()) {
+        Err(error) if disk::is_full(&error) => {
+            disk::remove_if_present(storage, file)?;
+            Ok(false)
+        }
+        result => Ok(result.map(|()| true)?),
     }
 }
 

@@ -358,6 +358,31 @@ fn the_first_force_of_a_log_waits_for_its_mirror() {
     assert!(start(&mut rig.disk).unwrap() == Some(rig.appended));
 }
 
+/// A host's new log begins with its promises, and a start follows before it writes any more.
+#[test]
+fn a_start_gives_the_frames_that_it_finds_a_mirror_if_they_have_none() {
+    let first = Bytes::from_static(b"promises");
+    let mut new = Rig::with(0, config());
+    let (_, at) = SharedLog::erase(&config(), &mut new.disk, std::slice::from_ref(&first)).unwrap();
+    new.appended.insert(at[0], first);
+    let mut unlabelled = after_forces(2);
+    unlabelled.disk.flip_bit(unlabelled.synced.segment + 1, 20, 0);
+    for (disk, appended) in [new, unlabelled].map(|it| (it.disk, it.appended)) {
+        for (failing, harm) in (0..40).flat_map(|failing| HARMS.map(|harm| (failing, harm))) {
+            let mut rig = Rig::with(0, config());
+            (rig.disk, rig.appended) = (disk.clone(), appended.clone());
+            rig.disk.fail_after(Some(failing));
+            _ = start(&mut rig.disk);
+            rig.disk.fail_after(None);
+            rig.disk.power_loss(failing);
+            rig.restart().unwrap();
+            let last = rig.force(100);
+            harm(&mut rig.disk, last);
+            assert!(start(&mut rig.disk).unwrap() == Some(rig.appended), "{failing}");
+        }
+    }
+}
+
 /// An earlier build has left it so, or others have filled the disk.
 #[test]
 fn a_log_takes_its_last_file_if_that_lets_it_release_another() {
