@@ -13,6 +13,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L5 | [The loss of the last page of three logs stalled their groups](bug-last-page-of-three-logs.md) | fixed |
 | L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](bug-log-ends-without-a-mirror.md) | fixed |
 |  | [The first segment of a new log had half a mirror](bug-half-a-mirror.md) | fixed |
+|  | [On a full disk, a last file that was cut short was not mended from its mirror](bug-no-room-to-mend.md) | fixed |
 |  | [`fleet add` cannot be run again for a host that never started, once one of its guardians has restarted](bug-add-cannot-be-repeated.md) | **open** |
 |  | [A log that has to clean in its last file does not outlive the loss of that file](bug-cleaning-in-the-last-file.md) | **open** |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |

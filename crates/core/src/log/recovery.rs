@@ -168,7 +168,7 @@ pub fn recover(
     let mut kept = survey.settle(storage, end, &mut buffer, lost_pages, is_mirrored)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         if !survey.may_hold_missing_segment(file) {
-            storage.remove(file)?;
+            disk::remove_if_present(storage, file)?;
         }
     }
     // The running log would make that file too, but give it only the frames that follow.
@@ -355,8 +355,8 @@ impl Survey {
         Ok(())
     }
 
-    /// Makes a segment whole from its mirror, on the disk and in `bytes`. False, and no change, unless
-    /// that leaves no frame missing.
+    /// Makes a segment whole from its mirror, on the disk and in `bytes`. False unless that leaves no
+    /// frame missing, and the disk has room for its file.
     fn mend(
         &mut self,
         storage: &mut impl Storage,
@@ -386,16 +386,8 @@ impl Survey {
                 }
                 End::Unmirrored(_) => false,
             };
-        let has_no_room = storage.free_bytes().is_some_and(|it| it < segment_bytes.into());
-        if !is_whole || is_unfit && has_no_room {
+        if !is_whole || is_unfit && !self.make_anew(storage, segment)? {
             return Ok(false);
-        }
-        if is_unfit {
-            disk::remove_if_present(storage, file)?;
-            match storage.create(file, segment_bytes.into()) {
-                Err(error) if disk::is_full(&error) => return Ok(false),
-                result => result?,
-            }
         }
         // The label comes last, so that a start which follows a crash comes here again.
         write_durably(storage, file, 0, &merged)?;
@@ -407,6 +399,46 @@ impl Survey {
         }
         self.unfit.remove(&segment);
         *bytes = merged;
+        Ok(true)
+    }
+
+    /// Replaces a segment's file with one of zeros. On a full disk that takes the room of the old one,
+    /// and of a spare if need be. The old one stays if the disk says that this is not enough.
+    fn make_anew(&mut self, storage: &mut impl Storage, segment: u64) -> Result<bool, Fatal> {
+        let file = self.file(segment)?;
+        let len = storage.list()?.into_iter().find(|it| it.0 == file).map_or(0, |it| it.1);
+        let lacking = u64::from(self.segment_bytes).saturating_sub(len);
+        for needs_spare in [false, true] {
+            if needs_spare && !self.give_up_spare(storage, segment + 1)? {
+                break;
+            } else if storage.free_bytes().is_none_or(|it| it >= lacking) {
+                disk::remove_if_present(storage, file)?;
+                if create_if_room(storage, file, self.segment_bytes)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Removes the last file, if it comes after this segment's and holds no frame.
+    fn give_up_spare(&mut self, storage: &mut impl Storage, segment: u64) -> Result<bool, Fatal> {
+        let Some((&last, &file)) = self.files.range(segment + 1..).next_back() else {
+            return Ok(false);
+        };
+        let Self { identity, segment_bytes, marks, .. } = *self;
+        let mut bytes = Vec::new();
+        let lost_pages = self.read(storage, last, &mut bytes)?;
+        let has_frames = |it| self.headers(identity.start_of(it), &bytes).next().is_some();
+        let is_empty = lost_pages.is_empty() && !has_frames(last) && !has_frames(last - 1);
+        if !is_empty || self.unfit.contains(&segment) {
+            return Ok(false);
+        }
+        // Its label may be the only one with the latest marks.
+        let label = Label { identity, segment, segment_bytes, marks };
+        write_durably(storage, self.file(segment)?, 0, &label.encode())?;
+        storage.remove(file)?;
+        self.files.remove(&last);
         Ok(true)
     }
 

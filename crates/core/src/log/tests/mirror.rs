@@ -63,6 +63,32 @@ fn the_loss_of_the_last_page_or_file_loses_no_frame_whenever_the_start_is_cut_sh
     }
 }
 
+/// Others may have taken the room that the harm set free, and a quota does not show.
+#[test]
+fn nor_does_it_on_a_full_disk() {
+    for (seed, harm) in (0..24).flat_map(|seed| HARMS.map(|harm| (seed, harm))) {
+        let mut rig = after_forces(seed);
+        rig.rest();
+        let before = rig.disk.used_bytes();
+        harm(&mut rig.disk, rig.synced);
+        rig.disk.set_capacity(Some(if seed % 2 == 0 { before } else { rig.disk.used_bytes() }));
+        if seed % 3 == 0 {
+            rig.disk.hide_capacity();
+        }
+        for failing in 0.. {
+            let mut disk = rig.disk.clone();
+            disk.fail_after(Some(failing));
+            let is_done = start(&mut disk).is_ok();
+            disk.fail_after(None);
+            disk.power_loss(failing);
+            assert!(start(&mut disk).unwrap().as_ref() == Some(&rig.appended), "{seed} {failing}");
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn a_force_counts_only_once_its_mirror_is_durable_too() {
     let mut rig = after_forces(2);
