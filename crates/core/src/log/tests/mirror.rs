@@ -451,3 +451,12 @@ fn a_log_that_cleans_in_its_last_file_outlives_the_loss_of_that() {
     rig.force(9000);
     outlives_the_loss_of_its_last_file(rig);
 }
+
+// Known issue: journal/bug-cleaning-in-the-last-file.md
+#[test]
+#[should_panic(expected = "the log ends in a hole")]
+fn so_does_one_whose_disk_has_no_room_to_mend_it_whatever_it_gives_up() {
+    let mut rig = after_forces(2);
+    rig.disk.set_capacity(Some(0));
+    outlives_the_loss_of_its_last_file(rig);
+}
