@@ -5,7 +5,7 @@ Found by the fixer of [the same mistake in seals](bug-seal-counted-a-replacement
 
 ## How it showed
 With five hosts of nine silent, one of them was replaced. `fleet add` then found its majority, although the only host that two majorities need share was gone.
-That two hosts then get one id, or both halves of a log are reopened, was not run.
+Two independent testers showed at the same time, on real processes, that two machines then got one id, or both halves of a log were reopened, and that confirmed commits were lost. Their four cases now keep every commit.
 
 ## The cause
 Bids and claims rest on two majorities sharing a host that remembers. A replacement answers under the old id, and remembers nothing.

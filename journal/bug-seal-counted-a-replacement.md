@@ -16,7 +16,7 @@ For a seal, a host that was removed or replaced since the last one counts as a s
 
 ## What it costs
 More commands seal nothing, and say so: the removal of one host of four while another is silent, for one. A later `rotate` makes up for it.
-A host whose whole directory was restored still counts, although it may have forgotten a bid. That case was not tried.
+A host whose whole directory was restored [was a bug of its own](bug-seal-trusted-a-restored-host.md).
 
 ## Tests
 `a_replacement_does_not_make_up_the_majority_for_a_seal`. The tester's three cases, with a replacement, with removals and with a reopening's claim in the place of the bid, now keep every commit.

@@ -412,6 +412,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](bug-restart-during-an-upgrade.md) | **open** |
 |  | [A replacement that guarded nobody crashed as it gave up its own replica](bug-giving-up-the-only-replica-crashed.md) | fixed |
 |  | [A replacement let the small side of a cut give out a host's id, or reopen a log, a second time](bug-replacement-made-up-a-majority.md) | fixed |
+|  | [One restored host let the small side of a cut seal, and a new host's log was set aside](bug-seal-trusted-a-restored-host.md) | fixed |
+|  | [A host that was restored during a cut could let two operators give out one id, or reopen both halves of a log](bug-restored-host-forgets-a-bid.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -107,6 +107,14 @@ fn a_replacement_does_not_make_up_the_majority_for_a_new_id() {
     refused(directory, &format!("add {}", free_address()), "only 4 of 9 do");
 }
 
+/// The one host that it shares with another such majority may have been restored since.
+#[test]
+fn nor_does_a_majority_of_one_give_out_an_id() {
+    let cluster = Fixture::plain(9);
+    let _rest = cluster.apply(Fault::Kill, &[5, 6, 7, 8]).unwrap();
+    refused(cluster.directory(), &format!("add {}", free_address()), "only 5 of 9 do");
+}
+
 #[test]
 fn a_host_that_was_down_through_many_changes_learns_them_from_its_peers_even_on_an_empty_disk() {
     let cluster = Fixture::plain(5);

@@ -60,6 +60,16 @@ fn nor_if_its_other_half_was_being_reopened() {
 }
 
 /// The old machine may have been the only one of these five to hear of another operator's bid.
+/// The one host that it shares with another such majority may have been restored since.
+#[test]
+fn a_majority_of_one_seals_nothing() {
+    let cluster = Fixture::plain(9);
+    fleet(cluster.directory(), "show --wait");
+    let _rest = cluster.apply(Fault::Kill, &[5, 6, 7, 8]).unwrap();
+    refused(cluster.directory(), "rotate", "no roster is sealed");
+    assert!(!is_sealed(cluster.directory(), 0));
+}
+
 #[test]
 fn a_replacement_does_not_make_up_the_majority_for_a_seal() {
     let cluster = Fixture::plain(8);

@@ -202,7 +202,9 @@ impl Fleet {
         Ok(())
     }
 
-    /// Of two operators who each write a decree and read all back, one then sees the other's.
+    /// Of two operators who each write a decree and read all back, one then sees the other's. Their
+    /// majorities must share two hosts, since one may have been restored from a backup in between. Hosts that
+    /// have yet to be started are left out of that margin, or several could not be added in a row.
     ///
     /// A host that was removed or replaced may have taken a claim or a bid with it. So it counts as silent
     /// until a seal has met a majority without it, or nobody is left who could be on another side.
@@ -211,10 +213,11 @@ impl Fleet {
         let silent = Vec::from_iter(self.cluster.present().filter(|&it| self.reply(it).is_none()));
         let witnesses = self.answering().filter(|host| !missing.contains(host)).count();
         missing.extend(&silent);
+        let have_run = missing.iter().filter(|&&host| !self.has_left_no_trace(host)).count();
         ensure!(
-            silent.is_empty() || witnesses > missing.len(),
-            "this needs most hosts to answer, and only {witnesses} of {} do, if those that were \
-             removed or replaced since the last seal count as silent",
+            silent.is_empty() || witnesses > missing.len().max(have_run + 1),
+            "this needs most hosts to answer, by a margin of two, and only {witnesses} of {} do, if \
+             those that were removed or replaced since the last seal count as silent",
             witnesses + missing.len()
         );
         Ok(())
