@@ -330,6 +330,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
 |  | [A restored founding disk hid a lost one, and commits vanished without a word](bug-restored-founder-hides-a-lost-disk.md) | fixed |
 |  | [Beside a restored founding disk, no replica took the operator's word](bug-restored-founder-voids-every-word.md) | fixed |
+|  | [A slow guardian of an added host refused the operator's word](bug-slow-guardian-refused-the-word.md) | fixed |
 |  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
 |  | [A survivor that is restored before the newcomers are rebuilt can leave a reopened group to the last resort](bug-restored-survivor-stalls-its-newcomers.md) | **open** |
 |  | [A run that resumed could outrank another copy of its host by chance, and lose that copy's commits](bug-resumption-steps-over-a-copy.md) | fixed |

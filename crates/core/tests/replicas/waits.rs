@@ -371,6 +371,34 @@ fn a_laggard_takes_the_operators_word_although_the_founding_disk_has_been_restor
     assert!(world.reopen().is_some(), "the word is refused");
 }
 
+/// Host 1 pulls the founder's first entries, and has not heard host 2 when that loses its disk.
+#[test]
+fn a_slow_guardian_of_an_added_host_takes_the_operators_word() {
+    let mut world = World::new(0, 3, 3);
+    let mut first_disk = MemoryStorage::new();
+    amalgam_core::replica::Replicas::join(&world.config(0), &mut first_disk).unwrap();
+    world.runs.clone().into_iter().for_each(|run| world.kill(run));
+    world.start_from(0, first_disk);
+    [1, 2].into_iter().for_each(|host| world.start_from(host, MemoryStorage::new()));
+    world.weather.withholds = Some(|from, to, body| {
+        let Body::Holding(it) = body else { return false };
+        to == 1 && (from == 2 || !it.founding() && it.last.index == 0)
+    });
+    world.reopen().unwrap();
+    world.force(1);
+    world.pass(ms(2000));
+
+    world.kill(world.runs[2]);
+    world.start_from(2, MemoryStorage::new());
+    world.weather = Default::default();
+    world.assert_waits(2, &["an operator"]);
+    world.assure(0..3, NO_DISK_WAS_RESTORED);
+    world.pass(ms(5000));
+    assert_eq!(world.process(1).replicas.stall(0), None, "the word is refused");
+    assert_eq!(world.process(2).replicas.stall(0), None);
+    world.force(1);
+}
+
 #[test]
 fn an_empty_disk_that_such_a_founder_has_misled_does_not_even_after_a_reboot() {
     let mut world = after_a_second_founding(true);

@@ -648,10 +648,13 @@ impl Group {
         self.store.promises.rebuilding || has_false_founder
     }
 
-    /// The same, of its own disk.
+    /// The same, of its own disk. Once the founder has passed its gate and is current, entries say nothing
+    /// against it: they may be its own, which a slow guardian has pulled.
     pub(super) fn knows_own_disk_is_bad(&self) -> bool {
         let promises = &self.store.promises;
-        let began_as_new = promises.founding || promises.believed_founder();
+        let has_founder_passed =
+            self.gate.as_ref().is_some_and(|gate| gate.founder.is_none() && gate.is_current(WARD));
+        let began_as_new = promises.founding || promises.believed_founder() && !has_founder_passed;
         promises.rebuilding || began_as_new && self.knows_of_bad_disk()
     }
 
