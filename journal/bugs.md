@@ -240,6 +240,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
 |  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
 |  | [A large save could leave an idle log longer than the cleaner allows](bug-last-save-left-a-long-log.md) | fixed |
+|  | [An idle log can still rest longer than the cleaner allows](bug-trim-was-skipped-or-too-short.md) | **open** |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](bug-late-replacement-in-a-reopened-group.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](bug-leaving-leader-was-counted.md) | fixed |

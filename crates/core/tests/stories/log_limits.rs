@@ -347,3 +347,30 @@ fn the_last_save_does_not_leave_an_idle_log_too_long() {
     }));
     assert!(lengths.iter().all(|&segments| segments <= 64), "{lengths:?}");
 }
+
+// Known issue: journal/bug-trim-was-skipped-or-too-short.md
+#[test]
+#[should_panic(expected = "it rests with")]
+fn nor_does_a_save_that_shared_its_fsync_with_the_last_write() {
+    let mut stage = Stage::with(4, |config| config.segment_bytes = 2048);
+    let servers = Vec::from_iter((0..200).map(|it| stage.server(0, format!("{it:060}").leak())));
+    let write = |stage: &mut Stage, server, lsn| {
+        stage.ask(server, local::Write { lsn, txn: None, data: vec![0].into() });
+        stage.ask(server, local::Force { tag: lsn });
+    };
+    servers.iter().for_each(|&server| write(&mut stage, server, 0));
+    let mut lsns = 1..;
+    let lengths = Vec::from_iter((1..20).map(|_| {
+        let saves = stage.counter(1, "saves");
+        while stage.counter(1, "saves") == saves {
+            stage.pass_ms(900);
+            write(&mut stage, servers[0], lsns.next().unwrap());
+        }
+        // Or it would still write that the record is committed.
+        stage.lose(|from, to, _| (from, to) == (0, 1));
+        stage.pass_ms(15_000);
+        stage.heal();
+        stage.backup(1).used_bytes() / 2048
+    }));
+    assert!(lengths.iter().all(|&segments| segments <= 64), "it rests with {lengths:?} segments");
+}
