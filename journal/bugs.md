@@ -402,6 +402,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`amalgam-install-host` left a dangling link in the place of the log](bug-installed-log-dangled.md) | fixed |
 |  | [A map that kept changing kept a removed host in its group](bug-changing-map-put-off-moves.md) | fixed |
 |  | [The last resort went ahead on a log that worked](bug-last-resort-on-a-working-log.md) | fixed |
+|  | [The last resort went ahead if the survivor missed only its leader, or its cut had just healed](bug-last-resort-took-silence-for-no-majority.md) | fixed |
+|  | [The last resort goes ahead beside a majority that neither the operator nor the survivor reaches](bug-last-resort-behind-a-cut.md) | **open** |
 |  | [Two last resorts from different survivors had the same epoch](bug-last-resorts-shared-an-epoch.md) | fixed |
 |  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
 |  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |

@@ -167,7 +167,7 @@ impl Replicas {
         self.writer.observe(&mut self.groups[OWN], &mut self.shared.turn(now, out));
     }
 
-    /// Whether this host follows a group that may still work, and is finding that out. The operator may be
+    /// Whether this host is in a group that may still work, and is finding that out. The operator may be
     /// the only one who misses the other members.
     pub fn sound_out(&mut self, now: Time, group: HostId, out: &mut Outbox) -> bool {
         find(&mut self.groups, group)

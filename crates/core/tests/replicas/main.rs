@@ -7,6 +7,7 @@ mod gate;
 mod markers;
 mod restart;
 mod scripted;
+mod sounding;
 mod stories;
 mod stuck_disks;
 mod waits;

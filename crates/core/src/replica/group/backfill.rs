@@ -212,7 +212,7 @@ impl Group {
         if self.is_apprentice() {
             holder.into_iter().for_each(|leader| self.tell_ready(leader, turn));
         } else if self.gate.is_none() {
-            self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
+            self.others().for_each(|seat| self.send(seat, CaughtUp::default(), turn));
         }
     }
 }

@@ -43,9 +43,6 @@ const CANDIDACY: Duration = Duration::from_secs(2);
 /// How often a ward is told of a term that it has not spoken in.
 const REMINDER: Duration = Duration::from_millis(400);
 
-/// For how long a doubt that nobody has answered allows the last resort.
-const SOUNDING_KEPT: Duration = Duration::from_secs(30);
-
 #[derive(Default)]
 pub struct Election {
     /// Who leads or is about to, as far as this replica knows.
@@ -68,8 +65,6 @@ pub struct Election {
     /// The last term that the ward is known to have reached.
     ward_term: u64,
     remind_at: Option<Time>,
-    /// When it doubted the group for the last resort, if no leader has shown a majority since.
-    sounded_at: Option<Time>,
 }
 
 struct Doubt {
@@ -131,7 +126,6 @@ impl Election {
 
     pub fn note_leader(&mut self, now: Time, own: Seat, leader: Seat, term: u64) {
         if term > self.led_term {
-            self.sounded_at = None;
             (self.presumed, self.led_term, self.lost_at, self.attempts) = (leader, term, None, 0);
             self.campaign_at = if own == WARD { now } else { now + self.patience() };
         }
@@ -149,12 +143,12 @@ impl Election {
     }
 
     pub fn note_in_charge(&mut self, now: Time) {
-        (self.doubt, self.sounded_at, self.content_until) = (None, None, now + RETRY);
+        (self.doubt, self.content_until) = (None, now + RETRY);
     }
 
     /// The ledger has reached a later term, which is probably what the doubter waited for.
     pub fn note_term_closed(&mut self) {
-        (self.doubt, self.sounded_at) = (None, None);
+        self.doubt = None;
     }
 
     pub fn note_voter_ready(&mut self, now: Time, own: Seat) {
@@ -188,24 +182,13 @@ impl Group {
         }
     }
 
-    /// Whether it is a follower that has yet to doubt the group in vain. If so, it does that now.
-    pub fn sound_out(&mut self, turn: &mut Turn) -> bool {
-        // A ward campaigns anyway. One that lacks records may need the last resort in spite of a majority.
-        if self.seat == WARD
-            || self.leader.is_some()
-            || self.gate.is_some()
-            || self.is_apprentice()
-            || self.store.lacks_records()
-        {
+    /// Whether its leader has shown it a majority within `span`. It also asks again, but does not campaign.
+    pub(super) fn check_on_leader(&mut self, span: Duration, turn: &Turn) -> bool {
+        if self.seat == WARD || self.leader.is_some() {
             return false;
         }
-        let sounded_at = &mut self.election.sounded_at;
-        sounded_at.take_if(|at| turn.now.since(*at) > SOUNDING_KEPT);
-        let is_unsure = turn.now.since(*sounded_at.get_or_insert(turn.now)) < DOUBT;
-        if is_unsure {
-            self.doubt(turn);
-        }
-        is_unsure
+        self.suspect_leader(turn);
+        turn.now < self.election.content_until + span
     }
 
     fn suspect_leader(&mut self, turn: &Turn) -> &mut Doubt {
@@ -231,7 +214,7 @@ impl Group {
         if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
             doubt.probe_at = now + backoff(self.election.attempts / 2).max(turn.answer_time);
             if self.gate.is_none() && self.election.presumed != self.seat {
-                self.send(self.election.presumed, Probe {}, turn);
+                self.send(self.election.presumed, Probe::default(), turn);
             }
         }
         if self.campaign_at().is_some_and(|due| due <= now) {
@@ -271,7 +254,7 @@ impl Group {
         } else if *election.remind_at.get_or_insert(turn.now + REMINDER) <= turn.now {
             election.remind_at = Some(turn.now + REMINDER);
             turn.out.count("wards_reminded");
-            self.send(WARD, CaughtUp {}, turn);
+            self.send(WARD, CaughtUp::default(), turn);
         }
     }
 

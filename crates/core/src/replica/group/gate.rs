@@ -696,7 +696,7 @@ impl Group {
             self.note_current();
         }
         turn.out.count("gates_passed");
-        self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
+        self.others().for_each(|seat| self.send(seat, CaughtUp::default(), turn));
     }
 }
 

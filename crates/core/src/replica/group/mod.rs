@@ -15,7 +15,8 @@
 //! - [`backfill`]: fetching afterwards the records that such a copy only names;
 //! - [`mending`]: piecing a log together from damaged disks;
 //! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host;
-//! - [`survivor`]: doing that without a majority, at the operator's orders.
+//! - [`survivor`]: doing that without a majority, at the operator's orders;
+//! - [`sounding`]: finding out whether the last resort is needed.
 
 mod apprentice;
 mod backfill;
@@ -35,6 +36,7 @@ mod proof;
 mod pull;
 mod route;
 mod runs;
+mod sounding;
 mod succession;
 mod survivor;
 mod thrift;
@@ -59,6 +61,7 @@ use self::{
     mover::Mover,
     post::Post,
     pull::Pull,
+    sounding::Sounding,
 };
 use super::{
     Event, Seat, Standing, Turn, WARD,
@@ -128,6 +131,8 @@ pub struct Group {
     /// As `led_in`, while a ward that has outbid a rival is at the gate.
     outbid_in: Option<u64>,
     election: Election,
+    /// While the operator asks for the last resort.
+    sounding: Option<Sounding>,
     /// While it leads.
     leader: Option<Leader>,
     /// When it last took an append or a poll from the ward, or may have.
@@ -197,6 +202,7 @@ impl Group {
             wrote_in: None,
             outbid_in: None,
             election: Election::default(),
+            sounding: None,
             leader: None,
             followed_at: now,
             forerunner_at: None,
@@ -340,6 +346,7 @@ impl Group {
         self.tick_rival(turn);
         self.tick_pull(turn);
         self.tick_election(turn);
+        self.tick_sounding(turn);
         self.tick_mover(turn);
         self.tick_leader(turn);
         self.tick_thrift(turn);
@@ -354,6 +361,7 @@ impl Group {
             self.pull.as_ref().map(Pull::wake_at),
             self.backfill.as_ref().and_then(|backfill| backfill.wake_at(&self.store, disk)),
             self.election_wake_at(),
+            self.sounding.as_ref().map(|sounding| sounding.call_at),
             self.leader.as_ref().and_then(Leader::wake_at),
             self.kept_copies.iter().flatten().map(KeptCopy::expires_at).min(),
         ];

@@ -149,7 +149,7 @@ impl Group {
             self.tell_ready(holder, turn);
         } else if self.gate.is_none() {
             self.election.note_pulled(turn.now);
-            self.others().for_each(|seat| self.send(seat, CaughtUp {}, turn));
+            self.others().for_each(|seat| self.send(seat, CaughtUp::default(), turn));
         }
     }
 

@@ -68,6 +68,7 @@ impl Group {
     }
 
     fn dispatch(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
+        self.note_roll(from, &body);
         if matches!(body, Body::CaughtUp(_)) {
             self.forget_met(from);
         }
@@ -99,8 +100,14 @@ impl Group {
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),
             Body::Polled(polled) => self.handle_polled(from, polled, turn),
-            Body::Probe(_) => self.handle_probe(from, turn),
+            Body::Probe(probe) => {
+                if probe.is_roll_call() {
+                    self.answer_roll_call(from, turn);
+                }
+                self.handle_probe(from, turn);
+            }
             Body::InCharge(_) => self.election.note_in_charge(turn.now),
+            Body::CaughtUp(answer) if answer.is_whole.is_some() => {}
             Body::CaughtUp(_) => {
                 self.welcome(from, turn);
                 self.election.note_voter_ready(turn.now, self.seat);
