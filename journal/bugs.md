@@ -418,6 +418,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A replacement let the small side of a cut give out a host's id, or reopen a log, a second time](bug-replacement-made-up-a-majority.md) | fixed |
 |  | [One restored host let the small side of a cut seal, and a new host's log was set aside](bug-seal-trusted-a-restored-host.md) | fixed |
 |  | [A host that was restored during a cut could let two operators give out one id, or reopen both halves of a log](bug-restored-host-forgets-a-bid.md) | fixed |
+|  | [Two guardians that stalled together could each hold up the same commit](bug-two-stalls-held-up-one-commit.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -31,6 +31,10 @@ const HEDGE_DELAY_MAX: Duration = Duration::from_millis(25);
 /// Nobody rests until so many forces or polls have shown what is late.
 const WARM_UP: u64 = 16;
 
+/// Stalls often come together. For so many answers after a hedge only one guardian rests, so that a
+/// second stall does not hold up the same commit again.
+const WARINESS: u64 = 8;
+
 /// One answer makes up this fraction of a replica's average.
 const SMOOTHING: u32 = 16;
 
@@ -66,6 +70,8 @@ pub struct Thrift {
     hedge: Hedge,
     /// How often a majority has answered.
     answers: u64,
+    /// Until there have been so many, only one rests.
+    wary_until: u64,
     outbox: VecDeque<(Seat, Body)>,
 }
 
@@ -103,6 +109,7 @@ impl Thrift {
             majority_times: [None; 2],
             hedge: Hedge::default(),
             answers: 0,
+            wary_until: 0,
             outbox: VecDeque::new(),
         }
     }
@@ -169,6 +176,7 @@ impl Thrift {
         }
         let hedges = self.hedge_at().is_some_and(|due| due <= now);
         if hedges {
+            self.wary_until = self.answers + WARINESS;
             (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
         }
         hedges
@@ -193,8 +201,9 @@ impl Thrift {
         let seats = self.replicas.len();
         let mut slowest_first = Vec::from_iter(0..seats);
         slowest_first.sort_by_key(|&seat| Reverse(self.slowness(now, seat)));
+        let spare = if self.answers < self.wary_until { self.spare.min(1) } else { self.spare };
         for (rank, seat) in slowest_first.into_iter().enumerate() {
-            if rank < self.spare && seat != WARD {
+            if rank < spare && seat != WARD {
                 self.replicas[seat].batch.get_or_insert_with(|| Batch::after(asked));
             } else {
                 self.wake(seat, asked);
