@@ -419,6 +419,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [One restored host let the small side of a cut seal, and a new host's log was set aside](bug-seal-trusted-a-restored-host.md) | fixed |
 |  | [A host that was restored during a cut could let two operators give out one id, or reopen both halves of a log](bug-restored-host-forgets-a-bid.md) | fixed |
 |  | [Two guardians that stalled together could each hold up the same commit](bug-two-stalls-held-up-one-commit.md) | fixed |
+|  | [A peer was given up to 75 ms less than the patience when answers had just become slow](bug-beat-counted-for-more-than-it-took.md) | fixed |
+|  | [The audit called a timeout of the votes a missed deadline](bug-audit-forgot-the-votes-time.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -80,6 +80,11 @@ def slow_detector(story):
     story.history[5].update(commit_us=4139 * MS, end_us=4140 * MS)
 
 
+def misses_votes(story, after_s):
+    story.aborts(10, "timeout")
+    story.history[10].update(detail="the votes did not come in time", end_us=story.history[10]["commit_us"] + after_s * SECOND)
+
+
 def committed_after_deadline(story):
     story.trace[10]["timeout_ms"] = 5
     story.history[10].update(commit_us=3500 * MS, end_us=3501 * MS)
@@ -211,6 +216,8 @@ DOCTORINGS = [
     ("nobody_yields", lambda story: story.aborts(8, "conflict")),
     ("deadlines_are_kept", lambda story: story.aborts(8, "timeout")),
     ("deadlines_are_kept", committed_after_deadline),
+    ("deadlines_are_kept", lambda story: misses_votes(story, after_s=3)),
+    ("deadlines_are_kept", lambda story: (misses_votes(story, after_s=2), beside(story, "pause", [0]))),
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=8010 * MS)),
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=8010 * MS, decided_us=4000 * MS)),
     ("decided_in_5_s", lambda story: story.history[10].update(end_us=9000 * MS, decided_us=8010 * MS, on_old_copy=True)),

@@ -75,6 +75,8 @@ struct Peer {
     answered_at: Time,
     wanted_at: Time,
     beat_at: Time,
+    /// How long the beat that ends then was meant to be.
+    beat: Duration,
     /// Since when a ping to it has waited for the budget.
     ping_due_at: Option<Time>,
     /// Beats since the first ping that it has not answered.
@@ -287,10 +289,11 @@ impl Peers {
         }
         // Silence counts from the first ping that was really sent.
         if peer.unanswered > 0 {
-            peer.silence += beat;
+            // A beat that began while answers were quicker was shorter.
+            peer.silence += beat.min(peer.beat);
             peer.unanswered = peer.unanswered.saturating_add(1);
         }
-        peer.beat_at = now + beat;
+        (peer.beat_at, peer.beat) = (now + beat, beat);
     }
 
     fn ping(&mut self, now: Time, host: HostId, out: &mut Outbox) {
@@ -299,6 +302,7 @@ impl Peers {
         (peer.ping_due_at, peer.repeated_at) = (None, now);
         if peer.unanswered == 0 {
             (peer.unanswered, peer.pinged_at, peer.beat_at) = (1, now, now + beat);
+            peer.beat = beat;
         }
         self.pings.add(now, -1.0);
         out.send(host, Ping::default());
@@ -376,6 +380,22 @@ mod tests {
             let health = peers.watch(now, 1, start);
             peers.flush(now, &mut out);
             health == Health::Down
+        };
+        let down_after = Duration::from_millis((0..2000).find(is_down_after).unwrap());
+        assert!(down_after >= config.patience, "it was down after {down_after:?}");
+    }
+
+    #[test]
+    fn nor_is_one_whose_answers_become_slow_in_mid_beat() {
+        let config = Config::new(0, Placement::ring(4, 4));
+        let (mut peers, mut out) = (Peers::new(&config), Outbox::default());
+        let start = Time(1 << 30);
+        let is_down_after = |&ms: &u64| {
+            let now = start + Duration::from_millis(ms);
+            peers.answer_time_min = if ms < 10 { Duration::ZERO } else { BEAT_MAX };
+            peers.watch(now, 1, start);
+            peers.flush(now, &mut out);
+            peers.health(1) == Health::Down
         };
         let down_after = Duration::from_millis((0..2000).find(is_down_after).unwrap());
         assert!(down_after >= config.patience, "it was down after {down_after:?}");

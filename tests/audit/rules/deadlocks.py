@@ -166,12 +166,22 @@ def nobody_yields(record):
             yield f"{name(attempt)} ended as conflict: {attempt.get('detail')}"
 
 
+def missed_its_votes(record, attempt):
+    """The votes have 3 s whatever the deadline, and a fault on its hosts or their guardians may use those up."""
+    asked, end = attempt.get("commit_us", inf), attempt["end_us"]
+    if "the votes did not come in time" not in attempt.get("detail", "") or end - asked < 3 * SECOND - MS:
+        return False
+    hosts = set().union(*({host} | record.group(host, asked, end) for host in record.hosts_of(attempt)))
+    return bool(record.faults_on(hosts, asked, end))
+
+
 def deadlines_are_kept(record):
     for attempt in record.attempts:
         plan = record.plans[attempt["id"]]
         allowed, took = plan.get("timeout_ms", 10_000) * MS, attempt["end_us"] - attempt["begin_us"]
         if attempt.get("reason") == "timeout" and attempt["end_us"] - attempt.get("asked_us", attempt["begin_us"]) < allowed - MS:
-            yield f"{name(attempt)} timed out after {took} of {allowed}"
+            if not missed_its_votes(record, attempt):
+                yield f"{name(attempt)} timed out after {took} of {allowed}"
         if took <= allowed:
             continue
         surely_begun = min((op.get("done_us", inf) for op in attempt["ops"]), default=inf)
