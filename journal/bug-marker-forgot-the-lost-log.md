@@ -33,6 +33,6 @@ Both are now fixed, as told above. The tester has not checked that.
 
 Another tester has, on real processes, and both pass. In over a hundred random histories of empty, restored and true disks on machines that stayed up, no read was wrong.
 One more of those stalled for 15 seconds before any disk was restored, with one guardian dead. Its logs were not kept, 236 repeats did not show it again, and its cause is not known.
-**True logs are still given up if the start on the empty disk follows a reboot,** since the marker then has no former marks. So they are if they have waited at the gate between two such starts.
+True logs were still given up if the start on the empty disk followed a reboot, since the marker then has no former marks. So they were if they had waited at the gate between two such starts.
 Each showed in two runs of two, needs a seat in another group, and leaves four logs to the last resort, which lost nothing. Before the first fix an operator's word opened them.
-True logs that follow a start on backups are given up too, as they were before.
+[That is fixed](bug-true-log-after-an-empty-disk.md). True logs that follow a start on backups are [still given up](bug-true-log-after-a-backup.md), as they were before.

@@ -202,6 +202,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
 |  | [A move that was under way gave a seat to a host that had just been drained](bug-drained-host-got-a-seat.md) | fixed |
 |  | [Three restored disks lost a commit on machines that had stayed up, if those had run on empty disks in between](bug-marker-forgot-the-lost-log.md) | fixed |
+|  | [Three true logs were given up if their machines had rebooted with the logs' directories unmounted](bug-true-log-after-an-empty-disk.md) | fixed |
+|  | [A true log is given up if its daemon has just been started on a backup](bug-true-log-after-a-backup.md) | **open** |
 |  | [A server that waited for no force put four times as much ahead of every decision as one that does](bug-server-got-far-ahead-of-the-disks.md) | fixed |
 |  | [Transactions that were handed over and never taken counted against their user's limit for an hour after they had ended](bug-ended-hand-overs-counted-for-an-hour.md) | fixed |
 |  | [A deep chain of nested calls over slow links never commits](bug-deep-chains-outlast-the-vote.md) | **open** |

@@ -283,7 +283,7 @@ mod tests {
 
     #[test]
     fn a_marker_that_is_blank_or_torn_proves_nothing() {
-        let current = vec![Mark { group: 3, incarnation: 1 << 60, end: None }];
+        let current = vec![Mark { group: 3, incarnation: 1 << 60, ..Mark::default() }];
         let marker = Marker { segment: 7, offset: 4096, current, ..Marker::default() };
         let mut bytes = encode(&marker);
         let len = bytes.len();

@@ -14,6 +14,9 @@
 //! A run on an empty disk must not make the machine forget that. So the marker keeps each replica's last
 //! mark, with the end of its log, until there is a new one. A replica that reaches its mark is not old for another's sake.
 //!
+//! A log whose own replica is not yet rebuilt, as when the true one was not mounted, may still fill
+//! seats in other groups. That puts the true log behind in those, and says nothing of its other replicas.
+//!
 //! The driver also remembers, on its disk, the machine on which the host last passed its gates. A start
 //! on any other is a *replacement*, whose forerunner may still run.
 //!
@@ -29,6 +32,7 @@ use amalgam_wire::{
 
 use super::{
     OWN, Replicas,
+    disk::Disk,
     group::{Group, count_of},
 };
 use crate::{Fatal, Outbox, Time, log::Location};
@@ -37,14 +41,20 @@ use crate::{Fatal, Outbox, Time, log::Location};
 pub(super) struct Recalled {
     marker: Option<Marker>,
     is_replacement: bool,
-    /// The groups whose replicas reach their former marks, even if the log is old for others.
-    whole: Vec<HostId>,
+    /// The groups whose replicas are given up.
+    old: Vec<HostId>,
 }
 
 /// The last mark that each replica has had on this machine, each with its end.
 #[derive(Default)]
 pub(super) struct Marked {
     marks: Vec<Mark>,
+}
+
+fn marks_of<'a>(groups: &'a [Group], disk: &'a Disk) -> impl Iterator<Item = Mark> + 'a {
+    let own = &groups[OWN];
+    let while_rebuilding = (own.store.promises.rebuilding && !own.is_salvaged()).then_some(true);
+    groups.iter().filter_map(move |group| Some(Mark { while_rebuilding, ..group.mark(disk)? }))
 }
 
 impl Replicas {
@@ -75,17 +85,35 @@ impl Replicas {
             Some(counts.then(if is_short { Ordering::Less } else { Ordering::Equal }))
         };
         let was_behind = marker.is_some_and(|it| it.behind);
-        let is_behind = self.marked.marks.iter().any(|it| compare(it) == Some(Ordering::Less))
-            || marker.is_some_and(|it| it.behind || !it.current.is_empty() && is_short(it));
+        let passed = marker.into_iter().filter(|it| is_short(it)).flat_map(|it| &it.current);
+        let missed = self.marked.marks.iter().filter(|it| compare(it) == Some(Ordering::Less));
+        // A log that shows its own replica is not the one that was being rebuilt.
+        let (refilled, missed): (Vec<&Mark>, Vec<_>) = missed
+            .chain(passed)
+            .partition(|it| it.while_rebuilding() && is_shown(&self.groups[OWN]));
+        let is_behind = was_behind || !missed.is_empty();
+        let refilled = Vec::from_iter(refilled.iter().map(|it| it.group));
         // A run on another log may have filled other seats. It has promised nothing in these.
         let former = marker.iter().flat_map(|it| &it.former);
         let whole = former
             .filter(|it| !was_behind && it.end.is_some() && compare(it) == Some(Ordering::Equal));
         let whole = Vec::from_iter(whole.map(|it| it.group));
         let is_news = is_behind && self.groups.iter().any(is_shown);
+        let own = &self.groups[OWN];
+        let is_unmarked = self.marked.marks.iter().all(|it| it.group != own.store.group);
+        let condemned = own.incarnation().filter(|_| is_news && is_unmarked && is_shown(own));
+        // The mark that has shown it to be old may be replaced. This one keeps it old if it comes again.
+        self.marked.marks.extend(condemned.map(|incarnation| Mark {
+            group: own.store.group,
+            incarnation,
+            end: Some(Place { segment: u64::MAX, offset: 0 }),
+            while_rebuilding: None,
+        }));
         self.was_behind = is_news && whole.is_empty() || was_behind;
         self.has_forerunner = is_replacement && !self.groups[OWN].is_unused();
         let turn = &mut self.shared.turn(now, out);
+        let is_old = |group: &HostId| is_news && !whole.contains(group) || refilled.contains(group);
+        let old = Vec::from_iter(self.groups.iter().map(|it| it.store.group).filter(is_old));
         if is_news {
             if self.groups[OWN].roster().members.len() == 1 {
                 return Err(Fatal::Unusable(
@@ -96,14 +124,16 @@ impl Replicas {
             }
             tracing::warn!("the log lacks what the last run wrote, and will be rebuilt");
             turn.out.count("old_logs_noticed");
+        } else if !old.is_empty() {
+            tracing::warn!(groups = ?old, "a run on an empty disk has filled these seats, so their replicas will be rebuilt");
         }
-        let recalled = Recalled { marker: marker.cloned(), is_replacement, whole };
+        let recalled = Recalled { marker: marker.cloned(), is_replacement, old };
         self.cleaner.set_reserve(&self.groups, turn);
-        if turn.disk.log.is_cramped(0) && !is_behind {
+        if turn.disk.log.is_cramped(0) && !is_behind && recalled.old.is_empty() {
             turn.out.count("starts_put_off");
             self.put_off = Some(recalled);
         } else {
-            self.start_replicas(now, recalled, is_news, out);
+            self.start_replicas(now, recalled, out);
         }
         Ok(())
     }
@@ -112,15 +142,15 @@ impl Replicas {
     pub(super) fn start_if_cleaned(&mut self, now: Time, out: &mut Outbox) {
         let must_wait = self.is_cleaning(now) && self.shared.disk.log.is_cramped(0);
         if let Some(recalled) = self.put_off.take_if(|_| !must_wait) {
-            self.start_replicas(now, recalled, false, out);
+            self.start_replicas(now, recalled, out);
         }
     }
 
-    fn start_replicas(&mut self, now: Time, recalled: Recalled, is_old: bool, out: &mut Outbox) {
+    fn start_replicas(&mut self, now: Time, recalled: Recalled, out: &mut Outbox) {
         let turn = &mut self.shared.turn(now, out);
         for group in self.groups.iter_mut().filter(|it| !it.is_halted) {
             let mut marks = recalled.marker.iter().flat_map(|it| &it.current);
-            if is_old && !recalled.whole.contains(&group.store.group) {
+            if recalled.old.contains(&group.store.group) {
                 group.give_up_disk(turn);
             } else if let Some(mark) = marks.find(|it| it.group == group.store.group) {
                 group.resume(mark.incarnation, turn);
@@ -139,8 +169,8 @@ impl Replicas {
         }
         let disk = &self.shared.disk;
         let Location { segment, offset, .. } = disk.durable_end();
-        let marks = self.groups.iter().filter_map(|group| group.mark(disk));
-        let current = Vec::from_iter(marks.filter(|_| !self.is_superseded()));
+        let current =
+            Vec::from_iter(marks_of(&self.groups, disk).filter(|_| !self.is_superseded()));
         let is_former = |mark: &&Mark| current.iter().all(|it| it.group != mark.group);
         let former = self.marked.marks.iter().filter(is_former).copied().collect();
         Marker { segment, offset, behind: self.was_behind && current.is_empty(), current, former }
@@ -148,17 +178,17 @@ impl Replicas {
 
     /// To be called at the end of every turn.
     pub(super) fn note_marks(&mut self) {
-        let (disk, marks, mut is_any_current) = (&self.shared.disk, &mut self.marked.marks, false);
+        let (disk, marks) = (&self.shared.disk, &mut self.marked.marks);
         let Location { segment, offset, .. } = disk.durable_end();
-        for mark in self.groups.iter().filter_map(|group| group.mark(disk)) {
+        for mark in marks_of(&self.groups, disk) {
             let mark = Mark { end: Some(Place { segment, offset }), ..mark };
             match marks.iter_mut().find(|it| it.group == mark.group) {
                 Some(last) => *last = mark,
                 None => marks.push(mark),
             }
-            is_any_current = true;
         }
-        if is_any_current {
+        // Only the own replica's mark can stand in for those that go: every earlier log misses it.
+        if self.groups[OWN].mark(disk).is_some() {
             // If it takes such a seat again, that may be with a lower incarnation.
             let has_seat =
                 |group| self.groups.iter().any(|it| it.store.group == group && !it.is_apprentice());

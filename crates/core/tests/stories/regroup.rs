@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Config, Host, Output, Placement, Site, State, log::MemoryStorage};
+use amalgam_core::{
+    Config, Host, Output, Placement, Site, State, log::MemoryStorage, replica::Standing,
+};
 use amalgam_wire::{
     HostId, Outcome, TxnId, Vote,
     local::{AskOutcome, Force, Notice, Write},
@@ -459,9 +461,8 @@ fn restarts_of_the_daemons_that_stay_delay_no_handover_that_was_never_announced(
     }
 }
 
-/// Hosts 0 to 2 take seats in other logs, and commit without host 3. Their daemons run once on empty disks,
-/// where they fill those seats again, and then on their true logs or on backups from before the seats.
-fn start_after_empty_disks_with_seats_elsewhere(is_restored: bool) -> Stage {
+/// Hosts 0 to 2 take seats in other logs, and commit without host 3. The backups are from before the seats.
+fn commit_with_seats_elsewhere() -> (Stage, [MemoryStorage; 3]) {
     let mates = |host: HostId| (1..4).map(|it| host / 4 * 4 + (host + it) % 4).collect();
     let mut stage =
         Stage::with(8, |config| config.placement = Placement::new((0..8).map(mates).collect()));
@@ -483,6 +484,13 @@ fn start_after_empty_disks_with_seats_elsewhere(is_restored: bool) -> Stage {
         stage.pass_ms(1000);
     }
     force(&mut stage, 30);
+    (stage, backups)
+}
+
+/// Their daemons run once on empty disks, where they fill those seats again, and then on their true logs
+/// or on the backups.
+fn start_after_empty_disks_with_seats_elsewhere(is_restored: bool) -> Stage {
+    let (mut stage, backups) = commit_with_seats_elsewhere();
     let last = if is_restored { backups } else { [0, 1, 2].map(|host| stage.backup(host)) };
     for disks in [Default::default(), last] {
         stage.lose(|_, _, _| true);
@@ -512,6 +520,123 @@ fn nor_does_it_spoil_the_other_replicas_of_the_true_log() {
     assert!(stage.status(0).open, "the true logs were given up");
     assert!(stage.host(0).replicas().is_caught_up());
     assert_eq!(stage.host(0).replicas().own_ledger().stream("s").unwrap().next, 31);
+}
+
+/// The daemons of hosts 0 to 2 start on these disks, with their markers or after a reboot, and run for a while.
+/// Returns the disks that they had.
+fn start_on(stage: &mut Stage, disks: [MemoryStorage; 3], reboots: bool) -> [MemoryStorage; 3] {
+    stage.lose(|_, _, _| true);
+    let earlier = [0, 1, 2].map(|host| stage.backup(host));
+    for (host, disk) in (0..).zip(disks) {
+        stage.put_disk(host, disk);
+        if reboots { stage.restart(host) } else { stage.restart_daemon(host) }
+    }
+    stage.heal();
+    stage.pass_ms(5000);
+    earlier
+}
+
+fn assert_opens_with_host_3(stage: &mut Stage) {
+    stage.restart(3);
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "the true logs were given up");
+    assert_eq!(stage.host(0).replicas().own_ledger().stream("s").unwrap().next, 31);
+}
+
+#[test]
+fn true_logs_outlive_a_reboot_with_their_directories_unmounted() {
+    let (mut stage, _) = commit_with_seats_elsewhere();
+    let logs = start_on(&mut stage, Default::default(), true);
+    assert!(stage.host(0).replicas().marker().current.iter().any(|it| it.group == 4));
+    start_on(&mut stage, logs, false);
+    assert_opens_with_host_3(&mut stage);
+}
+
+/// Host 3 knows of runs that the true logs lack, so they wait for the operator, as they do without any marker.
+#[test]
+fn also_if_the_empty_disks_have_copied_from_the_fourth_host() {
+    for has_markers in [false, true] {
+        let (mut stage, _) = commit_with_seats_elsewhere();
+        stage.restart(3);
+        let logs = start_on(&mut stage, Default::default(), true);
+        start_on(&mut stage, logs, !has_markers);
+        assert!(!stage.status(0).open);
+        stage.vouch();
+        stage.pass_ms(5000);
+        assert!(stage.status(0).open, "the true logs were given up");
+        assert_eq!(stage.host(0).replicas().own_ledger().stream("s").unwrap().next, 31);
+    }
+}
+
+#[test]
+fn and_a_second_start_without_them() {
+    let (mut stage, _) = commit_with_seats_elsewhere();
+    let mut disks = Default::default();
+    for _ in 0..4 {
+        disks = start_on(&mut stage, disks, false);
+    }
+    assert_opens_with_host_3(&mut stage);
+}
+
+#[test]
+fn but_the_seat_that_was_filled_meanwhile_counts_as_lost_however_often_the_log_comes_back() {
+    let (mut stage, _) = commit_with_seats_elsewhere();
+    let logs = start_on(&mut stage, Default::default(), true);
+    stage.lose(|_, _, _| true);
+    for _ in 0..2 {
+        stage.put_disk(0, logs[0].clone());
+        stage.restart_daemon(0);
+        let reports = stage.host(0).replicas().reports();
+        let lost = reports
+            .iter()
+            .filter(|it| it.standing == Standing::Rebuilding)
+            .map(|it| it.roster.group);
+        assert_eq!(Vec::from_iter(lost), [4]);
+    }
+}
+
+#[test]
+fn a_seat_in_which_the_true_log_has_served_since_a_reboot_shows_a_backup_to_be_old_in_all() {
+    let (mut stage, _) = commit_with_seats_elsewhere();
+    let logs = [0, 1, 2].map(|host| stage.backup(host));
+    start_on(&mut stage, logs.clone(), true);
+    assert!(stage.host(0).replicas().marker().current.iter().map(|it| it.group).eq([4]));
+    for _ in 0..2 {
+        start_on(&mut stage, logs.clone(), false);
+        assert_eq!(stage.host(0).replicas().standing(), Standing::Rebuilding);
+    }
+}
+
+#[test]
+fn an_empty_disk_that_fills_one_seat_forgets_no_mark_of_another() {
+    let (mut stage, _) = commit_with_seats_elsewhere();
+    let now = stage.now;
+    stage.host(7).move_guardian(now, 7, 6, Some(0)).unwrap();
+    stage.pass_ms(1000);
+    stage.lose(|_, to, it| to == 0 && !matches!(it, Message::Replica(it) if it.group == 4));
+    stage.put_disk(0, MemoryStorage::new());
+    stage.restart_daemon(0);
+    stage.pass_ms(5000);
+    let marker = stage.host(0).replicas().marker();
+    assert!(marker.current.iter().any(|it| it.group == 4), "that seat is filled");
+    assert!(marker.former.iter().any(|it| it.group == 7));
+}
+
+// Known issue: journal/bug-true-log-after-a-backup.md
+#[test]
+#[should_panic(expected = "the true logs were given up")]
+fn true_logs_outlive_a_start_on_their_backups() {
+    let (mut stage, backups) = commit_with_seats_elsewhere();
+    let logs = [0, 1, 2].map(|host| stage.backup(host));
+    stage.lose(|_, _, _| true);
+    for disks in [backups, logs] {
+        for (host, disk) in (0..).zip(disks) {
+            stage.put_disk(host, disk);
+            stage.restart_daemon(host);
+        }
+    }
+    stage.heal();
+    assert_opens_with_host_3(&mut stage);
 }
 
 #[test]

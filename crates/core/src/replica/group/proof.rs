@@ -21,7 +21,7 @@ impl Group {
             && self.is_current
             && !self.store.promises.rebuilding
             && disk.is_durable(self.current_with);
-        is_proven.then_some(Mark { group: self.store.group, incarnation, end: None })
+        is_proven.then_some(Mark { group: self.store.group, incarnation, ..Mark::default() })
     }
 
     /// The log is known to be old. It stays, in case that all better ones are gone, but is not shown.
