@@ -1,6 +1,7 @@
 # A server that lied about its own callers could keep their cycle at other servers standing
 
 S5. Fixed.
+Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A hostile server that was being called by the members of a cycle could have that cycle end as `timeout`. It invented a shorter cycle for each, denied it when asked, and reported it anew.

@@ -1,6 +1,7 @@
 # `transact` returned before its abort was sent
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A program that ran a runtime of one thread only for each transaction kept the locks of a rejected one until its deadline.

@@ -1,6 +1,7 @@
 # The operator's word opened an added host of three replicas, and one bad disk then stalled it for good
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 5005314 a host was added while one guardian was down, and `fleet vouch` reached it. It opened with the other guardian, whose disk was then lost. With all hosts back, only the last resort could have mended the group.

@@ -1,6 +1,7 @@
 # `fleet show` said "All is well" beside a hung disk or a cut, and `status` called stalled groups sound
 
 W13. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The next step of a rolling restart then stopped every commit. `show` said the same while a host kept its stores closed.

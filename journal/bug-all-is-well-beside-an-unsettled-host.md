@@ -1,6 +1,7 @@
 # `fleet show` said that all was well while outcomes piled up
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-stranded-commit-is-forgotten.md).
 
 ## How it showed
 A host was removed as [unsettled](bug-postgres-stranded-commit-is-forgotten.md), and nobody settled it. No outcome was forgotten from then on, and `fleet show` ended with "All is well."

@@ -1,6 +1,7 @@
 # The simulator took any fault for the cause of any `failure`, and believed every `overload`
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 It hid wrong reasons. A `failure` was judged only while the whole fleet was well, or all but one outcast. One full disk excused every later `overload` of the run, and a

@@ -1,6 +1,7 @@
 # Any server could keep a stopped PostgreSQL service from starting
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-predecessor-on-an-old-disk.md).
 
 ## How it showed
 A server of any user sent `Follow` for a stopped service of any host. That service then refused to start until an operator gave a word, and said that its database might have been restored. It could be done again at every stop.

@@ -1,6 +1,7 @@
 # The audit excused whole runs from two of its rules
 
 New. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 It hid failures. `no_false_alarm` judged nothing in the ten scenarios that change the fleet or carry calls over HTTP. And wherever a history did not

@@ -1,6 +1,7 @@
 # The backlog of a jam filled the network again, just as the slow start ended
 
 New. Fixed.
+Found in simulation.
 
 ## How it showed
 Six simulated hosts with leases, on a network that their load nearly fills, recovered from a cut and collapsed again 20 s after it. That happened with 9 seeds of 16, so any change to `core` could flip the test that plays one of them.

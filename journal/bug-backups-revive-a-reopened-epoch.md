@@ -1,6 +1,7 @@
 # Former members that were restored to just after a reopening revived that epoch
 
 New. Fixed.
+Found by the independent check of [another fix](bug-first-disks-revive-an-ended-epoch.md).
 
 ## How it showed
 A group was reopened while its ward was down, and logged nothing for a while. Later all three guardians' seats moved. When those hosts started from backups of that time and reached no other, they passed their gates in the ended epoch. A story in memory showed it.

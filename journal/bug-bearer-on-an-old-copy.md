@@ -1,6 +1,7 @@
 # A streamed request could show a mix to a bearer on an old copy of its host
 
 New. Fixed.
+Found by the independent check of [another fix](bug-streamed-request-shows-a-mix.md).
 
 ## How it showed
 In a story, a bearer read its server's data, and its host was then replaced. A writer changed that data on the successor, and more on another host. The issuer was handed the second change while its request was still under way, and could

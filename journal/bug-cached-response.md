@@ -1,6 +1,7 @@
 # A cached success was passed on as the handler's, and the stale read committed
 
 W12. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A cache answered with an earlier response. The client read the balance from before an acknowledged commit, and committed.

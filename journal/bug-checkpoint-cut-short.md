@@ -1,6 +1,7 @@
 # A nearly full store whose checkpoint was cut short took no writes until its limit was raised
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 If a store that held more than about a quarter of `log_mib` was killed during a checkpoint, or a smaller one several times in a row, its writes aborted as `overload` until an operator raised the limit.

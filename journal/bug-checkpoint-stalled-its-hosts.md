@@ -1,6 +1,7 @@
 # One host's checkpoints could fill the disks, and then stalled everybody on them
 
 H3. Fixed.
+Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 All hosts of a group refused all work if a server began a checkpoint that nobody had reckoned with, if two servers were asked at once, or if the guardians' disks were smaller than the ward's.

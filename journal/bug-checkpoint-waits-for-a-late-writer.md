@@ -1,6 +1,7 @@
 # An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted
 
 New. Fixed.
+Found by the independent check of [another fix](bug-store-at-log-limit.md).
 
 ## How it showed
 Two large records were refused, and a small one that followed them still fitted. All three were written before the store heard that a checkpoint was wanted, so that would wait for the small one's transaction.

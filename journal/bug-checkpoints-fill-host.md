@@ -1,6 +1,7 @@
 # One user could fill a host with checkpoints, despite `user.transactions`
 
 S8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A user asked for a checkpoint of each of its 2,048 transactions and withheld the votes. Even root was then refused as `overload`.

@@ -1,6 +1,7 @@
 # The cleaner reused damaged segments whose records no replica had
 
 New. Fixed.
+Found by the independent check of [another fix](bug-rot-on-every-disk.md).
 
 ## How it showed
 One record could not be read on any of four disks. The other groups went on writing, and the segments with that record were reused. When one disk read right again, it was too late.

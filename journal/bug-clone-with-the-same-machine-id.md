@@ -1,6 +1,7 @@
 # A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost
 
 New. Fixed.
+Found by the independent check of [another fix](bug-old-copy-beside-a-bad-disk.md).
 
 ## How it showed
 Host 0 was set up again in a container of the same image, with the same paths, while the old one and guardian 3 were cut off. It opened and committed. Then guardian 1 lost its log, and a read on the old copy committed without that commit.

@@ -1,6 +1,7 @@
 # A whole machine that is cloned or set back can lose a commit beside another bad disk
 
 New. Open.
+Found by the independent check of [another fix](bug-set-back-machine-overwrites-commits.md).
 
 ## How it showed
 A commit can vanish if a group has a bad disk and, at the same time, a machine that was set back to a snapshot with its memory by a hypervisor that shows no generation, or a clone with the same machine id, name, network card and paths that runs beside its original.

@@ -1,6 +1,7 @@
 # A host that was behind committed a transaction after its deadline
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 On one core, two transactions committed over 100 ms after their deadlines.

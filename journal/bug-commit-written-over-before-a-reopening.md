@@ -1,6 +1,7 @@
 # The last copies of a commit were dropped in silence after a reopening from a ward that had been set back
 
 New. Fixed.
+Found by the independent check of [another fix](bug-false-alert-after-a-reopening.md).
 
 ## How it showed
 A commit was on the ward and on two guardians, which went down. The ward was reverted to a snapshot with its memory, wrote a few entries, and its log was reopened on a false word.

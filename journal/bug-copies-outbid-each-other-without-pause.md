@@ -1,6 +1,7 @@
 # Copies of a host that met at the gate kept all disks of its groups busy
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 7003734 of the simulator, several copies of one host ran at once for 80 s. The other members did little but note their incarnations, and could not clean their logs.

@@ -1,6 +1,7 @@
 # A crash loop on a full disk could use up the cleaner's reserve
 
 New. Fixed.
+Found by the independent check of [another fix](bug-full-for-ever.md).
 
 ## How it showed
 A host whose disk was full, and which was started again and again and each time died before it had cleaned a segment, in the end refused all work until its disk was made larger.

@@ -1,6 +1,7 @@
 # Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it
 
 New. Fixed.
+Found by the independent check of [another fix](bug-tiny-knots-turned-a-ring-away.md).
 
 ## How it showed
 In memory, a cycle of two passed 1,000 bystanders in a queue. Beside 200 invented knots of 600 waits each, all 1,002 were turned away as `overload`, where one victim would have done.

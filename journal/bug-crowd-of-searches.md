@@ -1,6 +1,7 @@
 # A large report made all its quick searches in one turn of the event loop
 
 New. Fixed.
+Found by a fuzzer.
 
 ## How it showed
 The fuzzer that counts costs found a report of 2,400 claims after which one turn allocated 64 MB.

@@ -1,6 +1,7 @@
 # Hosts with many long waits all pinged in the same moment, and so kept their slow starts low
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 48 real daemons kept 1,000 transactions waiting on a network of 10,000 packets a second. After [an early slow start](bug-slow-start-came-too-late.md) they committed 58 to 71% of their load, although a tenth or more of the network was unused.

@@ -1,6 +1,7 @@
 # A cycle through a deferred constraint ended as a conflict
 
 W5. Fixed.
+Found while W5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A deferred constraint of PostgreSQL waited for a row during the vote, and the row's holder waited for the voter. The cycle was broken after 50 ms, but as `conflict`.

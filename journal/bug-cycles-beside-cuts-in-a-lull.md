@@ -1,6 +1,7 @@
 # During a slow start, a cycle beside cut links could stand for over 3 s
 
 New. Fixed.
+Found by the independent check of [another fix](bug-storm-of-handshakes.md).
 
 ## How it showed
 While hosts recovered from a full network, or a wide fleet was far behind, a cycle could be broken late if links were also cut and letters lost. In the detectors' simulator one stood for 5.9 s.

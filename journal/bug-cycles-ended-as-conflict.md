@@ -1,6 +1,7 @@
 # With default settings, one real cycle in twenty ended as `conflict`
 
 W5. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Owners that used `transact` locked three keys in any order. Of the cycles that had closed before anybody was aborted, 4 to 11% were reported as `conflict`, and far more through

@@ -1,6 +1,7 @@
 # A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet
 
 H1. Open.
+Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 When 240 hosts share two cores and are offered ten times what they can commit, a cycle may stand for up to 9 s. Decisions stay in time, and most late cycles close in the first seconds of the rush.

@@ -1,6 +1,7 @@
 # A restart of a daemon kept the followers from completing a handover whose leader was lost
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A ward died between committing the move of a dead guardian's seat and announcing it, and the daemon of a guardian that stays restarted within about two seconds. Three of the new four replicas ran, and decided nothing.

@@ -1,6 +1,7 @@
 # A record could rot on one running host after another, until no copy was left
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a story the same record was damaged on each of four running hosts in turn, hours apart. Nobody noticed, and after a power loss its ward never opened again.

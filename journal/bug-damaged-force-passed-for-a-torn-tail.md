@@ -1,6 +1,7 @@
 # Damage to a log's last forces passed for a torn tail, although its mirror had them
 
 New. Fixed.
+Found by the independent check of [another fix](bug-last-page-of-three-logs.md).
 
 ## How it showed
 In a test, three hosts lost power just after a commit, and on each the end of the log then read as zeros. They started without that commit, said nothing, and overwrote the mirrors that had it. One rotten bit in the last force did the same.

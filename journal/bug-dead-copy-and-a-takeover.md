@@ -1,6 +1,7 @@
 # A dead copy's knock and a takeover together left a healthy host down
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A second copy of a host started and died at the gate, and a guardian took over before the healthy copy had heard of that, say because it was paused. The healthy copy then exited with 3, and the packaged unit left the host down.

@@ -1,6 +1,7 @@
 # A group whose ward is dead replaces no guardian that dies later
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A ward dies and is neither replaced nor removed. If one of its guardians then dies too, however much later, that log has no majority until one is back or an operator reopens it. Nothing is lost, and no promise covers two replicas of four.

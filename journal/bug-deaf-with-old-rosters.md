@@ -1,6 +1,7 @@
 # A host with an empty disk was never rebuilt, once most of the first hosts had been removed
 
 New. Fixed.
+Found by the independent check of [another fix](bug-removed-key-at-a-start.md).
 
 ## How it showed
 Three hosts were added to a cluster of four, three of the first were removed, and the fourth lost its disk. It said "rebuilding its log from its guardians" for ever. A replaced host, or one that had been down through all that, would have done the same.

@@ -1,6 +1,7 @@
 # A decision waits behind all that the host's servers have written before
 
 New. Open.
+Found by the simulator.
 
 ## How it showed
 Servers write records of their own, and the disks of their group cannot take 4 MiB for each of them, or 16 MiB in all, within 5 s. Commits that are born on their host, or need a vote from there, then take longer than 5 s. Nothing is lost.

@@ -1,6 +1,7 @@
 # A host that lacked over 8 MiB of changes to the map could never be told them
 
 H21. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After some 50,000 changes to the fleet, or far fewer rotations of a large fleet's certificates, a host that had lost `cluster.changes` could not get it back from its peers.

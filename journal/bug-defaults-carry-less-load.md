@@ -1,6 +1,7 @@
 # With the defaults, hot keys and narrow networks are overrun by a load that they used to carry
 
 New. Open.
+Found by the independent check of [another fix](bug-set-back-forgets-what-was-not-logged.md).
 
 ## How it showed
 Without `machines_are_never_set_back` a hot key takes about a third as many updates, and a transaction over twice the packets. A fleet that was sized for the coordinator log is then past its limit with no fault at all: owners that need its busy keys

@@ -1,6 +1,7 @@
 # A deposed leader took itself for a machine that had been set back
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 At seed 223 a healthy host stopped, and gave up all its replicas as a lost disk does. Nothing had been set back.

@@ -1,6 +1,7 @@
 # A server's force waited for room that only its own checkpoint could free
 
 New. Fixed.
+Found by the independent check of [another fix](bug-checkpoint-stalled-its-hosts.md).
 
 ## How it showed
 In a test, a server kept a diary outside transactions, and the disks became nearly full. It was asked for a checkpoint of a few records, which would have freed the diary, but none of its forces was answered again.

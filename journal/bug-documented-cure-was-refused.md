@@ -1,6 +1,7 @@
 # Removing the dead host that a group waited for was refused, because the group waited
 
 H15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Beside a lost disk and a restart, a group waited at the gate for a dead member. The documents said to remove it. That was refused, and `reopen` claimed that the members were copying.

@@ -1,6 +1,7 @@
 # Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host
 
 New. Fixed.
+Found by the independent check of [another fix](bug-many-liars-can-shield-a-cycle.md).
 
 ## How it showed
 In a story, the members of a ring had also called two servers that invented waits for them. Those ran as the same user as one of the ring's honest servers, and on its host. The ring stood for over 3 s.

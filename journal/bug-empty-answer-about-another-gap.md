@@ -1,6 +1,7 @@
 # A replica filled a gap from spares that nobody had said they lacked
 
 New. Fixed.
+Found by the independent check of [another fix](bug-one-lost-record-stopped-all-fetching.md).
 
 ## How it showed
 A replica asked for one server's records, and a tail closed that gap before the answer came. The answer was empty, and the replica took it for word that the next server's records were lacking too. It filled that gap from its spares,

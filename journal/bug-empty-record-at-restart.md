@@ -1,6 +1,7 @@
 # The guide's `Meter` could not start again after a crash
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With the coordinator log, one kill of the daemon made its recovery fail at every later start.

@@ -1,6 +1,7 @@
 # A host that guarded hundreds of groups could clean its log for ever
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 With four bytes more in each frame, an idle host with 200 groups and tiny segments made 10,000 passes a second without end.

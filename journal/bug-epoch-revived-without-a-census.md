@@ -1,6 +1,7 @@
 # A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch
 
 New. Open.
+Found by the independent check of [another fix](bug-restored-host-revives-an-ended-epoch.md).
 
 ## How it showed
 A log can serve old state, and confirm commits that are later set aside, if its ward is reverted with its memory to before a reopening, is shown no generation, and reaches only the members that were left out. So it can if three former members are

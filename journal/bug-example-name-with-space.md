@@ -1,6 +1,7 @@
 # In the freight example, uploading "manifest 2" replaced the file "manifest"
 
 L16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The upload removed the other file, and filled it with its own content.

@@ -1,6 +1,7 @@
 # A member that returned during a reopening raised the alert about lost commits
 
 New. Fixed.
+Found by the audit.
 
 ## How it showed
 A missing host came back while its log was being reopened on the operator's word. It kept its copy aside as one that may hold lost commits, and `fleet show` failed until that was discarded. The audit showed it once [every reopening took that word](bug-reopening-from-a-set-back-survivor.md).

@@ -1,6 +1,7 @@
 # `AmalgamMajorityWasBehind` fired after disks had been replaced in turn
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In an idle group, the disks of the guardians were replaced one after another, each after the last had caught up. If their news of that was lost, the ward raised a critical alert about lost commits. A story showed it.

@@ -1,6 +1,7 @@
 # A host without guardians took a far peer for a full network
 
 New. Fixed.
+Found by the independent check of [another fix](bug-slow-start-without-guardians.md).
 
 ## How it showed
 In a story with one replica, a host called a near peer in one transaction of four, and otherwise one that was 80 ms away in a fleet of 64. With no fault and next to no load, it had a slow start within a second.

@@ -1,6 +1,7 @@
 # A damaged disk that had much to fetch could fill up before it was cleaned
 
 New. Fixed.
+Found by the independent check of [another fix](bug-cleaner-erased-unmended-damage.md).
 
 ## How it showed
 A host whose log had damage, and which restarted while it had more to fetch than its disk had free, filled that disk and refused all work.

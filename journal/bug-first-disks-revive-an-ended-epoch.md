@@ -1,6 +1,7 @@
 # Former members that start again as `init` made them revive their first epoch
 
 New. Fixed.
+Found by the independent check of [another fix](bug-restored-host-revives-an-ended-epoch.md).
 
 ## How it showed
 If a host and its three first guardians all started from the directories that `init` made, or one of them empty, and reached no other host, that host opened with an empty log. Its present guardians had everything, so its reads were stale.

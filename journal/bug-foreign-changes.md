@@ -1,6 +1,7 @@
 # Another cluster's `cluster.changes` on one host erased every replica of a log
 
 L3. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The file was copied from a staging cluster in which a log had been reopened. The host told everybody of that roster, and all four replicas of the log of the same number were dropped.

@@ -1,6 +1,7 @@
 # Another cluster's segments on one host overwrote the three sound replicas
 
 L4. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A host was given the segment files of its namesake in another cluster. That log had later terms, so the others pulled it, and a confirmed balance was replaced by the other cluster's.

@@ -1,6 +1,7 @@
 # Stored values that looked like frame headers made sound logs count as damaged
 
 L1. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A client uploaded and removed a crafted file. At the next start all four replicas gave up their logs, and the cluster never opened again. Arrays of small numbers did the same to one host by chance.

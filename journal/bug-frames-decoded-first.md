@@ -1,6 +1,7 @@
 # A request took 700 MiB to decode before anybody had judged it
 
 S8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A user who might only inspect sent 8 MB of empty changes, and could do so again and again.

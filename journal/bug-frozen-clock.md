@@ -1,6 +1,7 @@
 # A replaced host whose clock had stood still answered from before an acknowledged commit
 
 G6. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A virtual machine was frozen, replaced, and woken after its successor had committed. For the rest of its lease, up to 600 ms, it served calls from its old

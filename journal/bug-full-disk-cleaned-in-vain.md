@@ -1,6 +1,7 @@
 # A full disk could be cleaned without end
 
 New. Fixed.
+Found in simulation.
 
 ## How it showed
 A disk that was full of records of just over half a segment was cleaned about 220 times a second, for ever, with nothing to win. The simulator had once shown such a loop with tiny undecided entries.

@@ -1,6 +1,7 @@
 # A full disk did not show if the cleaner's reserve was more than the spares hold
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a story with sixteen groups and short segments, the disk refused room 43 times and a force waited for it, but the log never said that it was short of space. Such a host would neither report its full disk nor refuse work for it.

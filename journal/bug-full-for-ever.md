@@ -1,6 +1,7 @@
 # A disk that filled once stayed full for ever, although most of it was garbage
 
 H3. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A store of 15 MB was overwritten on disks of 85 MB. They filled, and no host served again, not even after a restart.

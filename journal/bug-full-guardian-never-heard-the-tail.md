@@ -1,6 +1,7 @@
 # A guardian that had filled its disk during a checkpoint stayed full after that was complete
 
 H3. Fixed.
+Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 In a test, a guardian had room for a server's data and a part of its next checkpoint. The other three completed that, but it refused all work from then on.

@@ -1,6 +1,7 @@
 # A fleet whose network was briefly full collapsed, and stayed down under its usual load
 
 H1. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 48 hosts on a network of 10,000 packets a second committed next to nothing after a cold start, 1,000 honest waits, or 4 s without a network. Decisions took up to 18 s.

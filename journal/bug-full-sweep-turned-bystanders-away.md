@@ -1,6 +1,7 @@
 # A server that filled a sweep could have the callers of other servers aborted
 
 New. Fixed.
+Found by the independent check of [another fix](bug-knots-have-no-limit.md).
 
 ## How it showed
 In memory, a server on each of six hosts invented 100,000 claims for its own caller. A transaction that had never called it, and waited at an honest server, was then aborted as `overload`.

@@ -1,6 +1,7 @@
 # The fuzzers' cluster met an objection only by luck
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 `the_cluster_reaches_the_rarer_paths` failed with "no objections" after changes that had nothing to do with them, and passed again after others.

@@ -1,6 +1,7 @@
 # After a reopening, two bad disks lost a commit without a wait
 
 New. Fixed.
+Found by the independent check of [another fix](bug-survivor-restored-during-a-reopening.md).
 
 ## How it showed
 A log was reopened, and made a commit that one newcomer missed. Both survivors were then restored while the other newcomer was down. The group opened, and called that commit aborted.

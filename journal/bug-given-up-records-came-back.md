@@ -1,6 +1,7 @@
 # Records that the last resort had given up could pass for new ones
 
 New. Fixed.
+Found by the independent check of [another fix](bug-rot-in-fresh-promises.md).
 
 ## How it showed
 In a test, an entry was rotten on all four disks, and the group was founded anew from a [salvaged](bug-rot-after-the-last-save.md) replica. When that replica later lagged and took a ledger, it did not fetch the new records, but kept the old ones of those numbers.

@@ -1,6 +1,7 @@
 # A good token got 403 when its server was at a limit
 
 W15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Forged tokens that named a silent host used up a server's requests. The next good one got 403, which a client takes for a final rejection.

@@ -1,6 +1,7 @@
 # In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 Among some 27,000 waits on eight hosts, two of which answered 400 ms later than the others, a cycle stood for 3 s or more with seven seeds of twenty.

@@ -1,6 +1,7 @@
 # A gRPC reply that was lost after its head aborted nothing, so a retry paid twice
 
 W1. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The connection broke between the head and the message. The client's error had no `cause`, which we said means that no handler has run. It tried again in the same transaction, and both deposits committed.

@@ -1,6 +1,7 @@
 # Whoever took a transaction over was turned away from a convoy
 
 H16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A transaction that `transact` had begun was handed over. Its new owner was aborted as `overload` as the third in a queue, and nobody could try it again.

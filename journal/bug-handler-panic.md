@@ -1,6 +1,7 @@
 # One panic in a Rust handler ended its whole server
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A volatile store lost its data while its process and its daemon lived, and the caller heard `failure`, which is retried.

@@ -1,6 +1,7 @@
 # A handler could see a mix, in a transaction that was bound to abort
 
 W16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After a transaction had lost a lock on some host, by a crash or a cut, one of its handlers could read the old value of one key beside the new value of another. The owner was not shown that reply and the

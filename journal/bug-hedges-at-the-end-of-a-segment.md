@@ -1,6 +1,7 @@
 # A busy ward asks its resting guardian whenever a replica comes to the end of a segment
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 One force in each segment of each replica takes twice as long, and its ward then hedges. That costs a few messages, and no answer.

@@ -1,6 +1,7 @@
 # A herd that comes all at once can keep a narrow network full until a cycle or a decision is late
 
 H1. Open.
+Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 When an outage ends, or many times the load that the network carries arrives at once, round trips can stay at half a second or more for several seconds. A cycle that closes then may stand for over 3 s, and a decision may take over 5 s.

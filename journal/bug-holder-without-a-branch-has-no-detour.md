@@ -1,6 +1,7 @@
 # A cycle stood for good if its holders had no branch, and no link, where they were awaited
 
 H21. Fixed.
+Found while H21, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A server that reports its own waits may name a holder that never came to its host. With two such waits in a cycle, and the links from their hosts to the holders' birth hosts cut, no sweep saw the whole cycle, although all its calls got through.

@@ -1,6 +1,7 @@
 # Past the limit of a few keys, every owner without tries to spare waited for seconds
 
 New. Fixed.
+Found by the independent check of [another fix](bug-two-chains-throttled-a-host.md).
 
 ## How it showed
 While its hottest keys were wanted more often than they could be had, a fleet made most owners that cannot yield wait about 3 s to begin, whatever keys they needed. It then turned many of them away all the same. Near that limit, one stall

@@ -1,6 +1,7 @@
 # One rotten bit could leave a returning guardian's disk full for ever
 
 New. Fixed.
+Found by the independent check of [another fix](bug-cleaner-erased-unmended-damage.md).
 
 ## How it showed
 In a test, a guardian came back to a ward that had written all of its data anew. Its disk had room for one version. With one rotten bit in a record that nobody needed any more, it never caught up.

@@ -1,6 +1,7 @@
 # An entry that had been given up could stand in for its rotten replacement
 
 New. Fixed.
+Found by the independent check of [another fix](bug-rot-on-every-disk.md).
 
 ## How it showed
 In a test, a replica held the wrong bytes for a committed record, and would have served them. It takes a machine that was set back with its memory, and later damage to one particular frame.

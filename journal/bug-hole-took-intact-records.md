@@ -1,6 +1,7 @@
 # One rotten frame could cost a replica many records that were intact
 
 New. Fixed.
+Found by the independent check of [another fix](bug-rot-on-every-disk.md).
 
 ## How it showed
 A copy that was set aside lost all its records with the one frame that said so, and nobody has another. A hole just before a change of members cost a replica all its earlier records.

@@ -1,6 +1,7 @@
 # One hung disk left transactions undecided for as long as it hung
 
 H2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A host's file system was frozen. Once 32 MB waited for it, the next transaction born there stayed undecided, with its locks on other hosts, although three replicas were sound.

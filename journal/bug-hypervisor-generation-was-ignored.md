@@ -1,6 +1,7 @@
 # A machine vouched for its old state although its hypervisor had shown that it was set back
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A machine was reverted together with its marker, and another disk of its group was empty. With a replica that had missed a commit they went on without the host that had it.

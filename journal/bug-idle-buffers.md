@@ -1,6 +1,7 @@
 # A connection with one unread byte could keep 8 MB of the daemon's memory
 
 S8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A user with 200 connections made the daemon keep 1.6 GB, against a `buffer_mib` of 128.

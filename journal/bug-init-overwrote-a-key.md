@@ -1,6 +1,7 @@
 # `amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 It was found by going through every command that writes or deletes. A cluster whose only key is gone can never be changed again.

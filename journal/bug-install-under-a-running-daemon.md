@@ -1,6 +1,7 @@
 # `amalgam-install-host` moved the log of a daemon that was running
 
 L15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Hosts that had been started by hand were installed without being stopped. They went on committing to deleted files, and the installed hosts lacked those commits.

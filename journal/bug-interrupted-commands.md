@@ -1,6 +1,7 @@
 # Commands that were interrupted left wrong advice, or could not be run again
 
 H15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After a `remove` that gave up, `drain` said that the host took calls, and it did not. An `add` that had failed after its decree said that the address was taken. `regroup` was refused while its last move settled.

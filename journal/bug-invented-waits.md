@@ -1,6 +1,7 @@
 # A client could abort others' transactions, or keep their cycles standing, with invented waits
 
 S5. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A client reported that somebody else's transaction waited. That one was made to yield, or its real cycle stood until a deadline.

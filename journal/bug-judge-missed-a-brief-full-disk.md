@@ -1,6 +1,7 @@
 # The simulator called a host well although its disk had just refused it a file
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 Seed 2199023256928 failed by `Reasons`: a call was refused because a disk was full, and the judge knew of no full disk. The trace shows that disk answer "no space" 0.1 ms before the call came.

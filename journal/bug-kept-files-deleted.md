@@ -1,6 +1,7 @@
 # The files of a damaged log were deleted while they were the last copy
 
 L5. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 They went when the disk was full, before the host had heard of any other copy. They also went once it had caught up with an empty log that the last resort had founded. No command showed that they existed.

@@ -1,6 +1,7 @@
 # Nothing kept a knot from growing until its cycles outlasted 3 s
 
 H9. Fixed.
+Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 With far more than 64,000 waits in knots, or many hundreds of thousands in all, a sweep took so long that cycles stood for over 3 s.

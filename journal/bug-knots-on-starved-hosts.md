@@ -1,6 +1,7 @@
 # On hosts that are short of processor time, a knot within the limit is not all broken as deadlocks in 3 s
 
 H9. Open.
+Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If tens of thousands of waits are in one knot, and the hosts have only a part of a core each, some of its members are aborted as `overload` and not as `deadlock`. Some of its cycles may still stand for over 3 s.

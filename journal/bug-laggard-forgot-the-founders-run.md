@@ -1,6 +1,7 @@
 # A restored founder still hid a lost disk if the only replica that knew of it rebooted
 
 New. Fixed.
+Found by an independent check.
 
 ## How it showed
 An independent reading of [an earlier fix](bug-restored-founder-hides-a-lost-disk.md) found it, and a story confirmed it. With three replicas the founder was restored to its first disk, one guardian was wiped, and the other had never had an entry.

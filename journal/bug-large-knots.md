@@ -1,6 +1,7 @@
 # Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits
 
 H9. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With cores to spare, one sweep of such a knot took a daemon ten seconds.

@@ -1,6 +1,7 @@
 # A server that was too large for a checkpoint filled the disks for everybody
 
 H3. Fixed.
+Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 Once a server's data took more than about two fifths of its disk's room, its redo or its next checkpoint filled that disk, and its guardians' if they were as small. Those hosts then refused all work.

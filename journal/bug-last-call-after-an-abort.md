@@ -1,6 +1,7 @@
 # Last calls were still made after one of them had aborted the transaction
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-deferred-constraint-sees-a-mix.md).
 
 ## How it showed
 Two servers wanted a [last call](bug-postgres-deferred-constraint-sees-a-mix.md), and the host of the first was known to be down. The transaction aborted, and the second server was then called all the same.

@@ -1,6 +1,7 @@
 # The loss of the last page of three logs stalled their groups
 
 L5. Fixed.
+Found while L5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If three hosts of a group stopped, and on each the last page of the log could not be read or its file was gone, their groups waited for the last resort. A commit that was on just those three pages was lost.

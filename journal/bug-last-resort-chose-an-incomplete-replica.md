@@ -1,6 +1,7 @@
 # The last resort chose a replica that was still fetching, and erased the complete ones
 
 L2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Three disks of a group were lost and started empty. `fleet refound` chose one of those over the sound fourth, and most of the data was gone. It also went ahead while three replicas were committing, if one of them was still fetching.

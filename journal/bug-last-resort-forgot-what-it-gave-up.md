@@ -1,6 +1,7 @@
 # Records that the last resort had given up could still come back, and those that it had kept could go
 
 New. Fixed.
+Found by the independent check of [another fix](bug-given-up-records-came-back.md).
 
 ## How it showed
 In tests, a replica that had founded its group anew took the old records for the new ones of the same names. It did so if it had been damaged while it was being rebuilt, or if the frame with which it entered that epoch rotted.

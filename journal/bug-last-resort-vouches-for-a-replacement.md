@@ -1,6 +1,7 @@
 # The word of a last resort spared a replacement on a full disk from being heard by all
 
 New. Fixed.
+Found by the independent check of [another fix](bug-crash-loop-on-a-full-disk.md).
 
 ## How it showed
 A host started on a new machine with a full disk while `fleet refound` was waiting for the new members. Its replica then voted although one member had not heard of it. Beside its old copy and one lost disk that can lose a commit. A story showed the vote.

@@ -1,6 +1,7 @@
 # The last resort never ended if the ward was among the lost hosts
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A ward and two of its guardians were gone. `fleet refound` founded the log anew on the fourth, said for a minute that the new members were copying it, and failed. They stayed at their gates.

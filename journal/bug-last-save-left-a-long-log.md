@@ -1,6 +1,7 @@
 # A large save could leave an idle log longer than the cleaner allows
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 1792 a host with nine replicas and segments of 2 KiB kept 40 KiB at rest, which is a segment more than the simulator allows.

@@ -1,6 +1,7 @@
 # An owner with no tries to spare was turned away from a busy lock after one short stall
 
 H16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 On a machine that was short of CPU, an owner that used `begin`, or was on its last try, could be aborted as `overload` at a busy lock although its queue would soon have moved. It took one

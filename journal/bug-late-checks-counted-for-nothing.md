@@ -1,6 +1,7 @@
 # A cycle through a server that took 0.8 s to answer was never broken
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In memory, no ring was broken within 3 s if its servers answered each `Check` after 800 ms or more, although they answered them all. A store that is far behind with its calls is as slow as that.

@@ -1,6 +1,7 @@
 # In a group that had ever been reopened, a replacement could vote before all had heard of it
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A guardian that had got its seat in a reopening was replaced, and learnt of that seat only after it had passed its other gates. It then voted although one member was down. Beside its old copy and one lost disk [that can lose a commit](bug-old-copy-beside-a-bad-disk.md). A story showed the vote.

@@ -1,6 +1,7 @@
 # Followers completed a handover on the strength of a copy that its leader had lost
 
 New. Fixed.
+Found by the independent check of [another fix](bug-unannounced-handover.md).
 
 ## How it showed
 With five replicas, a guardian that led gave up its own seat, and lost its disk when one follower had the handover. It was rebuilt without it. Two followers then began the next epoch, while the three others went on in the old one. A story in memory showed it.

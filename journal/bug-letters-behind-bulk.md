@@ -1,6 +1,7 @@
 # A bulk transfer on a slow link made cycles late
 
 H12. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With 24 calls of 1 MiB outstanding on a link of 100 Mbit/s, a cycle between its two hosts stood for 9 s.

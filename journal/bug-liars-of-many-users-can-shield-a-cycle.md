@@ -1,6 +1,7 @@
 # Servers of many users that lie about the same callers can keep their cycle standing
 
 S5. Open.
+Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If the members of a cycle have all called hostile servers of several local users, which have invented waits for them half a second beforehand, the cycle may end late or as `timeout`. One such server is enough while

@@ -1,6 +1,7 @@
 # The last copy of a commit was dropped in silence after a reopening if its log was damaged further back
 
 New. Fixed.
+Found by the independent check of [another fix](bug-commit-written-over-before-a-reopening.md).
 
 ## How it showed
 A ward was set back, wrote over a commit, and was reopened on a false word. A guardian that had the commit returned with damage in an earlier entry. It dropped its copy and raised no alert. A story showed it.

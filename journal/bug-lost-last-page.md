@@ -1,6 +1,7 @@
 # A lost last page took many commits with it in silence, even after a clean stop
 
 L6. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The last written page of a stopped host's log read as zeros. The log passed as sound, and 23 confirmed commits were gone. With four replicas, a reopening from such a survivor made the loss final.

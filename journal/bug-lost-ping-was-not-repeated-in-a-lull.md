@@ -1,6 +1,7 @@
 # A healthy peer was taken for down, because a ping that its link had lost was not repeated
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 5004371 of the simulator a call was aborted as a `failure`, over a second after the last trouble on its link. The two hosts had exchanged messages meanwhile.

@@ -1,6 +1,7 @@
 # A wake-up of the Rust SDK's connection could be lost
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 It was found by reading. A wait that began on another thread could go unreported, or a batch unwritten, until the next notice.

@@ -1,6 +1,7 @@
 # Many servers of one user could keep a cycle of their callers standing
 
 S5. Fixed.
+Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If the members of a cycle had all called a dozen hostile servers, which had invented waits for them half a second beforehand, the cycle ended late or as `timeout`.

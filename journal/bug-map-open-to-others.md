@@ -1,6 +1,7 @@
 # A local user who could write the map's files could become the cluster's authority
 
 S6. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A careless copy had left a host's files writable by all. The daemon mended its key and its config, but not the map. Another user added an unsigned authority to it, and the host obeyed that after its next start.

@@ -1,6 +1,7 @@
 # Any local user could take a daemon's marker away, and a run without one left an earlier marker standing
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 By reading. Outside the packaged unit, whoever made `/dev/shm/amalgam-UID` first turned each restart into a reboot, so that two restarts beside a dead host stalled the group.

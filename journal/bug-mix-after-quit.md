@@ -1,6 +1,7 @@
 # An owner was shown a mix after a server that had offered its vote lost a lock and quit
 
 W10. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A reader read `x` at a server that uses the coordinator log. The server lost that lock and sent `Quit`, and its host's objection was held up. A writer

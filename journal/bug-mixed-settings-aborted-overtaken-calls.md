@@ -1,6 +1,7 @@
 # A host with `machines_are_never_set_back` aborted calls of hosts without it
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-forgets-what-was-not-logged.md).
 
 ## How it showed
 While the setting was being changed one host at a time, healthy transactions aborted with "a call was repeated or overtaken".

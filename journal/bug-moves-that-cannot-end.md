@@ -1,6 +1,7 @@
 # A move that could not end was never given up
 
 H15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A newcomer's disk was too small for the log. It stayed full, that host refused its own work, and the dead guardian kept its seat. Or a group stalled during a move, and kept its newcomer from all other groups.

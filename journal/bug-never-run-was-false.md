@@ -1,6 +1,7 @@
 # `fleet replace` said that a host with data had never run, and its removal was not refused
 
 L11. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A host's guardians had all moved, and then its whole group lost power. `replace` advised removing it, `remove --dead` went ahead, and its data was out of reach when the guardians came back.

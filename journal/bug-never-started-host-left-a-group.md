@@ -1,6 +1,7 @@
 # Removing a host that had never started blocked every later rolling restart
 
 H15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 When one of its guardians next restarted, it made a replica that waited at the gate for ever. `show --wait`, `regroup` and `drain` never succeeded again.

@@ -1,6 +1,7 @@
 # A host that copied other logs onto a slow disk kept its own decisions waiting
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 5013384 of the simulator a host was the newcomer of two busy groups, and took a snapshot of each four times a second. Its disk never worked off the backlog, so

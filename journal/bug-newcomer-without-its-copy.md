@@ -1,6 +1,7 @@
 # A move lets a sound replica go although its newcomer has lost its copy
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A newcomer loses its disk between drawing level and taking its seat. If the group also has a dead member, or only three replicas, one more lost disk then stalls it until that member is back or the last resort is taken. Without the move it would have recovered by itself.

@@ -1,6 +1,7 @@
 # After a reopening, two lost disks were rebuilt from one that was old
 
 New. Fixed.
+Found by the independent check of [another fix](bug-survivor-restored-during-a-reopening.md).
 
 ## How it showed
 A log was reopened, and made a commit that one survivor missed. Then the other survivor was restored, and both newcomers lost their disks. The group opened without the commit, where it would otherwise have asked for an operator. A story showed it.

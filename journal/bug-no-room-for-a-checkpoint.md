@@ -1,6 +1,7 @@
 # A checkpoint that does not fit on the disks is never given up
 
 H3. Open.
+Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If large servers on several hosts that share guardians begin checkpoints at once, those may stop half written, and the servers' writes are then refused until the disks have more room.

@@ -1,6 +1,7 @@
 # An old copy of a host vouched for an empty disk, and a confirmed commit was lost
 
 G4. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Host 0 was set up again on a new machine while the old one and guardian 3 were cut off. The new one committed. Then guardian 1 lost its disk, and was rebuilt from the old copy and guardian 3, neither of which had the commit.

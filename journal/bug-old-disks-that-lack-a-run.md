@@ -1,6 +1,7 @@
 # Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts
 
 G5. Fixed.
+Found while G5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 Three hosts were backed up and rebooted. The fourth replica heard them knock, and was cut off before it got another entry. The three made a commit, and were restored. The group opened without it. A story showed it.

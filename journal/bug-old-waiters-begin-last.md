@@ -1,6 +1,7 @@
 # On a busy host, a transaction could wait over 5 s to begin while newer ones passed it
 
 H16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 When a host let in fewer transactions than were asked for, one that had waited 100 ms might wait for half of its timeout and then hear `overload`, while later ones began at once.

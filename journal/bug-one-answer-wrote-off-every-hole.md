@@ -1,6 +1,7 @@
 # Word that one damaged record was needless let the cleaner erase the last copy of another
 
 New. Fixed.
+Found by the independent check of [another fix](bug-cleaner-erased-unmended-damage.md).
 
 ## How it showed
 In a test, a guardian could not read two records. The ward had dropped the first, and the second had since rotted on the other three disks. The guardian cleaned both away, and when its disk read right again it was too late.

@@ -1,6 +1,7 @@
 # One client whose work waited for locks could have its host refuse the work of others
 
 New. Fixed.
+Found by the independent check of [another fix](bug-holds-fed-the-thrashing.md).
 
 ## How it showed
 In a story, one client had 100 brief waits every 400 ms, at a server that nobody else called, and now and then two blockers stood in a chain. An owner that needed no lock, could not yield and began 400 transactions a second was refused as `overload`.

@@ -1,6 +1,7 @@
 # One handler that could not be validated kept everybody from committing on its host
 
 New. Fixed.
+Found by the independent check of [another fix](bug-handler-sees-a-mix.md).
 
 ## How it showed
 After a new era, no owner was handed a reply from a healthy host while an unrelated transaction with a call in hand there could not be validated, at worst until its deadline. It took an earlier host of that transaction that answered pings but could force nothing, as with a hung disk and a dead guardian, or one lost request while the transaction kept making other calls to the host.

@@ -1,6 +1,7 @@
 # One packet that was a quarter of a second late aborted every call on its link as `failure`
 
 New. Fixed.
+Found by the independent check of [another fix](bug-cycles-ended-as-conflict.md).
 
 ## How it showed
 With no fault, over round trips with a median of 2 ms and a p99 of 80, one to three of 183 rings ended as `failure`, in five runs of six. Their calls had been out for 0.4 s at most, with a patience of 1 s.

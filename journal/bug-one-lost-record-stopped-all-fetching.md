@@ -1,6 +1,7 @@
 # One record that nobody had kept a replica from fetching those of all later servers
 
 New. Fixed.
+Found by the independent check of [another fix](bug-last-resort-chose-an-incomplete-replica.md).
 
 ## How it showed
 Two survivors of a group were both still fetching when the other disks were lost. `fleet refound` told the operator to wait while they fetched from each other, but they never did. Whichever was then chosen gave up servers whose records the other had in full.

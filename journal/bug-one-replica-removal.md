@@ -1,6 +1,7 @@
 # With one replica, removing or losing a birth host closed other hosts' stores for ever
 
 L12. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A host was down while another, where its last commits were born, was removed or lost its disk. It then waited for that log at every start, with all its stores closed, and no command ended that. With two replicas an orderly removal did the same until the last resort.

@@ -1,6 +1,7 @@
 # Two wiped disks anywhere excused a whole simulated run from coming to rest
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 It hid stalls. After one reckless wipe no group owed any progress, although four replicas bear two lost disks. One crippled group excused all others from `Rest` too.

@@ -1,6 +1,7 @@
 # A long log used up the open files
 
 H13. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With a limit of 256, daemons stopped at about 122 segments, and again after every start.

@@ -1,6 +1,7 @@
 # After an outage, one lost request for a voucher could stop a host for over 5 s
 
 H1. Fixed.
+Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 48 real daemons on a narrow network were all cut off from each other for 4 s. Some seconds after it had healed and become calm, two or three hosts still handed out no reply at all, until some transaction there timed out.

@@ -1,6 +1,7 @@
 # A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting
 
 New. Fixed.
+Found in simulation.
 
 ## How it showed
 A guardian had heard of another copy of its host, and its own group had no majority. It took no part in the group that it guards, did not say why, and ignored `fleet vouch --old-machines-are-off`. With `disks_are_never_restored` the simulator found a decision that was late for it.

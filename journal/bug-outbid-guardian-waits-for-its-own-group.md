@@ -1,6 +1,7 @@
 # A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 Two copies of a host have run, and the one that is gone left the higher incarnation in a group that the other guards. If the survivor's own group has no majority, it takes no part in that other group either.

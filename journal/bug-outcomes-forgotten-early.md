@@ -1,6 +1,7 @@
 # Outcomes were forgotten early when a host came back with another clock
 
 W14. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A host whose clock had been an hour behind restarted with the right time, and called a commit of 104 s `forgotten`, with a retention of 800 s. Seed 770570681

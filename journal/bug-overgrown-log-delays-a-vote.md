@@ -1,6 +1,7 @@
 # A log that was mostly garbage was read whole before its host voted
 
 H21. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After a loop of crashes a host's log could be over three quarters garbage. Its next start then read all of it before it joined any majority, so beside a dead host a decision could take more than 5 s.

@@ -1,6 +1,7 @@
 # After a move, a daemon that restarted took its own earlier run for another copy
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 2199023256969 a group moved a guardian. Later its ward's daemon was killed, and another guardian's machine was paused. The ward waited at the gate for that one, so three well replicas of four decided nothing.

@@ -1,6 +1,7 @@
 # Any local user could freeze the daemon by passing it a socket
 
 S3. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A user with no rights sent a TCP socket with unsent data and `SO_LINGER` over the local socket. The event loop slept for as long as that user had chosen.

@@ -1,6 +1,7 @@
 # A paused server kept a cycle standing in which it had no part
 
 H7. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A victim was in two cycles, and a server of the shorter one was stopped. The other, whose servers all ran, ended as `timeout`.

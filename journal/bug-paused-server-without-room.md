@@ -1,6 +1,7 @@
 # A paused server with no room for a `Check` still kept a cycle of others standing
 
 New. Fixed.
+Found by the independent check of [another fix](bug-paused-bystander.md).
 
 ## How it showed
 As in [the first case](bug-paused-bystander.md), but the server had so much unread that its daemon would queue nothing more for it. The other cycle was not broken.

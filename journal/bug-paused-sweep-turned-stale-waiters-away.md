@@ -1,6 +1,7 @@
 # A sweep whose host had been paused aborted transactions as overload for waits that might be long gone
 
 New. Fixed.
+Found by the independent check of [another fix](bug-starved-sweep-had-no-time-limit.md).
 
 ## How it showed
 In memory, a sweep of a large knot stood still for 10 s. It then went on, and turned transactions away on the word of the waits that it had gathered before.

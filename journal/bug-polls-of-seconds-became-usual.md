@@ -1,6 +1,7 @@
 # A jam that lasted for 15 s taught the slow start that polls of seconds were usual
 
 New. Fixed.
+Found in simulation.
 
 ## How it showed
 Six simulated hosts whose network stayed full for 15 s of a slow start took polls of seconds for their round trip. They let in their whole load again, and committed next to nothing for another 20 s.

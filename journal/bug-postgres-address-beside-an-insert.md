@@ -1,6 +1,7 @@
 # A read by a row's address took no lock if its statement also inserted there
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-reads-that-no-count-shows.md).
 
 ## How it showed
 After an unlocked read of a table, an `INSERT` copied one of its rows by `ctid`, and that row stayed free to change.

@@ -1,6 +1,7 @@
 # A read by address beside an insert took no lock if it was escaped, or run by text search
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-address-beside-an-insert.md).
 
 ## How it showed
 After an unlocked read of a table, an `INSERT` copied one of its rows by `U&"ct\0069d"`, or through a query that it gave to `ts_stat`. That row stayed free to change.

@@ -1,6 +1,7 @@
 # A row that a function found by failing to insert it was not locked
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-reads-show-a-mix.md).
 
 ## How it showed
 A function caught `unique_violation`, and so relied on a row that another transaction could then delete.

@@ -1,6 +1,7 @@
 # A commit that was finished at a former primary was missed at its successor
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-former-primary-reached-again.md).
 
 ## How it showed
 A standby had a transaction prepared when it was promoted. The transaction's own connection then committed it at the former primary, and an unlocked read at the new one got the old value, until the janitor's next sweep.

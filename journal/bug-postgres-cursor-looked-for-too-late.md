@@ -1,6 +1,7 @@
 # A statement that had closed a cursor was run again, and one that had only waited beside a cursor was vetoed
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-function-moves-a-cursor.md).
 
 ## How it showed
 A function fetched from a cursor and closed it, in a statement that turned out to need a table's lock. The second run found no cursor, and if the function caught that, it returned a wrong answer.

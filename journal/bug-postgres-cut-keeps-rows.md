@@ -1,6 +1,7 @@
 # After a cut from its database, an aborted transaction kept its rows
 
 H11. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A transaction aborted while the network to PostgreSQL was cut for minutes. Its backend never heard, and held its rows for hours.

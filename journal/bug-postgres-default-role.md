@@ -1,6 +1,7 @@
 # The adapter panicked if its login role had a default role
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With `ALTER ROLE .. SET role`, it panicked at its start.

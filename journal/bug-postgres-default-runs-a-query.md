@@ -1,6 +1,7 @@
 # A default or a check that gave a query to one of PostgreSQL's own functions read without a lock
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-address-by-another-spelling.md).
 
 ## How it showed
 A column's default called `query_to_xml` on another table. After a plain `INSERT`, that table stayed free to change. So it did with a check, and with a domain's default or check.

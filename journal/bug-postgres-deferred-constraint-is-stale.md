@@ -1,6 +1,7 @@
 # A deferred constraint missed an acknowledged commit
 
 W4. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A parent row was committed and acknowledged, and its `COMMIT PREPARED` was late. A child that voted only then was vetoed for a broken foreign key.

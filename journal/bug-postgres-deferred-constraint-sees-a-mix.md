@@ -1,6 +1,7 @@
 # A deferred constraint was satisfied by a transaction that came after its own
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A transaction read a cell at one bank, and took a seat at another under a deferred unique key. A writer changed that cell and freed that seat. Both committed, and no serial order explained the two.

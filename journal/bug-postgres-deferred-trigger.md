@@ -1,6 +1,7 @@
 # A deferred trigger was shown a mix, and its transaction committed
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-reads-show-a-mix.md).
 
 ## How it showed
 A transaction read a row in one database, and left a deferred trigger in another. At the vote the first database let go, a writer changed both and committed, and the trigger then read the new value.

@@ -1,6 +1,7 @@
 # One transaction in doubt stopped its whole PostgreSQL service
 
 H21. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Every statement waited until all that the service had voted for was finished, whichever rows it wanted.

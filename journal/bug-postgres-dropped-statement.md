@@ -1,6 +1,7 @@
 # A dropped statement aborted nothing
 
 W8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 An HTTP handler gave up on a statement and answered 200. The transaction went on, unseen by the detector, so a cycle stood. If the statement then failed, its locks went, and the owner was shown a mix.

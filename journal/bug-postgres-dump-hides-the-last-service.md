@@ -1,6 +1,7 @@
 # After a dump was loaded, the first service of a database passed for its last
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-former-service-needs-no-word.md).
 
 ## How it showed
 A database that had changed hands was dumped and loaded again. Its present service was then refused until it was vouched for once more. And if it had changed hands under an earlier version, the former service was let in unasked.

@@ -1,6 +1,7 @@
 # An owner whose session PostgreSQL had ended was shown a mix
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 PostgreSQL ended a reader's session, and the news was slow on that connection. A writer changed the row that it had read, and another on a second host, and committed. The reader was then handed the second row's new value.

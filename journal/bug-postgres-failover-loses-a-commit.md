@@ -1,6 +1,7 @@
 # After a failover to a synchronous standby, the janitor rolled back an acknowledged commit
 
 L9. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The standby had the `PREPARE`, and was cut off before the `COMMIT PREPARED`. A restart of the daemon, or a statement timeout, ended the primary's wait for it.

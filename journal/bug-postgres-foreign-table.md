@@ -1,6 +1,7 @@
 # A write to a foreign table stayed after an abort
 
 W11. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A transaction wrote only through `postgres_fdw`. It passed for read-only, and committed that write at its vote, although its owner heard "aborted".

@@ -1,6 +1,7 @@
 # A former primary that could be reached again answered from before a commit
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-former-primary.md).
 
 ## How it showed
 After a failover and a commit at the promoted standby, a new connection led to the former primary again. That one was of no use, since the commit was missing there. But an old connection in the pool then gave the old value.

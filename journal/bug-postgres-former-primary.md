@@ -1,6 +1,7 @@
 # After a failover, a former primary that lived on answered from before a commit
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-failover-loses-a-commit.md).
 
 ## How it showed
 A standby was promoted, and new connections went to it. A commit there was acknowledged, and the next reader got the old value, over a connection to the former primary that had gone back into the pool.

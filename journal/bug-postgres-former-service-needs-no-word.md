@@ -1,6 +1,7 @@
 # A service that was retired, or followed under an earlier version, took its database back unasked
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-successor-on-an-old-disk.md).
 
 ## How it showed
 A service had moved to another host under an earlier version. Started again at its first host, it took the database and shut its successor out. A name that was retired did the same with a database that showed it as the last.

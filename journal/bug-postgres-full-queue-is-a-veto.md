@@ -1,6 +1,7 @@
 # A full queue at `Sql::lock` could end as a veto
 
 W15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler turned the error into a gRPC status. The owner heard `vetoed`, and did not try again.

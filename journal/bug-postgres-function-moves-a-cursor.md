@@ -1,6 +1,7 @@
 # A statement that was run again skipped the rows that its function had fetched from a cursor
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-address-by-another-spelling.md).
 
 ## How it showed
 A handler declared a cursor. A later statement fetched from it in a function, or by `cursor_to_xml`, and also read a table that was not locked yet. It returned the cursor's second row in place of the first.

@@ -1,6 +1,7 @@
 # A notification in a function, view or rule was sent before its transaction was decided
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A transaction that wrote no row notified through one of those. It committed in PostgreSQL at its read-only vote, whatever became of it afterwards.

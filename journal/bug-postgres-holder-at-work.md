@@ -1,6 +1,7 @@
 # A cycle through a holder that kept running statements was not broken in time
 
 H10. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 One member had two calls out, of which one waited and the other ran SQL. The cycle stood until that call was done, or until a deadline.

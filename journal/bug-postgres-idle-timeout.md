@@ -1,6 +1,7 @@
 # PostgreSQL's idle timeout was reported as a failure
 
 W15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With `idle_in_transaction_session_timeout`, the owner heard `failure` where the guide says `timeout`.

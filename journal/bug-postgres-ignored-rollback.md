@@ -1,6 +1,7 @@
 # Half a call committed after a refused `ROLLBACK`
 
 W2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler wrote, ran `ROLLBACK` or `ROLLBACK TO SAVEPOINT`, and ignored the error. The write committed.

@@ -1,6 +1,7 @@
 # An insert that might do nothing lost its place in the queue for its table
 
 New. Fixed.
+Found by the audit.
 
 ## How it showed
 In the audit an `INSERT .. ON CONFLICT DO NOTHING` waited 10 s for its table, until its deadline, while reads that had come later locked that table and committed.

@@ -1,6 +1,7 @@
 # `SET LOCAL ROLE` left a commit half applied, and the service dead for good
 
 L10. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler took another role and wrote. The owner heard "committed", but the entry stayed prepared, every later statement failed, and the service could not start again.

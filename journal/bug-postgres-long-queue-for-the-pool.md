@@ -1,6 +1,7 @@
 # A cycle through the pool outlived all its victims
 
 H10. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A transaction held a key and waited for a connection, behind a hundred that each wanted a connection and then that key. Each victim's seat went to one of those, and the cycle stood for 9.5 s.

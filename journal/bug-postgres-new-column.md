@@ -1,6 +1,7 @@
 # After `ADD COLUMN`, a sound `SELECT *` was vetoed
 
 W15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The first transaction on each connection after the change was vetoed.

@@ -1,6 +1,7 @@
 # PostgreSQL came back on an old disk, and its service answered from before a commit
 
 L14. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The database's directory was put back to an earlier copy. The service read 0 from a row whose commit had been acknowledged, while the other database had 1.

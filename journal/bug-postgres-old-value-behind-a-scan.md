@@ -1,6 +1,7 @@
 # A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table
 
 New. Fixed.
+Found by the audit.
 
 ## How it showed
 In the audit a cycle stood for 3.7 s, until a host was killed. An unlocked `UPDATE .. FROM (SELECT .. FOR UPDATE) old` waited for its table, and a later reader shared its row and waited for that writer on another host.

@@ -1,6 +1,7 @@
 # A service that was said to have stopped for good took its database back if that was restored to before its successor
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-dump-hides-the-last-service.md).
 
 ## How it showed
 A PostgreSQL service moved to another host, and its name on the first was not retired. The database was later restored to before the move, and the first service was started again after all. Reads missed the successor's commits.

@@ -1,6 +1,7 @@
 # A service that was followed under an earlier version, or from another cluster, takes its database back if that is restored to before the move
 
 New. Open.
+Found by the independent check of [another fix](bug-postgres-predecessor-on-an-old-disk.md).
 
 ## How it showed
 A PostgreSQL service moved under an earlier version, or to another cluster, and its former name was not retired, although the refusal said to. If the database is then restored to before the move and the former service is started again, its reads miss the successor's commits.

@@ -1,6 +1,7 @@
 # A function that copied a table and then dropped it lost a committed row
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-read-before-truncate.md).
 
 ## How it showed
 The function copied the rows without the writer's, waited for that writer at its `DROP TABLE`, and then dropped the row that had just been committed.

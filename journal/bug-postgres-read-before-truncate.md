@@ -1,6 +1,7 @@
 # A function that copied a table and then emptied it lost a committed row
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-reads-show-a-mix.md).
 
 ## How it showed
 The function copied the rows without the writer's, waited for that writer at its `TRUNCATE`, and then removed the row that had just been committed.

@@ -1,6 +1,7 @@
 # A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A transaction shared a row by a foreign key, and then waited over 250 ms to read it. When its writer had gone, it went on waiting for the row's other readers. If one of those waited for it, one was aborted for a deadlock.

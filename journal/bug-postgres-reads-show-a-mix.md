@@ -1,6 +1,7 @@
 # Through PostgreSQL a reader was shown a mix, and committed
 
 W3. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With plain `SELECT`s a reader saw one database before a commit, and another after it. With `FOR SHARE`, as the guide advised, a sum missed a row that the same commit had inserted.

@@ -1,6 +1,7 @@
 # A read by an index that was then dropped, or by a row's address, took no lock
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-read-before-drop.md).
 
 ## How it showed
 A function deleted rows by an index and then dropped the index. It waited for a writer at the drop, and had missed that writer's row. And after an unlocked read of a table, a `SELECT` by `ctid` left its row free to change.

@@ -1,6 +1,7 @@
 # A removed host's commits stayed prepared in PostgreSQL, and its successor read past them
 
 L13. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A service's host died just after an acknowledgement, and was removed. The service was started on another host with the same database, and read the row as it was before the commit.

@@ -1,6 +1,7 @@
 # A database that went back to before any service was taken as it was by a new one
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A database was restored to a time before any service had started on it, and a service on another host was then given it. Reads missed acknowledged commits.

@@ -1,6 +1,7 @@
 # A retired name could never be used again for PostgreSQL
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After `amalgam retire`, the service ended with "has another kind of server's log".

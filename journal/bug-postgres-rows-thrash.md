@@ -1,6 +1,7 @@
 # Rows that many wanted in PostgreSQL thrashed for as long as the load lasted
 
 New. Fixed.
+Found by the audit.
 
 ## How it showed
 In one run of the audit, sixty transfers a second on 30 rows fell to about two commits a second after a slow moment, and stayed there, although no host had failed. Pausing the services for 1.5 s under that load does it at will.

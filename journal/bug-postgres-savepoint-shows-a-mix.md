@@ -1,6 +1,7 @@
 # A statement that failed after a handler's own savepoint freed its locks unnoticed
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-ended-session-shows-a-mix.md).
 
 ## How it showed
 A handler ran `SAVEPOINT`, read a row, and later ran an unlocked statement that failed. The error was slow on that connection. A writer changed the row and another on a second host, and committed.

@@ -1,6 +1,7 @@
 # With two services on one database, reads were stale and cycles were not seen
 
 W4. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 One service ran on two hosts with one database. With no fault, up to 167 of 200 reads through one missed a commit that had been acknowledged through the other.

@@ -1,6 +1,7 @@
 # A cycle through a row's second sharer was not seen
 
 H10. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Two transactions shared a row, and a third wanted it. The cycle went through the second, and stood for as long as the first stayed.

@@ -1,6 +1,7 @@
 # A cycle through a row's sharer was not seen while its writer still waited for the table
 
 H10. Fixed.
+Found while H10, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A writer in PostgreSQL waited for a table that somebody had scanned, and would next have waited for a sharer of its row, who waited for the writer. That cycle stood until the scanner had ended, or until a deadline.

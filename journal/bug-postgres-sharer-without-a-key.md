@@ -1,6 +1,7 @@
 # A cycle through a row's second sharer is not seen if no key names the row
 
 H10. Open.
+Found while H10, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 Several transactions share a row of PostgreSQL, and they or its writer do not name it by the same unique key, as with a foreign key or an `UPDATE` that scans. A cycle through any but the

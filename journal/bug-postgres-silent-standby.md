@@ -1,6 +1,7 @@
 # With warnings turned off, a vote was cast that no standby had
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-failover-loses-a-commit.md).
 
 ## How it showed
 With `client_min_messages = error`, a `PREPARE` whose wait for the synchronous standby was cancelled counted as a vote. A failover would have lost that commit.

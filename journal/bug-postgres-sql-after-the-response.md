@@ -1,6 +1,7 @@
 # SQL that ran after the response committed in part
 
 W2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A task of an HTTP handler moved money after the response had gone. The owner committed between its two statements, so the debit stayed and the credit was refused.

@@ -1,6 +1,7 @@
 # A statement began after its abort, and made a false victim
 
 W7. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A statement in a task of the handler's own waited for the pool while its transaction aborted. It then ran, took rows unseen by the detector, and the only live transaction was aborted as a deadlock.

@@ -1,6 +1,7 @@
 # A removed host's commit was forgotten while it was still prepared in PostgreSQL
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-removed-host.md).
 
 ## How it showed
 A host died with a commit prepared in PostgreSQL, and was removed. If nobody finished that entry within `outcome_retention_s`, `amalgam outcome` said "forgotten", and nothing else knew.

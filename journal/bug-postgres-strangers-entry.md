@@ -1,6 +1,7 @@
 # Any user of a database could keep its service from starting, with one `PREPARE`
 
 S7. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A role with no grants read the service's name from `pg_stat_activity`, and prepared an empty transaction under it. The service then failed at every start.

@@ -1,6 +1,7 @@
 # Any user of a database could keep its service from starting, with the name of an old commit
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-strangers-entry.md).
 
 ## How it showed
 A role with no grants read a name from `pg_prepared_xacts`, and prepared under it once it was free. The service then failed at its next start.

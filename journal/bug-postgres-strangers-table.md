@@ -1,6 +1,7 @@
 # The adapter used a table of commits that a stranger had made
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-strangers-entry.md).
 
 ## How it showed
 A role that may create tables in `public` made `amalgam_commits` before the service's first start. It could then forge the history, or have a trigger run with the service's rights.

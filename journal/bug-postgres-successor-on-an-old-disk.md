@@ -1,6 +1,7 @@
 # A service that was new to a database could not tell that it was on an old disk
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-old-disk.md).
 
 ## How it showed
 A PostgreSQL service moved to another host, and its database was put back to an earlier state before the new service had committed there. Reads missed acknowledged commits.

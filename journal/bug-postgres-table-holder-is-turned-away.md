@@ -1,6 +1,7 @@
 # A transaction that had locked a table was turned away from the queue that waited for it
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-rows-thrash.md).
 
 ## How it showed
 A transaction with tries to spare scanned a table, and writers of one row queued behind it. When it then wrote that row, it was aborted as `overload`, although it would not have waited.

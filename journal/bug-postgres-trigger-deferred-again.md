@@ -1,6 +1,7 @@
 # A trigger that a deferred trigger put off again ran after other servers had let go
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-deferred-constraint-sees-a-mix.md).
 
 ## How it showed
 A deferred trigger ran `SET CONSTRAINTS ALL DEFERRED` and wrote a row, whose own trigger then took a seat that a later writer had freed. Both transactions committed, and no serial order explained the two.

@@ -1,6 +1,7 @@
 # What an operator, a cast or a domain read in PostgreSQL was not locked
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-reads-show-a-mix.md).
 
 ## How it showed
 A statement with a key used an operator, a cast, or a domain with a check or a default, whose function read another table. Others could change that table before the transaction ended.

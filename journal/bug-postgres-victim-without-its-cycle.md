@@ -1,6 +1,7 @@
 # A victim of PostgreSQL's own detector was told of a cycle with only itself in it
 
 New. Fixed.
+Found by an independent check.
 
 ## How it showed
 An independent check could not match such an abort with a real cycle.

@@ -1,6 +1,7 @@
 # A commit at a former primary was acknowledged after its successor had been found to lack nothing
 
 New. Fixed.
+Found by the independent check of [another fix](bug-postgres-former-primary.md).
 
 ## How it showed
 A vote was on its way at the former primary when a reader's new connection led to the promoted standby. The writer was then told that it had committed, and the reader got the old value.

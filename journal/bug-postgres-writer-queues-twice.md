@@ -1,6 +1,7 @@
 # A writer that turned out to need its whole table was passed by later scans
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In PostgreSQL, a write that scans or whose key finds no row was passed by scans that came while it first waited for the table. Behind slow scans that could cost the writer its deadline.

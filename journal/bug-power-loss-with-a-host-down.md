@@ -1,6 +1,7 @@
 # After a power loss that leaves one replica down, three of four run and decide nothing
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 If two machines of a group reboot at once while a third is down, as after a site's power loss, that group decides nothing although a majority runs. `status`, the log and an alert name the missing host, and the wait ends

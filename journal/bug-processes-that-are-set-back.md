@@ -1,6 +1,7 @@
 # An owner or a handler that was set back with its machine could be shown a mix
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A transaction aborted, and a writer took its locks. Then its owner's machine was reverted to a snapshot with its memory, from before the abort. The owner went on, and was shown the writer's new value beside an old one. A handler could do the same.

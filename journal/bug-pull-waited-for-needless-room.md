@@ -1,6 +1,7 @@
 # A guardian on a small disk waited for ever for room that its pull did not need
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a test, a guardian restarted with two segments of entries that it had not applied, and stayed at the gate. The ledger that it tried to pull would have freed half of its disk.

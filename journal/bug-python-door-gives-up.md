@@ -1,6 +1,7 @@
 # Python's `Join` shut its door for good if the old process kept the name for two seconds
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After a graceful reload the new process stayed alive, and answered every token with 503.

@@ -1,6 +1,7 @@
 # After a fork, the death of a Python owner or server went unnoticed
 
 H17. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 An owner that had started a `multiprocessing` worker was killed, and its locks stayed until its deadline. A store with a process pool kept its name after its death, so no successor could start.

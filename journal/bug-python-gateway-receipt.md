@@ -1,6 +1,7 @@
 # A Python gateway that passed on the headers of a response aborted every time
 
 W15. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Its caller heard that the response was lost.

@@ -1,6 +1,7 @@
 # A Python `Host` that nobody held kept its connection for ever
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A program that made one for each use ran out of connections.

@@ -1,6 +1,7 @@
 # A large transaction could never commit in the Python store
 
 H18. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A transaction of 150 MB ended as `timeout` at every try, whatever its deadline.

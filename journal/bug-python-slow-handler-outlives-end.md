@@ -1,6 +1,7 @@
 # A Python handler that was slow to stop left a trace of its aborted transaction
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A server counted in place and undid that in `end`. Its handler took a second to finish its work after it was cancelled, and the count stayed at 1.

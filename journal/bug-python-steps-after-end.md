@@ -1,6 +1,7 @@
 # A Python request ran on after its abort, and left a trace
 
 W11. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A server counted in place and undid that in `end`. After a timeout during an HTTP request the count was 3, not 0. The tasks of a `TaskGroup` in an ordinary handler did the same.

@@ -1,6 +1,7 @@
 # A Python request was told of a veto while its transaction committed without it
 
 New. Fixed.
+Found by the independent check of [another fix](bug-cached-response.md).
 
 ## How it showed
 An owner left its block while a request was under way in another task, so the commit waited for it. A cache answered that request. It raised `Vetoed`, and the transaction committed all the same.

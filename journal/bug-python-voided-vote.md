@@ -1,6 +1,7 @@
 # A Python server lost the write of a late call in a transaction that committed
 
 L8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A server chose a read-only vote and awaited something before it returned. Another voter called it meanwhile, and it wrote. The owner heard "committed", and the write was gone.

@@ -1,6 +1,7 @@
 # A host that first meets a user's quota while it catches up can stay full
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 If the log's user has a quota that the file system's free space does not show, a host that reaches it in a rush of writes can stay full until the quota is raised. Nothing is lost.

@@ -1,6 +1,7 @@
 # A log under a user's quota used up its reserve, and stayed full for ever
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a test, disks with room for both versions of a server's data stayed full at its third checkpoint.

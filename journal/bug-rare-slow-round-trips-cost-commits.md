@@ -1,6 +1,7 @@
 # Round trips that are long only now and then cost a host of a wide fleet a part of its load
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 If a host of a wide fleet has round trips of 100 ms for one second in five, and quick ones otherwise, it holds new work back each time. A fifth of its transactions with a deadline of 2 s then never commit.

@@ -1,6 +1,7 @@
 # A transaction that only reads forces the log, unless machines are never set back
 
 New. Open.
+Found by an independent check.
 
 ## How it showed
 With the defaults, a transaction that changes nothing waits for fsyncs on every host that it reads. One that read a key on each of two other hosts cost five forces, and none with `machines_are_never_set_back`.

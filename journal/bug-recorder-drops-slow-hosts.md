@@ -1,6 +1,7 @@
 # The recorder aborted the transactions of a slow host, and so broke its cycles for it
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 It hid failures. When a daemon was silent for 0.7 to 0.9 s, `replay`, `bench` and `chaos` closed their connection to it, which aborted everything

@@ -1,6 +1,7 @@
 # A service could pass `log_mib` by moving its tail past an open transaction's records
 
 S8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With `log_mib = 1`, a service made its host and all three guardians keep 250 MiB of memory each, and was never refused.

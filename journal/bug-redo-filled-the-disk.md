@@ -1,6 +1,7 @@
 # Redo took the room on the disks that the next checkpoint needed
 
 H3. Fixed.
+Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A store of 15 MB was overwritten by many transactions at once, on disks of 85 MB. Within seconds all four were full for good. The store's records took 55 MB, and none of that was garbage.

@@ -1,6 +1,7 @@
 # A transaction that a server had aborted could end as `failure` without a fault
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 If a server aborted a transaction while another of its requests with a token was on the way to that host, the owner could hear `failure` instead of the server's reason. The abort itself was right, but a veto might then be retried.

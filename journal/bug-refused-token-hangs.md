@@ -1,6 +1,7 @@
 # A token that was refused at a limit hung its handler, or the commit, for ever
 
 H6. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With 8,192 requests under way on a connection, the next `carry` failed, and its handler never replied. The server lost that call's room until it reconnected. An owner could no longer commit.

@@ -1,6 +1,7 @@
 # Half a call committed when its handler rejected after a nested write
 
 W2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler added tea at one server, failed to take it at another, and passed that rejection on. The owner caught it and committed, with five crates out of nowhere.

@@ -1,6 +1,7 @@
 # `fleet remove` succeeded although one removed key could still deceive a host that was down
 
 New. Fixed.
+Found by the independent check of [another fix](bug-removed-key-at-a-start.md).
 
 ## How it showed
 With three replicas, a host was down while its guardian was drained and then removed. The command succeeded. By the roster that the sleeper remembered, it and the removed key were a majority, which is all that [it asks for](bug-removed-key-at-a-start.md). With four replicas it takes two sleepers.

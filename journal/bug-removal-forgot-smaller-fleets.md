@@ -1,6 +1,7 @@
 # `fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet
 
 New. Fixed.
+Found by the independent check of [another fix](bug-deaf-with-old-rosters.md).
 
 ## How it showed
 Three of seven hosts were down, two more were added, and one of the seven was removed. The command succeeded. By the map that the three remembered, they and the removed key were [a majority of the fleet](bug-deaf-with-old-rosters.md),

@@ -1,6 +1,7 @@
 # `fleet remove` left a group of five with too few replicas to go on
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-with-five-replicas.md).
 
 ## How it showed
 With five replicas and one dead guardian, the command shut their ward out. The three that were left could neither decide its transactions nor give its seat away, and the command ran into its timeout.

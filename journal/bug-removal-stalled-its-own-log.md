@@ -1,6 +1,7 @@
 # Removing a running host while one of its guardians was down left its log without a majority
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 `fleet remove` shut the host out, and then waited in vain for its seat to move. With two replicas of four, nobody could learn the outcomes of its transactions until the guardian was back or the log was reopened. Nothing was lost. It came to light in a trial of an upgrade.

@@ -1,6 +1,7 @@
 # A removed host that ran on could be told that its commit was forgotten, and abort its part
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A host was cut off in doubt, and removed as dead. The commit was then forgotten. A guardian of the birth host that had not heard of the removal said so, and the removed host aborted. A story in memory showed it.

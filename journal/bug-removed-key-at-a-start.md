@@ -1,6 +1,7 @@
 # A removed host's key erased logs, by way of a host that had been down
 
 S4. Fixed.
+Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A host was down while another was removed. As it started, it took a forged roster from the removed key and passed it on, and all replicas of that log were dropped.

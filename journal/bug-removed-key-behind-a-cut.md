@@ -1,6 +1,7 @@
 # A host that was cut off during a removal, and ran on, still believed the removed key
 
 S4. Fixed.
+Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 It was found while [the same was mended for a host that starts](bug-removed-key-at-a-start.md). Whoever had the key and reached such a host could give it a forged roster, which would spread when the cut healed.

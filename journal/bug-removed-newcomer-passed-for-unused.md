@@ -1,6 +1,7 @@
 # A reopened group lost a commit if a newcomer that had been rebuilt was removed
 
 New. Fixed.
+Found by an independent check.
 
 ## How it showed
 An independent reading of [an earlier fix](bug-newcomers-trusted-an-old-survivor.md) found it, and a story confirmed it. Both newcomers and one survivor committed. That survivor was restored, one newcomer was wiped and the other was removed.

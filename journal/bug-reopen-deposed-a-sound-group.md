@@ -1,6 +1,7 @@
 # `fleet reopen` kept deposing a group whose missing host had returned
 
 H14. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The group had its majority again, but its ward was deposed five times a second until the command's timeout of ten minutes.

@@ -1,6 +1,7 @@
 # A reopening lost a commit if a survivor's machine had been set back with its memory
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 Two replicas of four were down, and one of the other two was reverted to a snapshot with its memory. `fleet reopen` asked for no word, said that it lost nothing, and the log went on without the commits that the fourth had missed.

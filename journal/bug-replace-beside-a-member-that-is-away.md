@@ -1,6 +1,7 @@
 # `fleet replace` succeeded while a member that could go on with the old machine lacked its decree
 
 G4. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The old machine and one guardian were cut off during the command. With a third member restored from a backup they were a majority again, and lost a commit of the new machine.

@@ -1,6 +1,7 @@
 # One report of waits could stall its daemon, or kill those of other hosts
 
 S2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A client within its limits reported a pool with thousands of holders and waits. Its daemon, and every other that swept, ran out of memory. Sixty thousand waits of one transaction stopped the loop for ten seconds.

@@ -1,6 +1,7 @@
 # Restarts and large ledgers still left a full disk full for ever
 
 New. Fixed.
+Found by the independent check of [another fix](bug-full-for-ever.md).
 
 ## How it showed
 In tests with small disks, a guardian that was restarted once during each checkpoint soon had no room left to clean. So had a host whose ledgers took a segment or more. Another never caught up, beside a log that was half garbage.

@@ -1,6 +1,7 @@
 # A request that was given up just after its response had come aborted nothing, so a retry paid twice
 
 New. Fixed.
+Found by the independent check of [another fix](bug-grpc-reply-lost-after-head.md).
 
 ## How it showed
 A client put a timeout around a request. It ran out after the response had arrived, and before `carry` had returned it. The handler's write committed, although a request that is given up

@@ -1,6 +1,7 @@
 # After a server's restart, its redo could fill a small disk again
 
 New. Fixed.
+Found by the independent check of [another fix](bug-redo-filled-the-disk.md).
 
 ## How it showed
 In a test, a server whose data took a quarter of the disks' room restarted. Its redo then filled them, and its next checkpoint never ended.

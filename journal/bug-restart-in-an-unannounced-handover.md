@@ -1,6 +1,7 @@
 # A reboot just after a handover whose leader was lost keeps the next epoch at its gate
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A ward dies between committing the move of a dead guardian's seat and announcing it, and the machine of one of the two guardians that stay reboots within about two seconds. Three of the new four replicas then run, and decide nothing until the ward is back or an operator vouches.

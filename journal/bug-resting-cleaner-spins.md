@@ -1,6 +1,7 @@
 # A cleaner that had come to rest could spin
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a test with small disks, a host asked for its next turn at once, again and again. It came with the [saves](bug-rot-on-every-disk.md).

@@ -1,6 +1,7 @@
 # A restored founding disk hid a lost one, and commits vanished without a word
 
 New. Fixed.
+Found by the independent check of [another fix](bug-restored-founder-voids-every-word.md).
 
 ## How it showed
 An added host with three replicas went back to its first disk, one guardian was wiped, and the other had missed the last commits and rebooted.

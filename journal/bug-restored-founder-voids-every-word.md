@@ -1,6 +1,7 @@
 # Beside a restored founding disk, no replica took the operator's word
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 8011564 of the simulator, an added host with three replicas went back to its first disk, and the fleet lost power while one guardian lagged.

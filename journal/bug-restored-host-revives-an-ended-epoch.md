@@ -1,6 +1,7 @@
 # One restored host revived an epoch that had ended, and then overwrote the true replicas
 
 G2. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A log was reopened, or its guardians moved. Later its ward was restored from a backup, and first met only former members that had never heard of the change. Together they

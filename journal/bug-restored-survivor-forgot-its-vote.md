@@ -1,6 +1,7 @@
 # A survivor that lost its disk during a reopening helped commit what was then overwritten
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 A reopening was interrupted, and one survivor was restored from a backup, or wiped. It rejoined the two missing members, and those three confirmed commits. When the other survivor came back in reach,

@@ -1,6 +1,7 @@
 # A survivor that is restored before the newcomers are rebuilt can leave a reopened group to the last resort
 
 New. Open.
+Found by the simulator.
 
 ## How it showed
 If a survivor of a reopening comes back on an old disk while both other members are still being rebuilt, and one of those has restarted, the group waits until `fleet refound` goes on from the other survivor. Nothing is lost.

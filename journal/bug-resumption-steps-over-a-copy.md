@@ -1,6 +1,7 @@
 # A run that resumed could outrank another copy of its host by chance, and lose that copy's commits
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 8002078 of the simulator, two copies of a host with three replicas kept pushing each other out. One committed with a single guardian.

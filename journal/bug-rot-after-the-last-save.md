@@ -1,6 +1,7 @@
 # Damage to the newest frames of three disks, or a missing file on each, put their data out of reach
 
 L5. Fixed.
+Found while L5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If three hosts of a group each had damage in their log's last save or after it, or each lost a whole file, they all gave up their logs. Every record was intact on some disk, but no command pieced them together.

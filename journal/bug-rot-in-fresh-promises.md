@@ -1,6 +1,7 @@
 # Damage to the promises that three disks had just made stalled their group
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 If three hosts of a group stopped within a second of an election or a restart, and each had damage in the very frame that recorded it, the group waited for the last resort.

@@ -1,6 +1,7 @@
 # One rotten bit near the end of each of three logs put their data out of reach
 
 L5. Fixed.
+Found while L5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If each of three disks had a bad bit in about the last 500 bytes of its log, all their groups waited for the last resort, although every frame was intact somewhere.

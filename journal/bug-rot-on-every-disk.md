@@ -1,6 +1,7 @@
 # One rotten bit on each of four hosts lost all their data
 
 L5. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Each host had one bit flipped, each in another record. After a power loss all four gave up their whole logs, and no group opened again, although every record was intact on three disks.

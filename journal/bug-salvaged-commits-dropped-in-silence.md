@@ -1,6 +1,7 @@
 # After the last resort, salvaged replicas destroyed the commits that it had given up
 
 New. Fixed.
+Found by the independent check of [another fix](bug-rot-after-the-last-save.md).
 
 ## How it showed
 In a test, an entry was rotten on all four disks, and the group was founded anew from one of them. The other three held seven later commits intact. They dropped those without an alert.

@@ -1,6 +1,7 @@
 # A salvaged replica could leave its disk full for ever
 
 New. Fixed.
+Found by the independent check of [another fix](bug-fetch-past-a-hole-fills-the-disk.md).
 
 ## How it showed
 In a test, a host's other groups filled its disk while one [salvaged](bug-rot-after-the-last-save.md) replica heard nothing. When it did hear, it never caught up, and the host refused all work.

@@ -1,6 +1,7 @@
 # A save could take more room than the cleaner's reserve, and the disk then stayed full
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 A host whose disk was nearly full wrote nothing more and never opened again, although most of its log was garbage. Seed 5010791 of the simulator showed it.

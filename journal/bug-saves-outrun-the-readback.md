@@ -1,6 +1,7 @@
 # With short segments, saves made garbage faster than a start could read it back
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 7015654 of the simulator, hosts with ledgers of 40 segments kept restarting for 90 s. One log grew to 1,400 segments, and was still being cleaned 20 s after the last fault.

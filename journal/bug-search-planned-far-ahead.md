@@ -1,6 +1,7 @@
 # After a long pause, a detector planned a search for a quarter of a minute later
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 At seed 2199023258508 a host was not at rest 14 s after the last fault, although nobody waited there. No cycle was late for it.

@@ -1,6 +1,7 @@
 # A log that had just been mended was thrown away by the next start
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 A host salvaged its damaged log, mended it from the others and said that it had caught up. It lost power 100 ms later, and came back without any entry since its last snapshot.

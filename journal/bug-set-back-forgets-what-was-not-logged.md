@@ -1,6 +1,7 @@
 # A machine that was set back with its memory forgot what it had promised without logging it
 
 G3. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After a running machine was reverted to a snapshot with its memory, a transaction that began there could get the id of one that had committed, and other hosts then committed

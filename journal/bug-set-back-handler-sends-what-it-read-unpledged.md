@@ -1,6 +1,7 @@
 # A server that takes its own locks and pledges none can show a bearer a mix, if its machine is set back
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A handler on a server of one's own has a request with a token under way, takes a lock without calling `pledge_lock`, and sends on what it reads. If its machine is reverted with its memory to just before that lock, the bearer may be shown a mix.

@@ -1,6 +1,7 @@
 # A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A snapshot held a call that waited for its pledge. The call left, the machine was reverted, and this time the transaction aborted first. The abort was called final while the call's handler was at work, and a writer could commit beside it.

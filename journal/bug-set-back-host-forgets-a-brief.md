@@ -1,6 +1,7 @@
 # A machine that was set back could forget what its bearer relied on, and that handler was then shown a mix
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A bearer's host answered a brief, and was reverted to a snapshot from before it. The request then went on to tell the bearer of a value whose lock was later lost, and a writer could commit beside it.

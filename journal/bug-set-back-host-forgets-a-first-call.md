@@ -1,6 +1,7 @@
 # A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-host-forgets-an-orphan.md).
 
 ## How it showed
 A machine was set back with its memory to just before a call that carried no voucher, and that call had led to locks on a host which the transaction had visited before. A handler that was still at work could then see a mix for about a second.

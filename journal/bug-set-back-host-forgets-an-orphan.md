@@ -1,6 +1,7 @@
 # A machine that was set back could forget a call, whose handler was then shown a mix
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A machine was set back with its memory to a moment before a call that was still at work, and its transaction then aborted. That call's handler could see a mix, until its host next asked about the transaction.

@@ -1,6 +1,7 @@
 # A machine that was set back and then refused a call could leave an orphan that was shown a mix
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A machine was reverted to a snapshot that held an unread call, which it had since taken and passed on. If it refused the call this time, a handler on another host could see a mix for about a second.

@@ -1,6 +1,7 @@
 # A machine that was set back could take a forgotten commit for an abort, and have a database undo its part
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-host-undoes-an-outside-part.md).
 
 ## How it showed
 A snapshot caught a host that had voted. The transaction committed, but its server could not reach its database, and after `outcome_retention_s` the birth group forgot the commit.

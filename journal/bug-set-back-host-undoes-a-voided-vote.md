@@ -1,6 +1,7 @@
 # A machine that was set back could have a server undo a vote that a late call had voided
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A server had prepared on another machine, and was then called by one that was still voting. If its machine was reverted to a snapshot from before it was asked again, it could be told "aborted" of a commit.

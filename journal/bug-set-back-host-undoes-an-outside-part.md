@@ -1,6 +1,7 @@
 # A machine that was set back could have a database on another machine undo its part of a commit
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-forgets-what-was-not-logged.md).
 
 ## How it showed
 A machine was reverted to a snapshot with its memory, and its PostgreSQL server, being elsewhere, was not. Within a second the service rolled back every transaction that it had prepared since the snapshot and not yet

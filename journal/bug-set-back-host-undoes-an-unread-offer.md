@@ -1,6 +1,7 @@
 # A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-host-undoes-an-outside-part.md).
 
 ## How it showed
 A server of one's own that prepared on another machine and *offered* its vote could be told "aborted" of a commit, if its machine was reverted to a snapshot from between that prepare and its host's reading of the reply. It then undid its part.

@@ -1,6 +1,7 @@
 # A machine that was set back could forget a read that it had sent on with a token, and the bearer was then shown a mix
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-host-forgets-a-brief.md).
 
 ## How it showed
 An issuer read after it had got its token, and put what it read into the request. If its machine was then reverted with its memory to between the two, and that request was still under way, its bearer could be shown a mix.

@@ -1,6 +1,7 @@
 # A machine that was set back to a snapshot with its memory lost commits for good
 
 G3. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A deposit on two hosts was confirmed, and one of them was reverted while it ran. It served reads from before the deposit, and wrote on. If it was

@@ -1,6 +1,7 @@
 # With three replicas or one, a machine that is set back can replace a commit
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a fleet with three replicas or one, a machine that is reverted to a snapshot with its memory can lose a confirmed commit, if its hypervisor shows no generation and it reaches only the replica that missed that commit.

@@ -1,6 +1,7 @@
 # With five or seven replicas, a machine that was set back could replace a commit
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A ward of five replicas forced a record with two guardians, was reverted to a snapshot with its memory, and forced another in its place with the other two.

@@ -1,6 +1,7 @@
 # The keys of several removed hosts could have any log dropped, by way of a host that had missed their removals
 
 S4. Fixed.
+Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A host was down while two of its three guardians were removed. Their keys posed as its majority and gave it a forged roster, which it passed on. The replicas of that log were then dropped or set aside.

@@ -1,6 +1,7 @@
 # A host without guardians took a far peer for a full network once its near peer missed a ping
 
 New. Fixed.
+Found by the independent check of [another fix](bug-far-peer-passed-for-a-queue.md).
 
 ## How it showed
 In a story with one replica, a host had called a near peer and then called only one that was 80 ms away, in a fleet of 64. The near peer was silent for 200 ms. With next to no load, the host had a slow start within a second.

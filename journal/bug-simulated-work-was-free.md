@@ -1,6 +1,7 @@
 # Judged runs of the simulator charged nothing for work or packets, and their disks had no limit
 
 New. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 It hid failures. No seed could break a promise by overload, or fill a disk with its own log.

@@ -1,6 +1,7 @@
 # Cycles through a host that is far slower than the rest can stand for over 3 s
 
 H21. Open.
+Found while H21, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If some hosts take over half a second longer than the rest to be heard, a cycle through them may be broken after more than 3 s.

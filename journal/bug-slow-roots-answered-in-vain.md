@@ -1,6 +1,7 @@
 # A cycle with a root on a host that was 800 ms slower than the rest was never broken
 
 H21. Fixed.
+Found while H21, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 In the detectors' simulator, two of eight hosts took 800 ms longer to be heard. Of 70 cycles, 25 to 41 still stood after a minute.

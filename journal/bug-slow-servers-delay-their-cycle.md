@@ -1,6 +1,7 @@
 # A cycle whose servers took a second or more to answer could stand for over 3 s
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In memory, the worst of ten rings of four stood for 3.2 s if its servers answered each `Check` after 1 s, and for 3.9 s with 1.4 s.

@@ -1,6 +1,7 @@
 # Slow servers of one cycle were hidden in turn, so that no sweep saw it whole
 
 New. Fixed.
+Found by the independent check of [another fix](bug-paused-bystander.md).
 
 ## How it showed
 Four servers each answered every `Check` after 600 or 750 ms. Of 60 rings through them in memory, five still stood after 3 s.

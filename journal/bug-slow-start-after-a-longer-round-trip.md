@@ -1,6 +1,7 @@
 # A round trip that grew for good kept a host of a wide fleet at a tenth of its load
 
 New. Fixed.
+Found by the independent check of [another fix](bug-storm-of-handshakes.md).
 
 ## How it showed
 In a story with 64 hosts, one host's round trips grew from 10 ms to 80 or 100. It then committed 2 transactions a second of the 20 that were due, and was no better 50 s later.

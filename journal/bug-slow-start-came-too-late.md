@@ -1,6 +1,7 @@
 # A load just beyond its network jammed a fleet of 48 for seconds before anybody held back
 
 H1. Fixed.
+Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 48 real daemons on a network of 10,000 packets a second were offered 150 transactions a second. In the first seconds cycles stood for 3 to 9 s, and a decision took 5.2 s.

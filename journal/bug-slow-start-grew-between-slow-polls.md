@@ -1,6 +1,7 @@
 # After a long rush, a small fleet on a full network stayed down
 
 New. Fixed.
+Found by the independent check of [another fix](bug-slowest-polls-were-no-sign.md).
 
 ## How it showed
 In the simulator, six hosts were offered ten times their load for 20 s. From 10 s after the rush they committed nothing, for the 50 s that their usual load went on.

@@ -1,6 +1,7 @@
 # Round trips that were long only at times kept a host of a wide fleet at a fraction of its load
 
 New. Fixed.
+Found by the independent check of [another fix](bug-slow-start-after-a-longer-round-trip.md).
 
 ## How it showed
 In a story with 64 hosts, one host's round trips took 100 ms for 2 s, then 10 ms for half a second, and so on. It committed 12% of what was due, and was no better after 90 s. With a second of each it was about 22%.

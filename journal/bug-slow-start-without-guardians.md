@@ -1,6 +1,7 @@
 # With one replica, a lightly loaded wide fleet took its idle time for a full network
 
 New. Fixed.
+Found by the independent check of [another fix](bug-slow-start-after-a-longer-round-trip.md).
 
 ## How it showed
 In `sim-load --hosts 64 --services 2 --rate 200 --hottest-rate 5 --replicas 1`, with no fault, p99 was 8.5 s, and owners heard `overload`. With two replicas it was 18 ms.

@@ -1,6 +1,7 @@
 # A network so full that polls took a second started no slow start
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 Six hosts under leases stayed down for good after a cut, on some seeds of `sim-load --hosts 6 --services 2 --hottest-rate 5 --rate 100 --seconds 36 --packets 4000 --fault cut@3s+4s:0-2`.

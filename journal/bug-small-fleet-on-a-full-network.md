@@ -1,6 +1,7 @@
 # A fleet of six hosts or fewer whose network was full stayed down under its usual load
 
 H1. Fixed.
+Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If a small fleet's load took a third of its network or more, a cut of a few seconds could leave it committing next to nothing for as long as the load lasted. Decisions then took up to 6.6 s.

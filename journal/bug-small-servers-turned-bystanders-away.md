@@ -1,6 +1,7 @@
 # One user with many small servers could have the callers of another's larger server aborted
 
 New. Fixed.
+Found by the independent check of [another fix](bug-full-sweep-turned-bystanders-away.md).
 
 ## How it showed
 In memory, a user had ten servers with 8,000 claims each on each of six hosts. A transaction that had called none of them, and waited at an honest server with 20,000, was aborted as `overload`.

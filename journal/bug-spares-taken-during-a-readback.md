@@ -1,6 +1,7 @@
 # A replica filled a gap from spares although the holder only had yet to find the record
 
 New. Fixed.
+Found by the independent check of [another fix](bug-empty-answer-about-another-gap.md).
 
 ## How it showed
 In a test, a replica asked a guardian that had just restarted, and took its empty answer for word that it lacked the record. It filled the gap from its spares. After a fork a spare may be a record that was never committed.

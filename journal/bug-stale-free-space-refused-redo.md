@@ -1,6 +1,7 @@
 # Redo was refused for a disk that had room again
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In a seed, a server's redo was refused as `overload`, since its disk was too small, long after that disk had been freed.

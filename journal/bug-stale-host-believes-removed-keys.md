@@ -1,6 +1,7 @@
 # A host that reaches only the keys of several removed hosts believes them until it meets a true one
 
 S4. Open.
+Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A host has missed the removal or replacement of two of its three guardians, or three members of another group, and whoever has all those keys reaches it before any true peer. Until one does, that host can be stopped, lose its own replicas, or give its services wrong answers.

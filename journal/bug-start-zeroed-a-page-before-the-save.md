@@ -1,6 +1,7 @@
 # A start from the last save wrote zeros over a page that it could not read
 
 New. Fixed.
+Found by the independent check of [another fix](bug-start-zeroed-unread-frames.md).
 
 ## How it showed
 In a test, a page of the last segment could not be read during a whole start, and read right afterwards. Its frames were gone from that disk for good.

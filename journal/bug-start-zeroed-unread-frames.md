@@ -1,6 +1,7 @@
 # A start wrote zeros over intact frames when one read failed
 
 New. Fixed.
+Found by the independent check of [another fix](bug-unreadable-sector.md).
 
 ## How it showed
 In a test, a disk failed to read a page for a moment during a start. The start succeeded, and the confirmed frames on that page were gone for good.

@@ -1,6 +1,7 @@
 # One starved host kept the quick ones from sweeping, and cycles stood for over 3 s
 
 New. Fixed.
+Found by the independent check of [another fix](bug-gridlock-beside-slow-hosts.md).
 
 ## How it showed
 One of eight simulated hosts ended a turn only every 200 ms, and a knot of 16,000 waits stood for 3.4 s. With turns of 50 ms, a cycle in a gridlock stood for 3.0 s, where 1.2 s was the longest if no sweep made way.

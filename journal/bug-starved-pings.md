@@ -1,6 +1,7 @@
 # A host that waited on 100 others, or knew 100 to be down, never pinged the rest
 
 H4. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Beside slow calls to 120 healthy hosts, a call to a paused host kept its locks until its deadline. Beside 120 dead hosts, a healthy one whose link had

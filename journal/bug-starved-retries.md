@@ -1,6 +1,7 @@
 # Old retries starved at a key that was merely busy
 
 H16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Four workers took turns at one key. Of 20 other owners, who needed 0.2 s of it, 18 waited for over 14 s while 1,360 younger transactions were served. Of 60, some gave up after 30 s.

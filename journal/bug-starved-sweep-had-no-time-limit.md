@@ -1,6 +1,7 @@
 # A sweep that was short of processor time went on choosing victims for as long as that took
 
 H9. Fixed.
+Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 With a third of a core, a sweep of 64,000 waits in one knot took 3.8 s to name its last victim.

@@ -1,6 +1,7 @@
 # A stateless server's `Quit` was ignored, and the transaction committed
 
 W9. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A stateless gateway had a store write, sent `Quit` with a veto, and replied. The owner committed, the write stayed, and nobody was told that the

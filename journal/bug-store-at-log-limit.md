@@ -1,6 +1,7 @@
 # A store that reached `log_mib` could never start again
 
 H5. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A store that held just over half of its limit was closed at every start, and the Rust one then exited. So was one that held an eighth, after a transaction had idled while others wrote.

@@ -1,6 +1,7 @@
 # One call that waited for many keys stopped a Rust store for minutes
 
 H8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler asked at once for 120,000 keys that another transaction held. The store answered nobody for over two minutes.

@@ -1,6 +1,7 @@
 # A task that waited for a lock of the Rust store was never woken when its transaction aborted
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Each such abort leaked a task or a thread, which also kept the store's memory after a reconnection.

@@ -1,6 +1,7 @@
 # The Rust store committed and showed a write that it had never logged
 
 L7. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler returned while tasks on other threads still wrote with its `Access`. The transaction committed, readers saw their last write, and a restart took it back.

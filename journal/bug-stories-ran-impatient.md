@@ -1,6 +1,7 @@
 # Nearly all stories tested a patience that nobody runs
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 With the default patience of 1 s in place of the stage's 250 ms, twelve stories failed.

@@ -1,6 +1,7 @@
 # After a rush, a wide fleet kept its cores busy with handshakes and sweeps
 
 H1. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 240 hosts on two cores made thousands of dials a second for a minute after all work had stopped. With a light load after the rush, decisions took up to 21 s.

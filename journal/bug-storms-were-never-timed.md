@@ -1,6 +1,7 @@
 # The simulator owed no time to anybody while any host had a fault
 
 New. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 It hid failures. Nothing was timed during a storm, and afterwards the 5 s and the 3 s began again at each fault anywhere. So no seed could show that

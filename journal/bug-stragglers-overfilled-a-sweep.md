@@ -1,6 +1,7 @@
 # Hosts that answered late could take a sweep far beyond its limit
 
 New. Fixed.
+Found by the independent check of [another fix](bug-full-sweep-turned-bystanders-away.md).
 
 ## How it showed
 In memory, 32 full hosts answered a sweep one after the other. It took all their four million queues and claims, which is eight times [its limit](bug-knots-have-no-limit.md).

@@ -1,6 +1,7 @@
 # `amalgam check` never timed the locks that a lost owner or birth host left behind
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 It hid failures. A history in which such a lock kept others waiting for any length of time passed, although promise 2 counts from the loss.

@@ -1,6 +1,7 @@
 # One handshake by a stranger stopped a daemon for nine seconds
 
 S1. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Anybody who could reach the peers' port sent 60 KB of certificates, with no key of the cluster. The event loop did nothing else for 8 to 10 s.

@@ -1,6 +1,7 @@
 # A request that was streamed while its sender made other calls could show a handler a mix
 
 New. Fixed.
+Found by the independent check of [another fix](bug-handler-sees-a-mix.md).
 
 ## How it showed
 If a caller went on sending a request over HTTP or gRPC after its token was redeemed, and put into it what other calls had returned since, the handler could see that beside newer data of its own. It took a lock that was lost in

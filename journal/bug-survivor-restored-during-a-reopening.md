@@ -1,6 +1,7 @@
 # A reopening lost a commit if a survivor went back in time after the command had begun
 
 New. Fixed.
+Found by the independent check of [another fix](bug-restored-survivor-forgot-its-vote.md).
 
 ## How it showed
 A survivor started from a backup, or was reverted to a snapshot, between two looks of `fleet reopen`. The command went on, and a commit that only this survivor had held was then called aborted. A story showed it, with and without the operator's word.

@@ -1,6 +1,7 @@
 # A survivor that is wiped just after a reopening stalls its group until the last resort
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 If a survivor loses its whole disk before the newcomers have caught up, and the other survivor has entered the next epoch or has rebooted, the group says that too few copies are left. Nothing is lost: the other survivor has the whole log, and `fleet refound` goes on from that.

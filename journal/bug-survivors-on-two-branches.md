@@ -1,6 +1,7 @@
 # A reopening wrote over a commit if its survivors were on two branches of a ward that had been set back
 
 New. Fixed.
+Found by the independent check of [another fix](bug-commit-written-over-before-a-reopening.md).
 
 ## How it showed
 A ward forced a record without one guardian, was reverted to a snapshot with its memory, wrote as many other entries to that guardian alone, and died. So did another guardian. The two that were left were reopened on a word that was true of both, and the false record replaced the forced one. A story showed it.

@@ -1,6 +1,7 @@
 # A server that reported waits faster than they were looked at could fill its daemon's memory
 
 New. Fixed.
+Found by the independent check of [another fix](bug-crowd-of-searches.md).
 
 ## How it showed
 In memory, a server reported a million waits in 100 turns, and ended each in the report that began it. Nearly all of them stayed in the list of suspects, where no limit counted them, and every later quick search waited behind them.

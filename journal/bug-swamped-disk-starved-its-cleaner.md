@@ -1,6 +1,7 @@
 # A disk that was far behind starved its cleaner, and rival copies could put it ever further behind
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In three seeds of 25,000 a log that was nearly all garbage grew to thousands of segments. Its host then took more than 14 s to read it back, or to remove it. Nothing was lost.

@@ -1,6 +1,7 @@
 # Several sweeps worked on one large knot at once, and refuted each other's accusations
 
 H9. Fixed.
+Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 Among 64,000 waits on eight hosts that shared six cores, cycles stood for 3 to 5 s. That was later than at 094eee6, where the cause was already present.

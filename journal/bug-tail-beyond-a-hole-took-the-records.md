@@ -1,6 +1,7 @@
 # The last resort gave up all of a server's records, although they were intact
 
 New. Fixed.
+Found by the independent check of [another fix](bug-rot-after-the-last-save.md).
 
 ## How it showed
 In a test, an entry was rotten on all four disks, and a server had moved its tail in a later one, as after a checkpoint. The last resort gave up that checkpoint, and also the older records, which every disk still had.

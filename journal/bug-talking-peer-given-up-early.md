@@ -1,6 +1,7 @@
 # While all answers were slow, a peer that kept talking was given up after a quarter of the patience
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 In a crowd, with round trips of 80 ms, transactions ended as `failure`, "host 4 cannot be reached", although nothing was wrong with that host or its link.

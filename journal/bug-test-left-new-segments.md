@@ -1,6 +1,7 @@
 # The test of putting kept files back failed now and then
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 `logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back` failed in a run of all tests, and then in 4 of 14 runs side by side. The hosts called their logs damaged a second time.

@@ -1,6 +1,7 @@
 # Tests went with their mechanisms, and nothing took their place
 
 New. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Nothing showed how early a lock in a lasting rush begins to turn owners away. Two tests of gridlocks ran one seed each, near the limit.

@@ -1,6 +1,7 @@
 # Three bad disks of four lose a commit unnoticed if the fourth replica knows of no commit that they all lack
 
 G5. Open.
+Found while G5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 If the three disks that hold a commit all go bad at once, two or three of them are backups that start after a reboot, and the fourth replica has seen no commit since the newest of those backups, the group opens without that commit. Another host may still show its part of the transaction.

@@ -1,6 +1,7 @@
 # With an old disk and two empty ones, a group opened without a word and showed a mix
 
 G5. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A commit was on hosts 0, 1 and 2. Host 0 was restored from a backup, and the other two lost their disks. All four started, the group opened without the commit, and a reader saw it on another host only.

@@ -1,6 +1,7 @@
 # With the defaults, a group of five decides nothing while two of its hosts are down
 
 New. Open.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a fleet that was made with `--replicas 5`, a group that has lost two members waits, although a majority runs. So does one of seven that has lost three. Nothing is lost, and four or six replicas are not affected.

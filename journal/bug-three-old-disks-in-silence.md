@@ -1,6 +1,7 @@
 # Three disks were restored across reboots, and the group opened although the fourth replica could see it
 
 G5. Fixed.
+Found while G5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 The fourth replica is as a rule far ahead of any backup. The three pulled its log and opened, without the commits that it had just missed. At first nobody was told. Then there was an alert, but the group still opened.

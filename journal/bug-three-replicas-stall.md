@@ -1,6 +1,7 @@
 # With three replicas, a dead host and a restarted daemon left a majority that decided nothing
 
 G8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A birth host died and one of its two guardians restarted. A lock on another host was still held after 15 s.

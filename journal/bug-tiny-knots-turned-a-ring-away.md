@@ -1,6 +1,7 @@
 # Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload
 
 New. Fixed.
+Found by the independent check of [another fix](bug-knots-have-no-limit.md).
 
 ## How it showed
 In memory, 20,000 transactions each waited four times for themselves. A sweep turned away members of a ring of eight beside them, which should have lost one victim as a deadlock.

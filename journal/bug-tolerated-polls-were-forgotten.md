@@ -1,6 +1,7 @@
 # A host forgot that its round trips were long at times, and held its work back again every three minutes
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a story with 64 hosts, one host's round trips took 100 ms for one second in three, and 10 ms otherwise. It got used to that after 21 s. Two and a half minutes later it committed about 60% of what was due, for 30 s.

@@ -1,6 +1,7 @@
 # A mirror that the next segment had torn could pass for whole
 
 New. Fixed.
+Found by the independent check of [another fix](bug-last-page-of-three-logs.md).
 
 ## How it showed
 In one of a thousand seeds of a test, a host crashed just after a seal and lost a page of that segment or its file. It started with a shorter log that it took for sound, without frames that had counted.

@@ -1,6 +1,7 @@
 # A move that raced with a seal was taken for a forgery, and the log's replicas were set aside
 
 New. Fixed.
+Found by the independent check of [another fix](bug-several-removed-keys.md).
 
 ## How it showed
 `remove`, `replace` or `rotate` did not reach a group's leader, which completed a move before gossip brought it the decree. The seal then refuted the true roster, and the replicas that had entered its epoch were set aside. A story in memory showed it.

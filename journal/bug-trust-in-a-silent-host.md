@@ -1,6 +1,7 @@
 # A restart waited for a birth host that had fallen silent minutes before
 
 H19. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A birth host and one of its guardians were paused. A host that it had once called worked on for two minutes, restarted, and kept its stores closed.

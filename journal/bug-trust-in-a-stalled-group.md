@@ -1,6 +1,7 @@
 # A restart waited for a birth host that ran on without a majority
 
 H19. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A birth host lost its majority while it was deciding a commit with host 4's redo. A minute later host 4 restarted, and all its stores stayed closed.

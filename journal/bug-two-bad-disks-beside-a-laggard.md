@@ -1,6 +1,7 @@
 # Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back
 
 New. Open.
+Found by an independent check.
 
 ## How it showed
 If two disks of a group are restored or lost, and a third replica has rebooted and lacks the last commits, the group decides nothing until `amalgam fleet vouch --no-disk-was-restored --on` names that host. A guardian that rests is such a laggard, so a power loss is enough.

@@ -1,6 +1,7 @@
 # Two stuck chains had a host refuse work that needed no lock
 
 New. Fixed.
+Found by the independent check of [another fix](bug-last-tries-turned-away.md).
 
 ## How it showed
 In a story, an owner that cannot yield began 400 transactions a second, each of 40 ms and without a lock. Every 400 ms two blockers of other owners stood in a chain for a moment.

@@ -1,6 +1,7 @@
 # Under the packaged unit, two copies of a host pushed each other out for ever
 
 G7. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A host's directory was copied to a second machine, and both ran. There were 27 stops in 30 s.

@@ -1,6 +1,7 @@
 # Two old disks beside a silent replica lost a confirmed commit
 
 G1. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A commit was on hosts 0, 1 and 2. Hosts 0 and 1 were restored from backups while host 2 was down. After 1.5 s the group opened without the commit, and a reader saw half of

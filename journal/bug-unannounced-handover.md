@@ -1,6 +1,7 @@
 # A ward that was lost just as it replaced a dead guardian left its transactions undecided
 
 H21. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A ward died between committing the move of a dead guardian's seat and announcing it. Three of the new four replicas ran, and decided nothing until the ward or the dead guardian was back.

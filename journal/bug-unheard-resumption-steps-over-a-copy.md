@@ -1,6 +1,7 @@
 # An old copy that restarted twice could outrank its successor by chance
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 Two copies of a host ran at once, and their incarnations differed only by a little in the random bits. If the older restarted twice before it heard anybody, it could take its disk for whole, and with three replicas lose commits of the other.

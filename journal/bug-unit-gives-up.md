@@ -1,6 +1,7 @@
 # The unit stopped restarting a daemon that had failed for five seconds
 
 H20. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 It was found by reading. A cause that passes, such as an address that is not up yet, would have left the host down until somebody started it.

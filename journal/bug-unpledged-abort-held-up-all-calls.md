@@ -1,6 +1,7 @@
 # One call that waited for the pledge of an abort held up the calls to every server of its host
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-host-undoes-an-unread-offer.md).
 
 ## How it showed
 A host had lost a guardian and its own disk hung, so it could poll and not force. After one abort at a server without `prepares_when_asked` and one more call to that server, no call reached any server there until the disk recovered.

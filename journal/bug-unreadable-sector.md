@@ -1,6 +1,7 @@
 # A sector that could not be read kept its host down for good
 
 H13. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 Every start failed with an input/output error, even if the sector was in a spare. One flipped bit in the file `cluster` did the same.

@@ -1,6 +1,7 @@
 # `amalgam log verify` said that no record was missing when most were
 
 W13. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 The disk of a host that was killed while it fetched its records was called sound, with exit code 0.

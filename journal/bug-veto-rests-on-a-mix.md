@@ -1,6 +1,7 @@
 # A veto could rest on a mix
 
 W16. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 After a transaction had lost a lock on some host, a server could veto it because of values that never stood together. The owner heard `vetoed` with that text, which `transact` does not retry.

@@ -1,6 +1,7 @@
 # A replica that was left out, or overruled, destroyed its copy without a word
 
 L6. Fixed.
+Found while L6, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
 A log was reopened from a survivor that had lost its last page. The two members that held every commit came back, dropped their replicas, and all four called those

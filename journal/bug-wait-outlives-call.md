@@ -1,6 +1,7 @@
 # A request for a lock outlived its call, and a transaction that waited for nobody was aborted as a deadlock
 
 W6. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A handler rejected while one of its tasks stood in a lock's queue. When the holder later waited for that transaction, the detector found a cycle.

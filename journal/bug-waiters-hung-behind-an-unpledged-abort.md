@@ -1,6 +1,7 @@
 # On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted
 
 New. Fixed.
+Found by the independent check of [another fix](bug-set-back-host-undoes-an-unread-offer.md).
 
 ## How it showed
 A transaction was born on a host that then lost its majority, and aborted there, as a deadlock's victim may. A transaction of a healthy host had a call in hand at one of its servers, which had not set `prepares_when_asked`.

@@ -1,6 +1,7 @@
 # A wait that outlasted its server's part in the transaction kept a true cycle standing
 
 New. Fixed.
+Found by the independent check of [another fix](bug-invented-waits.md).
 
 ## How it showed
 A stateless server invented a wait for each of three callers, replied to them, and left its reports as they were. The true cycle that those three then formed was not broken.

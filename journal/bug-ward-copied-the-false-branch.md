@@ -1,6 +1,7 @@
 # A ward that had been set back could copy the false branch at the gate, and never open
 
 New. Fixed.
+Found by the simulator.
 
 ## How it showed
 A ward was set back with its memory, wrote to one laggard, and was killed before its own disk had those entries. After its start it campaigned for ever, although all its guardians were well. Nothing was lost.

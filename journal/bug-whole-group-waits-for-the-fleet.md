@@ -1,6 +1,7 @@
 # A group that reboots whole stays closed while half of the fleet is down
 
 New. Open.
+Found by an independent check.
 
 ## How it showed
 If two or more machines of a group reboot while half of the fleet or more is out of reach, that group decides nothing, although all four replicas run on sound disks, and even if they were stopped with SIGTERM. `status` says so,

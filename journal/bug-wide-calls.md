@@ -1,6 +1,7 @@
 # One transaction with very many calls stopped its callee's daemon
 
 H8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 With 42,000 calls outstanding in one transaction, the host that served them stood still for seconds, and was taken for down.

@@ -1,6 +1,7 @@
 # Two transactions that waited for thousands of keys stopped their host's daemon
 
 H8. Fixed.
+Found by the independent reviews of `7223469`.
 
 ## How it showed
 A chain of two waiters with 10,000 keys each, and no cycle, stopped the daemon for about five seconds.

@@ -1,6 +1,7 @@
 # A survivor that was wiped during an interrupted reopening stalled its group until the last resort
 
 New. Fixed.
+Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 A reopening had proposed its handover and was interrupted, and a survivor lost its whole disk. The group then said that too few copies were left, although the missing members were back with theirs.
