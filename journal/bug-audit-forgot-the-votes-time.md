@@ -14,3 +14,6 @@ It excuses a timeout that gives that reason, at least 3 s after the request to c
 
 ## Tests
 The audit's test of its rules shows that such a timeout is still rejected without a fault, and after only 2 s.
+
+## An independent check
+The record of that run fails the former rule and passes this one. [The verdict on the change](changed-tests.md) says what the excuse can hide.

@@ -18,3 +18,7 @@ Tables must be locked before a cursor is opened, not only before it is used. A c
 
 ## Tests
 `a_cursor_that_is_older_than_its_tables_lock_gives_no_old_answer`.
+
+## An independent check
+On real processes, the case that had given an old answer is now vetoed. **So is a sound one that used to commit:** a cursor on one table is open, and a second is declared on another table and fetched from.
+The adapter does not know which cursor moves, and the second table was locked after the first cursor was opened. It commits if both tables are locked first, or if the first cursor is closed. No wrong answer was seen.

@@ -18,3 +18,6 @@ Nothing.
 
 ## Tests
 `a_cursor_with_hold_writes_nothing_at_a_readers_vote`.
+
+## An independent check
+On real processes, no row was left after an abort or a rejection. If such a cursor is never read, its functions now do not run even if the transaction commits, whereas PostgreSQL alone would run them.

@@ -18,3 +18,6 @@ Nothing.
 
 ## Tests
 `no_handler_spoils_its_connection_for_the_next`.
+
+## An independent check
+On real processes, `DEALLOCATE ALL` was vetoed, locked or not, and the service's only connection went on working. Before the fix it broke the next transaction.

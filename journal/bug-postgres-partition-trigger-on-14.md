@@ -18,3 +18,6 @@ Nothing.
 
 ## Tests
 `a_users_trigger_that_is_called_internal_still_has_its_reads_locked` sets the mark by hand, since the tests run on version 15.
+
+## An independent check
+This was only read, since version 14 was not at hand, and no flaw was seen. On version 15 a partition's deferred trigger ran just once, locked or not.

@@ -24,3 +24,6 @@ Nothing.
 ## An independent check
 On real processes, the first reproducer passes, and so do `LOCK` and a rejection after `SHOW`. But as of b7ef3f74 an unlocked `SAVEPOINT` or `SET CONSTRAINTS` takes the snapshot, and the first query then misses an acknowledged commit.
 The version before did not, for a transaction that ran alone, and nor does PostgreSQL by itself. The cause is the count of changed rows, which is now read before such a statement.
+
+Another tester has checked the second fix on real processes. The first query was fresh after `SET`, `SHOW`, `LOCK`, `SAVEPOINT`, `RELEASE` and `SET CONSTRAINTS`.
+No write passed for such a statement, whether behind comments or after a semicolon.

@@ -23,3 +23,6 @@ A request that is not answered keeps its connection for a second longer. One who
 ## An independent check
 On real processes, the first reproducer's owners lost no connection in 1,122 deadlocks. But as of 45925e8c a handler that makes the same requests lost 10 in 775, and an owner that makes them in a `TaskGroup` lost 7 in 619 aborts.
 By reading, the SDK cancels the handler on an abort, and the group cancels its other tasks. Both pass for the application's cancellation, which gets no time.
+
+Another tester has checked the second fix on real processes. Handlers lost no connection in 90 deadlocks. Task groups met no abort in that run, so it shows nothing of them.
+Owners that cancelled 1,346 of 5,166 requests at random moments, and then tried to commit, lost none either. Just the answered requests of committed transactions took effect, and each whole.

@@ -28,3 +28,7 @@ A handler whose stray task is refused before the response is complete now fails 
 ## An independent check
 On real processes, the first reproducer aborted 20 times in 20. But as of 2f387425 the first write still commits alone, with a whole response, if the body raises an error of its own before the second write.
 So it does if the response is complete before that write, by its `Content-Length` or as a 204. Each showed at least 19 times in 20, as before the fix, and never without the other middleware.
+
+Another tester has checked the second fix on real processes. All five cases aborted 20 times in 20. **But as of 886af8f7 an owner could get a 200 whose body was cut short or empty, and commit.**
+That takes a background task that raises, or is refused, within the wait, and an `@app.middleware("http")` outside `Join`. `Join` drops the bytes that it holds, and that middleware ends the body cleanly.
+The client notices only if a `Content-Length` reaches it. A file behind `GZipMiddleware` lost its last piece, and a plain response that the middleware rebuilt lost everything, 5 times in 5 each. The write was whole. Before that commit, so was the body.

@@ -18,3 +18,6 @@ Nothing below that limit.
 
 ## Tests
 `a_rejection_that_cannot_be_confirmed_is_not_passed_on`, in Rust and in Python.
+
+## An independent check
+This was only read. The daemon refuses a `Confirm` only at a limit or for lack of a right. A transaction that has ended gets an abort instead, so a veto does not become an `overload`.
