@@ -6,6 +6,9 @@ Found in the course of the other fixes. By whom was not recorded.
 ## How it showed
 If the log's user has a quota that the file system's free space does not show, a host that reaches it in a rush of writes can stay full until the quota is raised. Nothing is lost.
 
+The simulator meets it rarely, when it gives a quota to a disk that had shown no limit: once in 60,000 seeds of `9f411031`, in 2201726371443, and not in 80,000 of `4923c7d4`.
+Whether [the file that is now kept for the mirror](bug-log-ends-without-a-mirror.md) has made it likelier was not found out.
+
 ## The cause
 Until a file is refused, each run counts on the room that the file system says it has. Its spares hold the reserve and little more, and one pull with the save that follows it can take more than that.
 

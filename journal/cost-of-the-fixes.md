@@ -79,6 +79,8 @@ Simulation shows that nearly all of that was [the poll before each call](bug-fro
 | a service is new to a database in PostgreSQL | it started | it needs [an operator's word](../docs/postgres.md) |
 | two of five replicas are dead | the other three went on | with the defaults they [wait](bug-three-of-five-replicas-wait.md) |
 | a service in PostgreSQL moves while its former host is down | it moved on the operator's word | it [waits](bug-postgres-predecessor-on-an-old-disk.md) until that host is back or removed |
+| `add` or `reopen` in a fleet of odd size, with a majority of one host | it went on | it is [refused](bug-restored-host-forgets-a-bid.md), and so it is while [replaced or removed hosts](bug-replacement-made-up-a-majority.md) make up the majority |
+| a disk is nearly full | it took entries | it needs [one segment more](bug-log-ends-without-a-mirror.md) |
 | a host falls silent while others wait for its locks | they were free after 0.1 s | after about 1 s |
 
 ## Formats
