@@ -16,14 +16,13 @@ Such middleware runs the application in another task, which goes on before `Join
 A client that returns at the head must still raise if the body is lost, as [the guide](../docs/python.md) says.
 
 A second tester showed that half still committed if the body raised by itself, or if its `Content-Length` or a status of 204 had made the response whole before the second write.
-So whatever would complete a success is now held until the body has ended and the application has returned, and is dropped if that raises. The wait for its return ends after about 0.1 s, which [leaves a gap](bug-python-middleware-hides-an-error.md).
+That [is still open](bug-python-middleware-hides-an-error.md): a second fix, 886af8f7, made a worse bug and was undone.
 
 ## What it costs
-A background task delays its response by up to that time, and aborts the transaction if it raises within it.
 A handler whose stray task is refused before the response is complete now fails its transaction, even if it catches the error.
 
 ## Tests
-`test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware`, `test_nor_if_that_body_raises_or_its_response_seems_whole` and `test_a_response_does_not_wait_for_the_end_of_a_background_task`.
+`test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware` and `test_a_response_does_not_wait_for_the_end_of_a_background_task`.
 
 ## An independent check
 On real processes, the first reproducer aborted 20 times in 20. But as of 2f387425 the first write still commits alone, with a whole response, if the body raises an error of its own before the second write.

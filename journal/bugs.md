@@ -97,7 +97,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](bug-postgres-new-column.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](bug-python-gateway-receipt.md) | fixed |
 |  | [Half of the work of a streamed body committed behind other middleware](bug-python-stream-behind-middleware.md) | fixed |
-|  | [Half of a streamed body's work commits if other middleware hides its error](bug-python-middleware-hides-an-error.md) | **open** |
+|  | [Half of a streamed body's work commits behind middleware that is inside `Join`](bug-python-middleware-hides-an-error.md) | **open** |
 |  | [Aborts used up the connections of an asynchronous HTTP client](bug-python-abort-leaks-http-connections.md) | fixed |
 |  | [`transact` passed on a rejection that it had not been able to confirm](bug-rejection-unconfirmed-at-a-limit.md) | fixed |
 | W16 | [A handler could see a mix, in a transaction that was bound to abort](bug-handler-sees-a-mix.md) | fixed |

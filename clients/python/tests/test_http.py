@@ -184,7 +184,15 @@ def stop_halfway(cluster: Cluster, host: Host, client: httpx.Client, how: str) -
     return once(host, 1, "layered", "count debit")
 
 
-@pytest.mark.parametrize("how", ["raises", "rejects", "length", "empty"])
+# Known issue: journal/bug-python-middleware-hides-an-error.md
+# A 204 may also abort, now and then.
+@pytest.mark.parametrize(
+    "how",
+    [
+        pytest.param(how, marks=pytest.mark.xfail(strict=how != "empty", raises=AssertionError))
+        for how in ["raises", "rejects", "length", "empty"]
+    ],
+)
 def test_nor_if_that_body_raises_or_its_response_seems_whole(
     cluster: Cluster, host: Host, client: httpx.Client, how: str
 ) -> None:

@@ -6,7 +6,6 @@ The caller's end is `tx.request`. The headers are those of Rust's `amalgam-tower
 import asyncio
 import contextvars
 import logging
-import math
 from collections.abc import Awaitable, Callable, Mapping, MutableMapping
 from functools import partial
 from typing import Any, TypeVar
@@ -25,9 +24,6 @@ _App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
 
 _SCOPE_KEY = "amalgam"
 _REOPENING_PAUSE_S = 0.5
-# An error needs some turns of the loop to come out, however busy that is. So a wait has many steps.
-_ERROR_WAIT_STEPS = 50
-_ERROR_WAIT_STEP_S = 0.002
 
 
 def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
@@ -80,11 +76,6 @@ class _Visit:
         self._task: asyncio.Task[None] | None = None
         self._status: asyncio.Future[int] = asyncio.Future()
         self._has_replied = asyncio.Event()
-        #: After so many more bytes the caller would take the response for a whole success.
-        self._bytes_left: float | None = None
-        #: What would complete it.
-        self._held: list[_Message] = []
-        self._has_ended: asyncio.Future[None] = asyncio.Future()
 
     async def run(self, door: Door[Any]) -> None:
         try:
@@ -94,7 +85,6 @@ class _Visit:
                 return await self._answer(403 if isinstance(error, Refused) else 503, error, [])
             self._has_replied.set()
             if self._task and self._status.done() and not self._status.cancelled():
-                await self._complete(self._task)
                 await self._task
             else:
                 await self._answer_in_its_place()
@@ -133,7 +123,6 @@ class _Visit:
 
         But other middleware may let the application run ahead of its head, or hide its errors.
         So a response breaks off once some of its work has been refused, and its caller aborts.
-        And what would complete a success is left to `_complete`.
         """
         if message["type"] == "http.response.start":
             self._status.set_result(message["status"])
@@ -141,44 +130,9 @@ class _Visit:
             # A gateway may pass on the headers of another response, with that one's receipt.
             others = [it for it in message.get("headers", ()) if it[0].lower() not in self._ours]
             message = {**message, "headers": [*others, *self._ours.items()]}
-            if message["status"] < 400:
-                self._bytes_left = _length(self._scope, message)
-        self._ensure_whole()
-        if self._bytes_left is None:
-            return await self._send(message)
-        self._bytes_left -= len(message.get("body", b""))
-        is_last = message["type"] != "http.response.start" and not message.get("more_body")
-        if is_last:
-            self._held.append(message)
-            if not self._has_ended.done():
-                self._has_ended.set_result(None)
-        elif self._bytes_left > 0:
-            await self._send(message)
-        elif not self._held:
-            self._held.append(message)
-
-    async def _complete(self, task: asyncio.Task[None]) -> None:
-        """Middleware may end a body cleanly, and only then raise the error that cut it short.
-
-        So the end waits for the application to return. That wait is short, because a background
-        task may need the transaction's locks.
-        """
-        either: list[asyncio.Future[Any]] = [task, self._has_ended]
-        await asyncio.wait(either, return_when="FIRST_COMPLETED")
-        for _ in range(_ERROR_WAIT_STEPS):
-            if not task.done():
-                await asyncio.wait([task], timeout=_ERROR_WAIT_STEP_S)
-        if task.done():
-            task.result()
-        if self._has_ended.done():
-            self._ensure_whole()
-            for message in self._held:
-                await self._send(message)
-            self._bytes_left = None
-
-    def _ensure_whole(self) -> None:
         if self._call and self._call._has_refused:
             raise Refused("a handler went on in its transaction after the head of its response")
+        await self._send(message)
 
     async def _answer_in_its_place(self) -> None:
         """With the receipt, or the caller would take a veto for a lost response, and try again."""
@@ -200,14 +154,6 @@ class _Visit:
         headers = [(b"content-type", b"text/plain; charset=utf-8"), *headers]
         await self._send({"type": "http.response.start", "status": status, "headers": headers})
         await self._send({"type": "http.response.body", "body": describe(why).encode()})
-
-
-def _length(scope: _Message, head: _Message) -> float:
-    """How much of a body a client waits for."""
-    if scope["method"] == "HEAD" or head["status"] in (204, 304):
-        return 0
-    lengths = (int(value) for name, value in head["headers"] if name.lower() == b"content-length")
-    return next(lengths, math.inf)
 
 
 async def _keep_open(door: Door[Any]) -> None:
