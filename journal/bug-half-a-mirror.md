@@ -20,3 +20,7 @@ Such a start writes one file before the host opens, and not just after.
 
 ## Tests
 `a_start_gives_the_frames_that_it_finds_a_mirror_if_they_have_none`.
+
+## An independent check
+On real processes. The tester's first case now keeps its commit. In 22 rounds of load and power loss, with about 17,800 commits, hosts lost their last file, its last page or its mirror, and every host opened with no wrong answer.
+Some rounds had full disks, some took turns with the build before this round, and one series began on an earlier version.

@@ -23,3 +23,7 @@ The last resort takes three seconds more from the replicas that did not ask befo
 
 ## Tests
 `a_survivor_that_reaches_any_member_of_a_working_group_refuses_the_last_resort` and those after it. `a_survivor_agrees_to_the_last_resort_if_the_majority_is_gone` and the two after that show that it does not refuse too much.
+
+## An independent check
+On real processes, one run each. Both of the tester's cases are refused and keep every commit. So is a third, in which the ward is cut off from two guardians.
+The last resort still went ahead, and kept every commit, from the ward alone, from one guardian, from two, and after three disks were wiped in a power loss.

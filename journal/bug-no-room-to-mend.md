@@ -19,3 +19,7 @@ The log has one spare less until the disk has room.
 
 ## Tests
 `nor_does_it_on_a_full_disk`, which follows `the_loss_of_the_last_page_or_file_loses_no_frame_whenever_the_start_is_cut_short`.
+
+## An independent check
+On real processes, the tester's case of a file that is cut short now keeps its commit, as did [the rounds with full disks](bug-half-a-mirror.md#an-independent-check).
+By reading, a disk that shows enough room and then refuses the new file has lost the old one by then. That host counts as a lost disk, as it did before, but has less to salvage. This was not tried.

@@ -18,3 +18,7 @@ In a fleet of odd size `add` and `reopen` take one more host, unless all answer:
 
 ## Tests
 `nor_does_a_majority_of_one_give_out_an_id`. Without the fix that command succeeds.
+
+## An independent check
+By reading, the change only refuses more. On real processes five hosts of nine can no longer add a host or reopen a log, so the earlier testers' cases stop at their first step.
+With two hosts of five dead, `reopen` was refused. Replacing one of them, with the word that its old machine is off, brought the logs back with every commit.

@@ -18,3 +18,6 @@ In a fleet of odd size a seal takes one more host: four of five, or six of nine.
 
 ## Tests
 `a_majority_of_one_seals_nothing`. The tester's case now keeps every commit.
+
+## An independent check
+On real processes, in fleets of three and five. With a majority of one, `replace` went ahead and said that it had sealed nothing, and a later `rotate` succeeded. So in a fleet of three, replacing a dead host now always needs that `rotate`. The case with the restored host was checked only by reading.

@@ -22,3 +22,8 @@ A disk that `init` made still refuses the word if it has pulled entries at its f
 
 ## Tests
 `a_slow_guardian_of_an_added_host_takes_the_operators_word`. The seed passes with the fix. `an_empty_disk_that_such_a_founder_has_misled_does_not_even_after_a_reboot` shows the refusal that stays.
+
+## An independent check
+By reading, and on real processes with three and four replicas. An added host went back to its first disk, a wiped guardian believed it, and the word was given for one host or for all. The slow guardian itself was not staged.
+Nothing was found that this fix makes worse. With three replicas, a commit that only those two disks held was lost once the word was given for the wiped host, which had pulled no entry and could not reach the third. The build before this round lost it too, and that word is false.
+Where the third replica had the commit, the group opened with it in six runs of seven, and in one went on waiting. Both builds wait like that if the wiped guardian starts last.

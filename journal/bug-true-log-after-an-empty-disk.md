@@ -29,3 +29,8 @@ A host that loses a seat and takes it again while its own replica is never curre
 ## Tests
 `true_logs_outlive_a_reboot_with_their_directories_unmounted`, `also_if_the_empty_disks_have_copied_from_the_fourth_host`, `and_a_second_start_without_them`, `but_the_seat_that_was_filled_meanwhile_counts_as_lost_however_often_the_log_comes_back`
 and `an_empty_disk_that_fills_one_seat_forgets_no_mark_of_another`. `a_seat_in_which_the_true_log_has_served_since_a_reboot_shows_a_backup_to_be_old_in_all` guards what must stay.
+
+## An independent check
+On real processes. Both of the tester's cases now open with the commit after the operator's word. The two cases of the fix before still pass, and ten random histories of lost and restored disks on machines that stayed up gave no wrong answer.
+**The cost above is real.** Three hosts rebooted, ran on empty directories, and then started on short backups. The group opened without a confirmed commit in two runs of two, where the build before this round waited.
+That is [three old disks across reboots](bug-three-bad-disks-across-reboots.md), and without the run on empty directories that build lost the commit too. Without the reboot the group waits.

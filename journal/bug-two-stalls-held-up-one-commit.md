@@ -17,3 +17,7 @@ With six replicas or more, a few more packets after each hedge.
 
 ## Tests
 That test, unchanged. Its slowest commit now takes 8.5 ms.
+
+## An independent check
+By reading, the change only chooses who rests, and not what counts as a majority. On real processes with six replicas, pairs of hosts were paused 175 times within 20 ms of each other, with five power losses that each wiped one disk.
+None of 1,732 commits was lost or answered wrongly. Latency was not measured.
