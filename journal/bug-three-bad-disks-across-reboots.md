@@ -6,6 +6,8 @@ Found while G5, which an independent review had reported, was being fixed and ch
 ## How it showed
 If the three disks that hold a commit all go bad at once, two or three of them are backups that start after a reboot, and the fourth replica has seen no commit since the newest of those backups, the group opens without that commit. Another host may still show its part of the transaction.
 
+A run on empty disks between the reboot and the backups makes no difference. At `4923c7d4` it could make the group wait, by a rule that [also gave up true logs](bug-marker-forgot-the-lost-log.md).
+
 ## The cause
 The commit is gone with its three copies, so the group could only refuse to open. Take the newest backup, and say that the fourth has heard nothing since. Now let that machine lose power at the moment of the backup instead, and let the others be as they are.
 Every replica sees the same in both histories. In the second no commit was lost. If all three backups are of one time it is a plain power loss, after which the second promise demands that the group opens by itself.

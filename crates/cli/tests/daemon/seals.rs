@@ -59,7 +59,6 @@ fn nor_if_its_other_half_was_being_reopened() {
     assert_eq!([0, 1].map(|group| is_sealed(directory, group)), [false, true]);
 }
 
-/// The old machine may have been the only one of these five to hear of another operator's bid.
 /// The one host that it shares with another such majority may have been restored since.
 #[test]
 fn a_majority_of_one_seals_nothing() {
@@ -70,6 +69,7 @@ fn a_majority_of_one_seals_nothing() {
     assert!(!is_sealed(cluster.directory(), 0));
 }
 
+/// The old machine may have been the only one of these five to hear of another operator's bid.
 #[test]
 fn a_replacement_does_not_make_up_the_majority_for_a_seal() {
     let cluster = Fixture::plain(8);
