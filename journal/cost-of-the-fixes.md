@@ -3,6 +3,26 @@
 Each bug's file says what its fix costs in kind. This page has the measurements, against `7223469`.
 
 ## Speed
+These are alternating runs of `amalgam bench`, with release builds of `7223469` ("before") and `fdd8b2ee`, on a virtual machine with 32 cores that ran nothing else. The three runs of each are given in their order, and none is left out.
+Every run passed its check. "The setting" is `machines_are_never_set_back`, which `bench` turns on with `--machines-are-never-set-back`. In each round its runs came after those with the defaults.
+
+| | build | p50, ms | p99, ms | commits per core-second | tries turned away, % | never committed | TCP segments a transaction |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--hosts 8 --rate 3000 --seconds 10 --ordered` | before | 3.9, 3.7, 3.4 | 8.0, 7.2, 6.5 | 601, 617, 642 | under 0.01 | 0, 0, 0 | 16 |
+| | the defaults | 27, 30, 26 | 2,710, 4,450, 2,440 | 313, 297, 313 | 16, 18, 15 | 7, 4, 3 | 50 |
+| | the setting | 6.4, 6.5, 6.3 | 14, 14, 14 | 428, 421, 436 | 0.06, 0.07, 0.05 | 0, 0, 0 | 36 |
+| `--hosts 40 --rate 6000 --seconds 8 --warm-up 3` | before | 4.6, 3.4, 3.3 | 29, 7.0, 6.5 | 444, 478, 495 | 0.24, 0.03, 0.03 | 0, 0, 0 | 16 |
+| | the defaults | 150, 290, 104 | 18,240, 19,860, 18,370 | 134, 134, 139 | 46, 50, 49 | 0, 0, 0 | 104 to 105 |
+| | the setting | 9.9, 9.0, 8.2 | 28, 24, 24 | 326, 334, 341 | 0.51, 0.42, 0.48 | 0, 0, 0 | 35 |
+
+A try is turned away when it ends as `overload`. With its warm-up, a run has 33,008 transactions on 8 hosts and 66,084 on 40, and each may be tried 17 times.
+The machine's host was busy at times. Its cores waited for the host's for 17, 1.3 and 0.4 s in all in the rounds of `7223469`, which took 24 to 25 s each, and for 16, 27 and 7 s in those of `fdd8b2ee`, which took 69 to 71 s.
+
+**With the defaults, p50 is about 7 times as long as before on 8 hosts, and about 44 times on 40,** by the median of the three runs. A core commits half as much on 8 hosts, and a little over a quarter as much on 40.
+**In every run on 8 hosts a few transactions never committed.** With the setting all committed, p50 is 1.8 and 2.6 times as long as before, and a core commits about 30% less.
+
+### Older runs: pledges
+This table and all those below it are older, and their builds lack later fixes.
 `amalgam bench`, release builds of `7223469` and `26030a2` in turn, on a virtual machine with 32 cores that ran nothing else. The three runs of each are given in their order. Every run passed its check.
 Its host was busy at times, most of all in the first run of `7223469` and the third of `26030a2`. Later fixes are not in these figures. "The setting" is `machines_are_never_set_back`.
 
@@ -23,7 +43,7 @@ Its host was busy at times, most of all in the first run of `7223469` and the th
 at the brief's 150 transactions a second for each host. A quarter to two fifths of all tries are then turned away as `overload`, and their owners wait for seconds. One transaction of one run never committed.
 The fix stays, since without it one reverted machine loses commits.
 
-### The mirror, and a pledge for every call
+### Older runs: the mirror, and a pledge for every call
 The same, for `bc0829a9` and `0a941c9a`. Between them came [the mirror of each force](bug-last-page-of-three-logs.md), [a pledge for every call and return](bug-set-back-host-forgets-a-first-call.md) and
 [the end of holds in chronic thrashing](bug-holds-fed-the-thrashing.md), which were not measured apart. The machine's host was busy in the first two runs of `bc0829a9`.
 
@@ -40,7 +60,7 @@ The same, for `bc0829a9` and `0a941c9a`. Between them came [the mirror of each f
 
 So with the defaults the hottest keys are further past their limit. With the setting the mirror shows most where 40 hosts share one disk.
 
-### Before pledges
+### Older runs: before pledges
 The same, for `7223469` and `1cb8555`.
 
 | | build | p50, ms | p99, ms | commits per core-second | TCP segments a transaction |

@@ -216,8 +216,8 @@ pub struct Config {
     /// promise what it has not logged, so a call takes no force, and a commit one instead of three. If the word is false,
     /// one such revert can lose a commit, or commit half-done work.
     ///
-    /// With 8 hosts at 3,000 transactions a second it took p50 from 24 to 29 ms down to 6 to 7, and
-    /// p99 from 1.8 to 4.4 s down to 13 to 16 ms. It is off because data comes before time, and a
+    /// With 8 hosts at 3,000 transactions a second it took p50 from 26 to 30 ms down to 6 to 7, and
+    /// p99 from 2.4 to 4.5 s down to about 14 ms. It is off because data comes before time, and a
     /// host cannot count on being told of a revert. Turn it on, for all hosts alike, on bare
     /// machines and wherever no memory is ever resumed. See
     /// `journal/bug-set-back-forgets-what-was-not-logged.md`, and `journal/cost-of-the-fixes.md`
