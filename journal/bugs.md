@@ -423,6 +423,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two guardians that stalled together could each hold up the same commit](bug-two-stalls-held-up-one-commit.md) | fixed |
 |  | [A peer was given up to 75 ms less than the patience when answers had just become slow](bug-beat-counted-for-more-than-it-took.md) | fixed |
 |  | [The audit called a timeout of the votes a missed deadline](bug-audit-forgot-the-votes-time.md) | fixed |
+|  | [After a very long field, a turn with a small input can allocate megabytes](bug-long-field-costs-a-later-turn.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -163,26 +163,35 @@ fn local_requests() {
 /// cluster checks that of every output.
 #[test]
 fn long_fields() {
-    fuzz(|rng| {
-        let (mut cluster, mut tried) = (Cluster::new(rng.random()), 0);
-        cluster.work(100, &mut |input| {
-            let Input::Request(session, request) = input else { return None };
-            let sample = frame(&with_reasons(rng, request)).split_off(4);
-            // The disks of this cluster have no room for the longest records that are allowed.
-            let bytes = match rng.random_range(0..40) {
-                0 => rng.random_range(PAYLOAD_BYTES_MAX + 1..FRAME_BYTES_MAX),
-                1..10 => rng.random_range(100..5000),
-                _ => return None,
-            };
-            let body = mutate::inflate(rng, &sample, bytes);
-            tried += 1;
-            let bytes = [&(body.len() as u32).to_le_bytes(), &body[..]].concat();
-            Some(Input::Request(*session, Request::read(&mut bytes[..].into()).ok()??))
-        });
-        assert!(cluster.calm_down(), "the hosts do not come to rest");
-        assert!(cluster.stops.is_empty(), "{:?}", cluster.stops);
-        tried
+    fuzz(round_of_long_fields);
+}
+
+// Known issue: journal/bug-long-field-costs-a-later-turn.md
+#[test]
+#[should_panic(expected = "bytes are out of proportion")]
+fn no_turn_after_a_long_field_takes_memory_out_of_proportion() {
+    round_of_long_fields(&mut rand::SeedableRng::seed_from_u64(3535));
+}
+
+fn round_of_long_fields(rng: &mut SmallRng) -> u64 {
+    let (mut cluster, mut tried) = (Cluster::new(rng.random()), 0);
+    cluster.work(100, &mut |input| {
+        let Input::Request(session, request) = input else { return None };
+        let sample = frame(&with_reasons(rng, request)).split_off(4);
+        // The disks of this cluster have no room for the longest records that are allowed.
+        let bytes = match rng.random_range(0..40) {
+            0 => rng.random_range(PAYLOAD_BYTES_MAX + 1..FRAME_BYTES_MAX),
+            1..10 => rng.random_range(100..5000),
+            _ => return None,
+        };
+        let body = mutate::inflate(rng, &sample, bytes);
+        tried += 1;
+        let bytes = [&(body.len() as u32).to_le_bytes(), &body[..]].concat();
+        Some(Input::Request(*session, Request::read(&mut bytes[..].into()).ok()??))
     });
+    assert!(cluster.calm_down(), "the hosts do not come to rest");
+    assert!(cluster.stops.is_empty(), "{:?}", cluster.stops);
+    tried
 }
 
 /// The cluster's stores never explain themselves, so some of their requests are made to.
