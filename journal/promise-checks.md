@@ -9,8 +9,30 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before 094eee6 only the second way existed.
 
+## At fdd8b2ee
+This is the latest check. An author of the fixes ran the last checker's scripts, unchanged, on a release build with seed 370134. Only one change to the product came after it: [the undoing of a fix](bug-python-middleware-hides-an-error.md) in Python's `Join`.
+It had 26 cores at a load average of 50 to 145, beside the project's tests. Of 363 runs 326 passed, 12 failed as their known issues say, 12 as they did at 4923c7d4, and 13 otherwise.
+The judged histories had 4,105,565 attempts, 1,156,399 commits and 3,726 faults, with no lost, mixed or stale value and no false victim. The three scenarios that lose a commit outside their history still do.
+
+A run broke P1, P2, P3, P4, P5, P7, P8, P10, P17, P19, P20, P34, P39, P42, P44, P49, P51, P76 and P89. P4, P17 and P34 are there for one run in which an abort was heard 2 s late, a cycle stood for 3 s and an attempt failed with no fault.
+P73 was left to [the alternating runs](cost-of-the-fixes.md). Nothing was seen against the other 70, and those of them that have a known issue are still broken. All six runs of `small_disk*` now pass, and so do four of `chaos` and 69 of 72 first reproducers.
+
+The 13 broke rules about time, overload, false alarms or floors. To tell the machine from the fixes, twelve of them then ran on both builds side by side, with the same seed. That does not undo their failures.
+
+| scenarios | fdd8b2ee | 4923c7d4 |
+| --- | --- | --- |
+| `healthy`, `bad_disks`, `birth_hosts_lost`, `one_disk_hangs`, `postgres_scans_and_absent_rows`, `upgrade_in_a_crash` | fail | fail |
+| `birth_hosts_lost+log`, `one_disk_hangs+log`, `healthy_contention`, `news_is_held_up`, `tower_under_kills`, a bench with stolen time | pass | pass |
+| `larger_gridlock`, which had one late cycle | not run again | not run again |
+
+So on a crowded machine, with the defaults, honest work gets `overload`, a restarted service can take over 5 s to return, and beside a hung disk a decision took just over 5 s. Only the first has [a known issue](bug-defaults-carry-less-load.md) of its own.
+
+**Testers** attacked 4923c7d4 and then each fix, on real processes, with checkers of their own. The bugs' files say which found what. The last of them still found a bug in a fix, so expect more.
+Three things that they saw once are not explained: late decisions in the test `the_fleet_grows_shrinks_and_restarts_under_load_and_no_promise_is_broken` at a load average of 600, a group without a majority for 15 s beside one dead host at a load of 100,
+and a gate that stayed closed after the operator's word in one run of seven.
+
 ## At 4923c7d4
-This is the latest check. It had eight cores of a machine at a load average of 60 to 180, a shared disk, and seed 4101. No existing scenario, rule or limit was changed.
+This check had eight cores of a machine at a load average of 60 to 180, a shared disk, and seed 4101. No existing scenario, rule or limit was changed.
 It ran all 268 scenarios, 72 of the 73 first reproducers, and 27 runs of the kinds below. The histories that the audit's rules judged had 2,612,267 attempts, 1,146,222 commits and 3,084 faults, with no lost, mixed or stale value and no false victim.
 
 A run broke P1, P2, P3, P5, P7, P8, P19, P20, P36, P39, P42, P44, P47, P49, P51, P76, P86 and P89. P10 and P73 were not met on eight cores. P40 and P67 were tried only in part with the defaults, since `operators_look_on` hung.
