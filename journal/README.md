@@ -20,7 +20,7 @@ small, and wrote the transaction manager anew around it. Ten mechanisms against 
 
 Then independent reviews read the code with our promises in hand, and reproduced some hundred bugs that no seed had found. Half of those that lost data destroyed a sound copy on
 somebody's word. We gave up the gate's timeout, the lease and yielding, each of which had bought time with a wrong answer, and [paid for it](cost-of-the-fixes.md). Where an older entry disagrees with
-[a bug's file](bugs.md), that file is right.
+[a bug's file](bugs/README.md), that file is right.
 
 **Read these first:**
 1. [How the decision outlives its host](coordinator-survival.md): the central choice.
@@ -128,7 +128,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 ## Testing and measuring
 | entry | question | answer |
 | --- | --- | --- |
-| [Bugs](bugs.md) | What was wrong, and what found it? | An index of their files, and a line for each earlier one |
+| [Bugs](bugs/README.md) | What was wrong, and what found it? | An index of their files, and a line for each earlier one |
 | [The simulator](simulator.md) | What runs under a seed, and who judges it? | The real state machines, judged by what everybody heard |
 | [Models](gate-model.md) | Is each rule of the gate, of commit and of the detector needed? | Yes: each has a counter-example without it |
 | [Models of the coordinator log](coordinator-log-model.md) | Does it hold in deep trees, at old copies, and through crashes in a restart? | Yes, with 41 rules, each of which has a counter-example. Seven were missing or loosely worded |

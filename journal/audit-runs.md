@@ -98,7 +98,7 @@ bystanders' worst second was 81 ms in `healthy` and 137 ms in `convoys_and_chain
 16 hosts of 30 services on 8 VMs, at 1,500 a second for 130 s, forcing through io_uring. The faults were power loss on single machines and
 then on all, a partition both ways and one way, a pause, a slow disk, a machine that came back with empty disks, and a clock set 3 hours
 forward and back (which the histories do not show). The same somebody judged them at `e5179ab`, at a load average of 38 that has no bearing
-on the result, with `python3 tests/audit --history FILE --landing-ms 500`. **It exits with 1 for both.** The VMs' load was not recorded.
+on the result, with `python3 dev/audit --history FILE --landing-ms 500`. **It exits with 1 for both.** The VMs' load was not recorded.
 
 | commit | attempts | unknown outcomes | the five promises | `no_false_alarm` |
 | --- | --- | --- | --- | --- |
@@ -182,7 +182,7 @@ fixes cured the false `overload`s, the false `failure`s or the late probes. No w
 16 hosts of 30 services on 8 VMs at `b3f7851`, at 1,500 a second for 110 s, forcing through io_uring. The faults were power loss on one machine and
 later on three, a partition both ways and one way, a pause, a slow disk, a machine that came back with empty disks, and one whose clock was set 3 hours
 forward and back (which the history does not show). The same somebody judged the history once, and did not record it.
-`python3 tests/audit --history FILE --landing-ms 500` **exits with 0.**
+`python3 dev/audit --history FILE --landing-ms 500` **exits with 0.**
 
 All 166,601 transactions committed in the end, in 294,259 attempts, and 84 deadlocks were broken. Eight outcomes were unknown, and all were resolved
 as committed. The slowest took 4.5 s, for most of which its group had no majority. There was no false `failure`.

@@ -38,7 +38,7 @@ its owner gave up, and so found it faster than the disk. [The guarantees](../doc
 
 ## Beyond traces
 A trace cannot say "over HTTP", "checkpoint" or "remove this host", and `amalgam orders` judges itself. We could have written a checker
-for each feature. Instead a driver in Python, `tests/audit/live`, plays the same traffic and writes the same history, so the old rules
+for each feature. Instead a driver in Python, `dev/audit/live`, plays the same traffic and writes the same history, so the old rules
 judge the new paths: a request that ran twice is just a value that does not add up. The price is about 200 transactions a second, so a
 slow pace of forces holds commits open for the faults to hit. One more scenario moves guardians under `replay`, at 1,000 a second.
 

@@ -1,6 +1,6 @@
 # Blockers first, short queues, and a stuck blocker yields
 
-> Since then [nobody yields](bug-cycles-ended-as-conflict.md), and [old retries have a place in every queue](bug-starved-retries.md).
+> Since then [nobody yields](bugs/cycles-ended-as-conflict.md), and [old retries have a place in every queue](bugs/starved-retries.md).
 
 This is the rule for lock contention, and the limit for processors. They replace [clogs](clogs.md), haste, the
 [window](twice-the-load.md) and the [lanes](failover.md). [The tour](../docs/architecture.md#under-load) says how they work.

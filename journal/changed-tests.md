@@ -2,50 +2,50 @@
 
 A fault test that fails is no reason to change its limits, timing, workload or seed. One that is wrong must be replaced by one as strict, and somebody else must check that.
 These are the verdicts of independent checks on the last such changes. They read the diffs and ran next to nothing, so the figures and the causes of failures are their authors'.
-Verdicts on other changes are in [the bugs' files](bugs.md).
+Verdicts on other changes are in [the bugs' files](bugs/README.md).
 
 ## Stories and the simulator
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
 | `a_busy_ward_asks_only_a_majority…` | Segments of 256 kB in place of 8 kB, and at most 415 messages in place of 449 | **Yes: workload and limit.** It had sent 455 | **In part.** It is tighter within a segment, but meets the end of none. So it no longer bounds the hedges there, which is what had grown |
 | `a_spell_of_slow_disks…` | It waits 400 ms more before the cut | **Yes: timing** | Yes. The limit is the same, and no ward could meet it while a guardian that it needs is in a force of 400 ms |
-| The operators of the reopening stories and of the simulator | They make the decree first, as the real one does. The hasty one looks four times, not three | With [a fix](bug-restored-survivor-forgot-its-vote.md) that needs the decree | Yes. No judge changed, and the first look now goes to the decree |
+| The operators of the reopening stories and of the simulator | They make the decree first, as the real one does. The hasty one looks four times, not three | With [a fix](bugs/restored-survivor-forgot-its-vote.md) that needs the decree | Yes. No judge changed, and the first look now goes to the decree |
 | The simulator's revivals and harassments | Three revivals in ten cut off only the other survivor. The release of locks is judged after a harassment too | No | Stricter. But a seed with a revival takes another course now |
-| `nobody_is_shown_a_mix_by_two_calls_at_once` | With a token, the bearer must be stopped before the writer commits | With the fix for [streamed requests](bug-streamed-request-shows-a-mix.md) | Yes, with the same last assertion. It no longer catches `token-skips-validation`, at which `nor_if_the_writer_has_called_by_a_token` is aimed |
+| `nobody_is_shown_a_mix_by_two_calls_at_once` | With a token, the bearer must be stopped before the writer commits | With the fix for [streamed requests](bugs/streamed-request-shows-a-mix.md) | Yes, with the same last assertion. It no longer catches `token-skips-validation`, at which `nor_if_the_writer_has_called_by_a_token` is aimed |
 | `a_confirmation_finds_an_old_copy…` | It also runs without pledges | No | Stricter |
-| `the_cluster_reaches_the_rarer_paths` | Its body is the same, but in the fuzzers' cluster [stores now die alone too](bug-fuzzers-met-no-objection.md) | **Yes**, the cluster's workload and dice | Yes, with one more kind of fault |
-| `cancel_the_wait_for_a_standby`, for PostgreSQL | It waits until synchronous replication is on, in place of repeating its transaction until then | It seems | Yes. It must still cancel the `PREPARE`, and then see an abort. A later check ran it too: without the fix for [warnings that are off](bug-postgres-silent-standby.md), it fails |
+| `the_cluster_reaches_the_rarer_paths` | Its body is the same, but in the fuzzers' cluster [stores now die alone too](bugs/fuzzers-met-no-objection.md) | **Yes**, the cluster's workload and dice | Yes, with one more kind of fault |
+| `cancel_the_wait_for_a_standby`, for PostgreSQL | It waits until synchronous replication is on, in place of repeating its transaction until then | It seems | Yes. It must still cancel the `PREPARE`, and then see an abort. A later check ran it too: without the fix for [warnings that are off](bugs/postgres-silent-standby.md), it fails |
 | `with_the_defaults::the_same_network_carries_the_same_load`, an expected failure | It offers 130 a second in place of 100, and still asks for nine tenths. Its twin with the setting runs both | **Yes: workload.** It had begun to pass | Yes, it demands more. This one was run: at 100 a second ten seeds gave 533 to 583 commits of the 540 asked, so two failed, and the first form cannot be a plain test. At 130 they gave 532 to 579 of 702. Neither form would notice a collapse, so `but_it_gets_back_to_what_it_can_carry` now asks for 480 at both loads |
-| `the_newcomer_does_not_wait_for_the_missing_ward…` | After the survivors' second reboot it demands a wait, and gives the operator's word | **Yes**, with [a fix](bug-gate-skipped-members-after-a-reopening.md) that shows the former demand to be unsafe | For data, yes, and the former demand was indeed unsafe. **It no longer demands that the group recover by itself.** The reboots also come 500 ms later, once the newcomer has caught up, so its first case is no longer run |
-| `followers_do_not_count_the_copy_of_a_leader…`, `beside_a_dead_host_all_other_daemons…` | Their cases with three of five run under `machines_are_never_set_back`, and each has a new one with the defaults | **Yes**, with [the fix for five replicas](bug-set-back-with-five-replicas.md) | Under the setting, yes: the faults and assertions are the same. With the defaults the first no longer depends on the rule that it was written for |
-| The simulator's judges of progress, and its harassments | With the defaults, a group of five is owed a decision only with four in reach | With the same fix | **No, weaker than promise 2**, which [an expected failure](bug-three-of-five-replicas-wait.md) records. The number is the judge's own and not the system's. Groups of five are now set back too |
+| `the_newcomer_does_not_wait_for_the_missing_ward…` | After the survivors' second reboot it demands a wait, and gives the operator's word | **Yes**, with [a fix](bugs/gate-skipped-members-after-a-reopening.md) that shows the former demand to be unsafe | For data, yes, and the former demand was indeed unsafe. **It no longer demands that the group recover by itself.** The reboots also come 500 ms later, once the newcomer has caught up, so its first case is no longer run |
+| `followers_do_not_count_the_copy_of_a_leader…`, `beside_a_dead_host_all_other_daemons…` | Their cases with three of five run under `machines_are_never_set_back`, and each has a new one with the defaults | **Yes**, with [the fix for five replicas](bugs/set-back-with-five-replicas.md) | Under the setting, yes: the faults and assertions are the same. With the defaults the first no longer depends on the rule that it was written for |
+| The simulator's judges of progress, and its harassments | With the defaults, a group of five is owed a decision only with four in reach | With the same fix | **No, weaker than promise 2**, which [an expected failure](bugs/three-of-five-replicas-wait.md) records. The number is the judge's own and not the system's. Groups of five are now set back too |
 | The judge of who is well | A spell of a full disk lasts while any running copy of the host is short of space | **Yes: a limit**, in seed 641 | Nearly. It only prolongs a spell that a fault began. But while such an old copy is paused, its successor is excused too |
 | The model `completion` | A follower that has taken a handover takes part from then on, and disks may be restored | No | Stricter, with the same property and sizes |
 | `rival-never-ruled-out`, `agree_on`, `a_group_that_may_have_three_old_disks…` | They follow the code, or the new words of a stall | The last, yes | Yes |
 
-The fixes for [two stuck chains](bug-two-chains-throttled-a-host.md), [slow polls](bug-slow-start-grew-between-slow-polls.md) and [tiny knots](bug-tiny-knots-turned-a-ring-away.md) only added tests.
+The fixes for [two stuck chains](bugs/two-chains-throttled-a-host.md), [slow polls](bugs/slow-start-grew-between-slow-polls.md) and [tiny knots](bugs/tiny-knots-turned-a-ring-away.md) only added tests.
 
 ## The mirror
 These were read and run.
 
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
-| Three tests of salvage in `replicas/damage.rs` | They harm the frame's mirror too | With [the mirror](bug-last-page-of-three-logs.md) | Yes. They have the same assertions, and would otherwise no longer need a salvage |
+| Three tests of salvage in `replicas/damage.rs` | They harm the frame's mirror too | With [the mirror](bugs/last-page-of-three-logs.md) | Yes. They have the same assertions, and would otherwise no longer need a salvage |
 | `damage_the_landmark`, in `daemon/bad_disks.rs` | It finds the record in one or two files, and harms all | With the mirror | Yes |
 | `an_unknown_format_is_refused` | It tries format 8 | With format 7 | Yes |
 | `a_group_that_may_have_three_old_disks…` | It expects "were" for "did" | Yes, once the message had changed | Yes. The hosts that it must name are the same |
 | The audit's `lose_last_page` | It zeroes the mirror's page too, except in `last_pages_are_lost_with_no_operator` | With the mirror | Yes. That scenario still loses one page of each of two logs, and the others lose more |
-| The audit's `last_pages_are_lost_with_no_operator` | Its floor of 500 commits had become 200 | **Yes: a limit.** It had 398 | **No, so the floor is back**, beside the new share of 85% in calm. It offers about 1,230 transactions, and had 395 and 417 commits because [its groups wait for 6 s](bug-power-loss-with-a-host-down.md). It is expected to fail for that alone, with 300 to 499 |
+| The audit's `last_pages_are_lost_with_no_operator` | Its floor of 500 commits had become 200 | **Yes: a limit.** It had 398 | **No, so the floor is back**, beside the new share of 85% in calm. It offers about 1,230 transactions, and had 395 and 417 commits because [its groups wait for 6 s](bugs/power-loss-with-a-host-down.md). It is expected to fail for that alone, with 300 to 499 |
 
 ## Pledges
-These changed with [the pledge of every call](bug-set-back-host-forgets-a-first-call.md) and [of more aborts](bug-set-back-host-undoes-an-unread-offer.md). A later check ran them.
+These changed with [the pledge of every call](bugs/set-back-host-forgets-a-first-call.md) and [of more aborts](bugs/set-back-host-undoes-an-unread-offer.md). A later check ran them.
 
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
 | `a_transaction_that_begins_after_a_set_back…` | The second history's call no longer leaves. It demands that the server hears nothing, in place of an abort | With the fix | Stricter for those faults. **But it no longer reached** a branch that has not voted and hears "committed", which can still happen. `nor_is_work_that_comes_again_under_the_id_of_a_commit` now does |
 | `calls_that_wait_for_their_pledges_abort_nothing…` | The same two calls, in the order in which they were made | With the fix | Yes. No call can overtake another now |
 | `and_where_machines_may_be_set_back…` | One more force at the birth host | With the fix | Yes. The counts are still exact, and the cost is recorded |
-| The stories' servers | All but one set `prepares_when_asked` | With the fix | Yes, since they hear of aborts when they did. With the field off, 395 of 398 stories pass; 30 long ones were left out. One is about the field, and in two a handler hears that its own call has aborted before its `End`, as is recorded. But no story had met [two](bug-unpledged-abort-held-up-all-calls.md) [hangs](bug-waiters-hung-behind-an-unpledged-abort.md) of such servers |
+| The stories' servers | All but one set `prepares_when_asked` | With the fix | Yes, since they hear of aborts when they did. With the field off, 395 of 398 stories pass; 30 long ones were left out. One is about the field, and in two a handler hears that its own call has aborted before its `End`, as is recorded. But no story had met [two](bugs/unpledged-abort-held-up-all-calls.md) [hangs](bugs/waiters-hung-behind-an-unpledged-abort.md) of such servers |
 
 ## The audit
 Where the history does not say that a run had failed, the table says "it seems".
@@ -55,7 +55,7 @@ Where the history does not say that a run had failed, the table says "it seems".
 | `no_ring_ends_by_yielding` | It excuses a ring of which a member committed before the last request. On a slow network, a refusal may take as long as a call that met nobody, up to 100 ms more than the quickest | **It seems: a limit** | The first excuse is sound, since that ring never closed. **The second is looser** than the former 100 ms, which a call over such a network could not meet. It has a test of its own |
 | `deadlines_are_kept` | For Python owners that are rejected, an early timeout is measured from the call, or from the end of the try before | **It seems: a limit** | **A little looser.** The wait to begin rightly counts, but so now does the pause between tries. Late timeouts are judged as before |
 | `two_restored_beside_a_silent_third` | The same faults. It now demands the wait, and gives the operator's word | **Yes** | For data, yes. **It no longer demands that the group recover by itself**, which it does not |
-| `former_members_start_empty` | The same faults. If a group asks for an operator, it must have two bad disks, and its sound members get the word | **Yes** | For data, yes, since the word is true. **It no longer demands that such a group recover by itself**, which [an expected failure](bug-two-bad-disks-beside-a-laggard.md) does. Nor does it look whether that group has a laggard |
+| `former_members_start_empty` | The same faults. If a group asks for an operator, it must have two bad disks, and its sound members get the word | **Yes** | For data, yes, since the word is true. **It no longer demands that such a group recover by itself**, which [an expected failure](bugs/two-bad-disks-beside-a-laggard.md) does. Nor does it look whether that group has a laggard |
 | `learners_outlive_replicas`, `birth_host_and_participant_lost`, and both forms of `blackout_leaves_one_down` | With the defaults, one commit or waiter must be hit by the fault, in place of 50 or 100, and 1,000 must commit | **It seems: limits** | With the coordinator log, for which they were written, yes. **With the defaults they show much less** |
 | The two scenarios `…with_little_calm` | They bring back earlier, shorter forms. Their floor of 500 commits then became 200, and 85% of what is due in calm | **Yes: a limit.** They had 413 to 455 | **Not in the count**, but they add a share. The longer forms keep the floor of 500 |
 | `newest_frames_rot_on_three_disks`, which is new | Its three values are in three transactions, not one | **Yes: workload** | Yes. The first form could rot one record on all three disks, which nothing could mend |
@@ -81,15 +81,15 @@ These were only read.
 
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
-| `a_start_makes_the_log_and_its_mirror_alike` | A force that only the mirror has must be kept, and no longer dropped | With [the fix](bug-damaged-force-passed-for-a-torn-tail.md) | Yes. The former demand was the bug |
+| `a_start_makes_the_log_and_its_mirror_alike` | A force that only the mirror has must be kept, and no longer dropped | With [the fix](bugs/damaged-force-passed-for-a-torn-tail.md) | Yes. The former demand was the bug |
 | `an_issuer_that_is_set_back_leaves_no_request…`, once an expected failure | The writer commits only if it is served | With its fix, so it did not pass unchanged | Yes, with the same faults and last assertion. An expected failure shares its helper and still reaches the mix. Nothing there demands that the writer ever gets on |
 | The judge of who is well | A disk with a quota counts as full if it was short after any input of a turn | **Yes: a judge**, in seed 2199023256928 | Yes. It is the same condition, looked at more often. As before, it takes the host's own word |
 | `nor_does_one_client_whose_own_work…`, `full_network_of_six` | One is no longer expected to fail, and the other is split | No | Yes, unchanged |
 | `other_hosts_do_not_sweep_a_knot…` | Its starved hosts now count as strained, and a victim that has ended is skipped | With the fix. Its turns of 25 ms are over the 20 ms that an unstrained host now tolerates | **Nearly.** The limits are the same, and a real host that is so late is strained. But the test now hands the detector the flag that it needs to pass, and a skipped victim is not judged |
 | `nor_does_it_if_an_earlier_run_took_that_step_unheard` | It is no longer expected to fail | No | Yes, unchanged |
 | `a_busy_ward_asks_only_a_majority_across_the_ends…`, an expected failure | Sixteen seeds in place of one, and a slow force counts as its failure too | **Yes: seeds and the accepted reason.** It had begun to pass | As a demand, stricter. **As a witness, weaker:** one miss of either kind in 128 cases satisfies it, so it no longer shows that the count of messages is still too high, nor that the end of a segment is the cause |
-| `the_cleaner_does_not_keep_a_disk_full…` | Its forces were first given records, to make it end. That was undone, and it now also bounds the refusals that go unnoticed | **Yes: workload**, and that hid [a bug](bug-full-disk-did-not-show.md) for one commit | Stricter now. The workload is the first one, and the system was fixed |
-| The simulator's operator | It takes the last resort where two newcomers of a reopened group ask for it beside a restored survivor | **Yes**, in seed 545 | For data, yes. **For progress, no:** no judge changed, but `Rest` now passes where the group cannot recover without a last resort. [An expected failure](bug-restored-survivor-stalls-its-newcomers.md) records that. The rescue is also wider than that bug, since it does not ask whether a newcomer has restarted |
+| `the_cleaner_does_not_keep_a_disk_full…` | Its forces were first given records, to make it end. That was undone, and it now also bounds the refusals that go unnoticed | **Yes: workload**, and that hid [a bug](bugs/full-disk-did-not-show.md) for one commit | Stricter now. The workload is the first one, and the system was fixed |
+| The simulator's operator | It takes the last resort where two newcomers of a reopened group ask for it beside a restored survivor | **Yes**, in seed 545 | For data, yes. **For progress, no:** no judge changed, but `Rest` now passes where the group cannot recover without a last resort. [An expected failure](bugs/restored-survivor-stalls-its-newcomers.md) records that. The rescue is also wider than that bug, since it does not ask whether a newcomer has restarted |
 | The audit's `postgres_service_moves`, which is new | At its end the first service comes back on the operator's word, and its fault ends | It seems | Stricter. Every expectation stays, and there is one more |
 
 ## With the fixes of seals, markers, skipped runs and trails
@@ -119,16 +119,16 @@ Somebody who did not write them read these, and ran those that say so.
 ## Two earlier changes
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
-| `outlasts_liars`, in the stories of witnesses | Each liar has a host and a user, and `nor_do_many_that_take_turns` is no longer expected to fail | With [the fix](bug-many-liars-can-shield-a-cycle.md) | Yes. The earlier callers get host 7, as before, and user 0, which is what a server without one has. Lies, phases and limits are the same. That test now shows only liars of one user, and an expected failure has those of many. All 26 were run, and pass |
-| `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names…`, `so_it_is_if_that_writer_is_unlocked`, `so_is_one_through_any_kind_of_sharer_and_writer` | They became expected failures when the search for sharers was undone | **Yes: the fix was taken out** | **No: the system does less**, and [that is a known issue](bug-postgres-sharer-without-a-key.md). Their steps and demands are the same, and only a `timeout` satisfies them. But the third stops at the first of its seven cases that fails, so the later ones are no longer run, and a wrong end there would go unseen |
+| `outlasts_liars`, in the stories of witnesses | Each liar has a host and a user, and `nor_do_many_that_take_turns` is no longer expected to fail | With [the fix](bugs/many-liars-can-shield-a-cycle.md) | Yes. The earlier callers get host 7, as before, and user 0, which is what a server without one has. Lies, phases and limits are the same. That test now shows only liars of one user, and an expected failure has those of many. All 26 were run, and pass |
+| `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names…`, `so_it_is_if_that_writer_is_unlocked`, `so_is_one_through_any_kind_of_sharer_and_writer` | They became expected failures when the search for sharers was undone | **Yes: the fix was taken out** | **No: the system does less**, and [that is a known issue](bugs/postgres-sharer-without-a-key.md). Their steps and demands are the same, and only a `timeout` satisfies them. But the third stops at the first of its seven cases that fails, so the later ones are no longer run, and a wrong end there would go unseen |
 
 ## The log's last file, and hand-overs
 These were only read, by somebody who did not write them.
 
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
-| `restart_without`, in the store's tests | A frame of the last segment rots in the mirror too | With [the fix](bug-log-ends-without-a-mirror.md) | Yes. The assertions are the same, and demand that the frame is gone, which a mirror would prevent |
-| The guard's `accounts` and `ask` | The guard is told whether a transaction is active, in place of the time | With [the fix](bug-ended-hand-overs-counted-for-an-hour.md) | Yes. No assertion changed, and hand-overs now also end in the middle of a run |
+| `restart_without`, in the store's tests | A frame of the last segment rots in the mirror too | With [the fix](bugs/log-ends-without-a-mirror.md) | Yes. The assertions are the same, and demand that the frame is gone, which a mirror would prevent |
+| The guard's `accounts` and `ask` | The guard is told whether a transaction is active, in place of the time | With [the fix](bugs/ended-hand-overs-counted-for-an-hour.md) | Yes. No assertion changed, and hand-overs now also end in the middle of a run |
 | Three tests of the mirror, and `a_checkpoint_whose_records_leave_much…` | They are no longer expected to fail | No | Yes, unchanged |
 
 ## With the second round of fixes
@@ -136,7 +136,7 @@ These were only read, by somebody who did not write them.
 
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
-| `a_handler_that_has_only_locked_rows_may_reject` | It has become an expected failure | **Yes: its fix was undone** | **No: the system does less**, and [that is a known issue](bug-postgres-reader-cannot-reject.md). It must fail at the first of its seven cases, so the other six are no longer run. One of those has a test of its own now. Any other error in the first case satisfies it too |
+| `a_handler_that_has_only_locked_rows_may_reject` | It has become an expected failure | **Yes: its fix was undone** | **No: the system does less**, and [that is a known issue](bugs/postgres-reader-cannot-reject.md). It must fail at the first of its seven cases, so the other six are no longer run. One of those has a test of its own now. Any other error in the first case satisfies it too |
 | The Python tests' `layered` application | It has more routes, and one more middleware | No | Yes. That middleware passes everything on, but for one error on one new path |
 | `stall_of_a_newcomer_after_an_upgrade` | It can restart the host early | No | Yes. Its two earlier callers do not, and demand the same |
 | `a_replacement_that_guards_nobody_can_give_up_its_own_replica` | The replacement starts on an empty disk | No. It seems that it had not met its bug | Yes, with the same demand. A start on the former disk is no longer run there |
@@ -149,7 +149,7 @@ Somebody who did not write them read these, and ran the first.
 
 | test | what changed | after a failure? | as strict? |
 | --- | --- | --- | --- |
-| The audit's `deadlines_are_kept` | It excuses an early timeout that [blames the votes](bug-audit-forgot-the-votes-time.md), 3 s or more after the request to commit, beside a fault | **Yes: a judge**, in seed 747637 | **As strict as the promise, and looser than before.** The former rule forbade what the guarantees allow, and the 3 s are theirs. Without a fault nothing is excused. But any fault on one of its hosts or their guardians will do, however short, and even one that a majority should mask. So votes that hang beside such a fault now pass this rule. The rule's tests pass, and show two refusals but no acceptance. The failed run's record now passes |
+| The audit's `deadlines_are_kept` | It excuses an early timeout that [blames the votes](bugs/audit-forgot-the-votes-time.md), 3 s or more after the request to commit, beside a fault | **Yes: a judge**, in seed 747637 | **As strict as the promise, and looser than before.** The former rule forbade what the guarantees allow, and the 3 s are theirs. Without a fault nothing is excused. But any fault on one of its hosts or their guardians will do, however short, and even one that a majority should mask. So votes that hang beside such a fault now pass this rule. The rule's tests pass, and show two refusals but no acceptance. The failed run's record now passes |
 | `start_after_empty_disks_with_seats_elsewhere`, and `a_marker_that_is_blank_or_torn…` | The first one's setup has moved into a helper. The second takes the default for a new field | No | Yes, unchanged |
 | `also_if_the_empty_disks_have_copied_from_the_fourth_host`, which is new | Its first draft demanded that the log open by itself. It demands a wait, and gives the operator's word | **Yes**, before it was committed | For data, yes: the word is true, and all 30 records must be there. **It does not demand that the group recover by itself.** Its control without markers must wait too, so the marker is not the cause. The draft was not seen |
 | The planted bugs `short-log-resumes` and `no-reminder` | Their patterns follow the code | No | Yes, they plant the same faults. Whether they are still caught was not tried |

@@ -26,7 +26,7 @@ The members of an ended epoch cannot act, because a majority of it holds the han
 That is the gate's own argument about a committed entry.
 
 ## The model
-`crates/models/src/handover.rs` has two changes in a row, of which the second brings back the first leaver. With four replicas it
+`dev/models/src/handover.rs` has two changes in a row, of which the second brings back the first leaver. With four replicas it
 explores 622,832 states with four lost disks at any time, 3,936,311 with three lost or old ones in turn (the test runs two), and
 65,102 with an old copy of the ward. It takes the gate and an election as single steps, and has no handover that fails to commit.
 
@@ -51,7 +51,7 @@ cannot open there, so the property was too strong, and now speaks of a successor
 - **Hold back entries, or let the leaver keep its copy until it is released?** The second needs another state, and pulls from
   strangers. The hold needs one flag.
 - **A new host.** Its guardians cannot tell a new group from one that they have lost, so they start as lost disks. Only the disk that
-  `Host::join` made knows, and it tells them until it first passes the gate, where it waits for all of them ([why](bugs.md)). An empty disk never founds anything.
+  `Host::join` made knows, and it tells them until it first passes the gate, where it waits for all of them ([why](bugs/README.md)). An empty disk never founds anything.
 - **A removed host** is one more move: its seat goes to an *executor*. The group keeps four replicas and closes the ward's last term,
   with no state of its own. After the time of retention the executor asks every host for `NoDoubts`, and hands over to nobody.
 - **Rosters are not in the cluster's map.** Then the map would have two kinds of writer, and an automatic move would wait for it.
@@ -101,7 +101,7 @@ An apprentice could show that it is the current copy before it says "ready". We 
 later leaves the same stall.
 
 ### A roster that nobody else knows
-The first option below [has been built since](bug-unannounced-handover.md).
+The first option below [has been built since](bugs/unannounced-handover.md).
 
 In seed 70137922 a removed guardian was being replaced. The ward committed the handover, and was cut off in the 124 µs before it could say so.
 The two guardians that stay and the newcomer were three of the new four, so the judge demanded a decision in 5 s. We hold that it was wrong to.

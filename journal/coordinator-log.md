@@ -1,6 +1,6 @@
 # The coordinator log
 
-**It now takes `machines_are_never_set_back`, since [it does not survive a revert](bug-set-back-forgets-what-was-not-logged.md).**
+**It now takes `machines_are_never_set_back`, since [it does not survive a revert](bugs/set-back-forgets-what-was-not-logged.md).**
 
 This is how a transaction commits with that setting: in one round trip and one force, both within the birth host's own group. It brings back
 [redo that rides the vote](redo-rides-the-vote.md), and replaces [witnesses](old-copies.md) and most [early forces](early-prepare.md).

@@ -39,13 +39,13 @@ Its host was busy at times, most of all in the first run of `7223469` and the th
 | `--hosts 8 --rate 15000 --seconds 6 --ordered` | before | 2,050, 6.7, 8.6 | 24,240, 16, 23 | 787, 1181, 1141 | 9 to 10 |
 | | the defaults | 44, 41, 91 | 5,690, 5,170, 13,230 | 826, 847, 601 | 14 to 18 |
 
-**[Pledges](bug-set-back-forgets-what-was-not-logged.md) are by far the dearest fix.** With the defaults the median is five times as long or more, and locks are held for so long that the hottest keys are past their limit
+**[Pledges](bugs/set-back-forgets-what-was-not-logged.md) are by far the dearest fix.** With the defaults the median is five times as long or more, and locks are held for so long that the hottest keys are past their limit
 at the brief's 150 transactions a second for each host. A quarter to two fifths of all tries are then turned away as `overload`, and their owners wait for seconds. One transaction of one run never committed.
 The fix stays, since without it one reverted machine loses commits.
 
 ### Older runs: the mirror, and a pledge for every call
-The same, for `bc0829a9` and `0a941c9a`. Between them came [the mirror of each force](bug-last-page-of-three-logs.md), [a pledge for every call and return](bug-set-back-host-forgets-a-first-call.md) and
-[the end of holds in chronic thrashing](bug-holds-fed-the-thrashing.md), which were not measured apart. The machine's host was busy in the first two runs of `bc0829a9`.
+The same, for `bc0829a9` and `0a941c9a`. Between them came [the mirror of each force](bugs/last-page-of-three-logs.md), [a pledge for every call and return](bugs/set-back-host-forgets-a-first-call.md) and
+[the end of holds in chronic thrashing](bugs/holds-fed-the-thrashing.md), which were not measured apart. The machine's host was busy in the first two runs of `bc0829a9`.
 
 | | build | p50, ms | p99, ms | commits per core-second | tries turned away |
 | --- | --- | --- | --- | --- | --- |
@@ -76,8 +76,8 @@ The same, for `7223469` and `1cb8555`.
 
 So a transaction takes 1.5 to 2.2 times as long, and below the highest rate twice the packets and about 40% more processor time.
 
-Simulation shows that nearly all of that was [the poll before each call](bug-frozen-clock.md). These are single runs of `sim-load --hosts 16 --rate 2400 --seconds 8 --tail-ms 8`, made as that fix and
-[the end of yielding](bug-cycles-ended-as-conflict.md) were written. They give p50 and p99 in ms:
+Simulation shows that nearly all of that was [the poll before each call](bugs/frozen-clock.md). These are single runs of `sim-load --hosts 16 --rate 2400 --seconds 8 --tail-ms 8`, made as that fix and
+[the end of yielding](bugs/cycles-ended-as-conflict.md) were written. They give p50 and p99 in ms:
 
 | | `7223469` | with `machines_never_freeze` | the defaults |
 | --- | --- | --- | --- |
@@ -91,16 +91,16 @@ Simulation shows that nearly all of that was [the poll before each call](bug-fro
 ## Availability
 | fault | before | now |
 | --- | --- | --- |
-| a power loss leaves one member of a group down | it went on after 1.5 s, and could lose a commit | it [waits](bug-power-loss-with-a-host-down.md) for that host or the operator |
-| a machine reboots beside a silent member, or a whole group does | it asked only its group | it needs [most of the fleet in reach](bug-restored-host-revives-an-ended-epoch.md) |
+| a power loss leaves one member of a group down | it went on after 1.5 s, and could lose a commit | it [waits](bugs/power-loss-with-a-host-down.md) for that host or the operator |
+| a machine reboots beside a silent member, or a whole group does | it asked only its group | it needs [most of the fleet in reach](bugs/restored-host-revives-an-ended-epoch.md) |
 | a host is replaced beside a dead guardian | it went on | it waits for that guardian or the operator |
 | a birth group loses its majority during a commit | the owner could still be told of an abort | it hears `unknown`, and prepared branches wait |
-| two bad disks beside a member that has rebooted and lags | it went on, with a false alert at times | it [waits for the operator](bug-three-bad-disks-across-reboots.md) |
+| two bad disks beside a member that has rebooted and lags | it went on, with a false alert at times | it [waits for the operator](bugs/three-bad-disks-across-reboots.md) |
 | a service is new to a database in PostgreSQL | it started | it needs [an operator's word](../docs/postgres.md) |
-| two of five replicas are dead | the other three went on | with the defaults they [wait](bug-three-of-five-replicas-wait.md) |
-| a service in PostgreSQL moves while its former host is down | it moved on the operator's word | it [waits](bug-postgres-predecessor-on-an-old-disk.md) until that host is back or removed |
-| `add` or `reopen` in a fleet of odd size, with a majority of one host | it went on | it is [refused](bug-restored-host-forgets-a-bid.md), and so it is while [replaced or removed hosts](bug-replacement-made-up-a-majority.md) make up the majority |
-| a disk is nearly full | it took entries | it needs [one segment more](bug-log-ends-without-a-mirror.md) |
+| two of five replicas are dead | the other three went on | with the defaults they [wait](bugs/three-of-five-replicas-wait.md) |
+| a service in PostgreSQL moves while its former host is down | it moved on the operator's word | it [waits](bugs/postgres-predecessor-on-an-old-disk.md) until that host is back or removed |
+| `add` or `reopen` in a fleet of odd size, with a majority of one host | it went on | it is [refused](bugs/restored-host-forgets-a-bid.md), and so it is while [replaced or removed hosts](bugs/replacement-made-up-a-majority.md) make up the majority |
+| a disk is nearly full | it took entries | it needs [one segment more](bugs/log-ends-without-a-mirror.md) |
 | a host falls silent while others wait for its locks | they were free after 0.1 s | after about 1 s |
 
 ## Formats

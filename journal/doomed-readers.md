@@ -1,6 +1,6 @@
 # What a doomed transaction reads
 
-Since this entry, [handlers are covered too](bug-handler-sees-a-mix.md). Any host now validates, and a repeated request goes back the way that its voucher came.
+Since this entry, [handlers are covered too](bugs/handler-sees-a-mix.md). Any host now validates, and a repeated request goes back the way that its voucher came.
 
 ## The problem
 Our judges asked that every *committed* transaction be serializable. An independent check read the promises as they are worded, and
@@ -58,7 +58,7 @@ a validation in which each host also polls its group, and `transact` does so bef
 more round trips. [The guarantees](../docs/guarantees.md#what-an-owner-is-shown) say what is still not promised.
 
 ## How we know
-The judge `Views` looks for a place among the commits for every attempt that aborted. `crates/models` explores a reader and a chain of two writers through three
+The judge `Views` looks for a place among the commits for every attempt that aborted. `dev/models` explores a reader and a chain of two writers through three
 faults, and has a counter-example for each of five rules. [Six planted bugs](planted-bugs.md) are caught. The audit's `doomed_readers`, unchanged,
 passed at `19dea15` with seeds 1, 2, 3, 7 and 8, which were all that we tried. Of 50,000 simulated seeds (20,000 there, 30,000 at `9758b19`) one failed,
 9083, for a stalled election that has been fixed since.

@@ -10,7 +10,7 @@ is paused while its owner runs on. Waiting out the deadline would show a commit 
 decided it in a quarter of a second. A timer for each attempt would cost 20,000 wake-ups a tick in a large convoy. So each
 *connection* has a watchdog, which sends nothing while transactions flow, and drops the connection after about 0.8 s of
 silence. The SDK's own rules then say `aborted` or `unknown`. It does that only during a pause of the trace:
-[at first it dropped slow hosts too](bug-recorder-drops-slow-hosts.md).
+[at first it dropped slow hosts too](bugs/recorder-drops-slow-hosts.md).
 
 ## Starting on time
 Tokio's timer rounds up to a millisecond, a third of our median, and spinning would be charged to the system as CPU. Each

@@ -9,7 +9,7 @@ incarnations, but makes no sense.
 | a generator for each message | a second copy of the protocol, which falls behind |
 | **mutate the traffic of a working cluster, field by field, knowing only the wire format** | blind to coverage, and to messages that the cluster never sends |
 
-So `crates/fuzz` runs five hosts in memory with the SDK's store, deadlocks, checkpoints, tokens, moves of guardians, crashes and wiped disks, and a test
+So `dev/fuzz` runs five hosts in memory with the SDK's store, deadlocks, checkpoints, tokens, moves of guardians, crashes and wiped disks, and a test
 checks that it reaches those paths. A round fails on a panic (overflow checks are on), on a hang, on 100,000 inputs within one
 instant, or above 64 MiB of memory. The test command tries 20,000 inputs a target; `scripts/fuzz` tries ten million.
 
@@ -56,10 +56,10 @@ every mutation died there. Once the fuzzer repaired that checksum, five of six r
 2 million inputs each, so the 20,000 of the test command would never see them again: they have a test of their own.
 
 ## Cost
-These targets looked for crashes, and so missed [a chain of certificates](bug-strangers-chain.md), [a report of waits](bug-report-stops-daemons.md) and
-[a list of empty messages](bug-frames-decoded-first.md) that were merely dear. Now every turn of every host in the cluster, and every frame that is read, has an
+These targets looked for crashes, and so missed [a chain of certificates](bugs/strangers-chain.md), [a report of waits](bugs/report-stops-daemons.md) and
+[a list of empty messages](bugs/frames-decoded-first.md) that were merely dear. Now every turn of every host in the cluster, and every frame that is read, has an
 allowance of allocations and bytes that grows with its input and with the waits that hosts keep (`cost.rs`). Those counts are the same in every run. Three targets are new:
 reports of any shape, the longest lists that fit in a request, and chains of certificates, whose steps are their paths.
 
-The first of those found [that a crowd of quick searches took one turn](bug-crowd-of-searches.md). A loop that allocates nothing does not show in these counts. The two that are
+The first of those found [that a crowd of quick searches took one turn](bugs/crowd-of-searches.md). A loop that allocates nothing does not show in these counts. The two that are
 known have tests of their own, which compare processor time with a control's.

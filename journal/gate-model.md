@@ -1,6 +1,6 @@
 # Models of the gate, commit and deadlock confirmation
 
-The gate had been checked only by a fuzzer with no copying, no racing handshakes and no notion of progress. `crates/models`
+The gate had been checked only by a fuzzer with no copying, no racing handshakes and no notion of progress. `dev/models`
 explores it in full within small bounds, with stateright, and does the same for commit and for the deadlock confirmation.
 Each model can leave out any one rule, and a test demands a counter-example for each. All of it takes 2 minutes of CPU.
 

@@ -27,7 +27,7 @@ To measure the first, a caller retried every 2 ms across cuts of 0.1 to 3 s, bot
 | the same at 2 s | up to 800 ms more (reasoned from the backoff) | survived |
 | **at 2 s, and a second dial beside a link that is stuck** | 9 to 402 ms, median 145 | survived, unless packets were really lost |
 
-A link is *stuck* while the kernel reports two unanswered retransmissions, which a slow or paused peer never causes. The table was measured with [one](bug-one-late-packet-broke-a-link.md). We look
+A link is *stuck* while the kernel reports two unanswered retransmissions, which a slow or paused peer never causes. The table was measured with [one](bugs/one-late-packet-broke-a-link.md). We look
 only when we send, and at most every 100 ms, so it needs no timer. The new connection replaces the link only if it finishes
 its handshake while that is still stuck. The time that remains is what is left of a doomed dial, which our own timer ends
 because the kernel repeats a SYN only after a second, plus the core's pause between pings. A cut that lands in the middle of

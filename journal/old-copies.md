@@ -1,7 +1,7 @@
 # Proving that a voter is not an old copy
 
 > Two questions, with two answers. A *vote* was proved by witnesses, and is now covered by [the fence](coordinator-log.md); neither depends on a clock. A *call* is served under a lease, which was
-> added later and is in [the second half](#its-answers-before-any-vote). Since then [the lease has become a setting that is off](bug-frozen-clock.md).
+> added later and is in [the second half](#its-answers-before-any-vote). Since then [the lease has become a setting that is off](bugs/frozen-clock.md).
 
 ## The problem
 A machine is cut off or frozen, is replaced, and wakes up. Its read locks and volatile state mean nothing any more, yet a
@@ -32,7 +32,7 @@ locks again. That is about a third of them.
 
 ## A wrong guess
 We first took the early force itself as proof, as the force at the vote had been. It is not: it comes before the
-transaction's later locks. `crates/models` now has that counter-example.
+transaction's later locks. `dev/models` now has that counter-example.
 
 ## Its answers, before any vote
 Witnesses keep an old copy from committing, but it went on *answering* from its old state, and an owner may act on that. An independent

@@ -12,7 +12,7 @@ No search can close that gap: the abort is decided on one host while the cycle c
 that never aborts a waiter.
 
 ## The model
-`crates/sim/examples/crowd` (at `3653cf5`; [since removed](gridlock.md)) ran the standard mix on real lock tables and detectors. Calls and
+`dev/sim/examples/crowd` (at `3653cf5`; [since removed](gridlock.md)) ran the standard mix on real lock tables and detectors. Calls and
 commits are only delays. It has no retry tokens, and no lack of CPU or bandwidth. A simulated second takes about two. Every figure is one
 run of
 

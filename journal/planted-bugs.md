@@ -1,7 +1,7 @@
 # Can the tests fail?
 
 A campaign that finds nothing says little until it has been shown to find something. `scripts/plant-bugs` plants each bug of
-`crates/sim/planted.toml` in a scratch copy, and runs the tests that need no real processes.
+`dev/sim/planted.toml` in a scratch copy, and runs the tests that need no real processes.
 
 | option (reasoned) | |
 | --- | --- |

@@ -1,8 +1,8 @@
 # PostgreSQL as a participant
 
-Reads now take locks, and no longer wait for every promise: see [the mix](bug-postgres-reads-show-a-mix.md) and [the doubt](bug-postgres-doubt-stops-the-service.md).
-A commit is now [remembered for longer](bug-postgres-failover-loses-a-commit.md), and a blocker [need not stand still](bug-postgres-holder-at-work.md). A vote
-[may now wait](bug-cycle-through-a-deferred-constraint.md).
+Reads now take locks, and no longer wait for every promise: see [the mix](bugs/postgres-reads-show-a-mix.md) and [the doubt](bugs/postgres-doubt-stops-the-service.md).
+A commit is now [remembered for longer](bugs/postgres-failover-loses-a-commit.md), and a blocker [need not stand still](bugs/postgres-holder-at-work.md). A vote
+[may now wait](bugs/cycle-through-a-deferred-constraint.md).
 
 Nobody rewrites billing to try a transaction manager. `PREPARE TRANSACTION` does the easy half. The rest is that PostgreSQL is
 another process: it crashes by itself, its reads take no locks, and its waits can only be looked at.

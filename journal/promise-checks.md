@@ -10,7 +10,7 @@ All runs had one busy machine of 32 cores, with builds of the profile `quick` up
 A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before 094eee6 only the second way existed.
 
 ## At fdd8b2ee
-This is the latest check. An author of the fixes ran the last checker's scripts, unchanged, on a release build with seed 370134. Only one change to the product came after it: [the undoing of a fix](bug-python-middleware-hides-an-error.md) in Python's `Join`.
+This is the latest check. An author of the fixes ran the last checker's scripts, unchanged, on a release build with seed 370134. Only one change to the product came after it: [the undoing of a fix](bugs/python-middleware-hides-an-error.md) in Python's `Join`.
 It had 26 cores at a load average of 50 to 145, beside the project's tests. Of 363 runs 326 passed, 12 failed as their known issues say, 12 as they did at 4923c7d4, and 13 otherwise.
 The judged histories had 4,105,565 attempts, 1,156,399 commits and 3,726 faults, with no lost, mixed or stale value and no false victim. The three scenarios that lose a commit outside their history still do.
 
@@ -25,7 +25,7 @@ The 13 broke rules about time, overload, false alarms or floors. To tell the mac
 | `birth_hosts_lost+log`, `one_disk_hangs+log`, `healthy_contention`, `news_is_held_up`, `tower_under_kills`, a bench with stolen time | pass | pass |
 | `larger_gridlock`, which had one late cycle | not run again | not run again |
 
-So on a crowded machine, with the defaults, honest work gets `overload`, a restarted service can take over 5 s to return, and beside a hung disk a decision took just over 5 s. Only the first has [a known issue](bug-defaults-carry-less-load.md) of its own.
+So on a crowded machine, with the defaults, honest work gets `overload`, a restarted service can take over 5 s to return, and beside a hung disk a decision took just over 5 s. Only the first has [a known issue](bugs/defaults-carry-less-load.md) of its own.
 
 **Testers** attacked 4923c7d4 and then each fix, on real processes, with checkers of their own. The bugs' files say which found what. The last of them still found a bug in a fix, so expect more.
 Three things that they saw once are not explained: late decisions in the test `the_fleet_grows_shrinks_and_restarts_under_load_and_no_promise_is_broken` at a load average of 600, a group without a majority for 15 s beside one dead host at a load of 100,
@@ -68,7 +68,7 @@ Each machine had its own network, processes, identity and memory, and an ext4 di
 | `scripts/series`, 16 hosts on four machines, with a cut and a loss of power of 4 s each | Clean. With the defaults it did not drain after the cut, and 5.6% never committed |
 | Ten hosts on five machines: losses of power in turn, one with empty disks; seven cuts and kills | Clean |
 | All lose power, three times | Nothing was lost or late. With the defaults the recorder took two hosts for silent for 7 s after their return, while they served 1,495 commits of others. That broke `no_false_alarm`, and is not explained |
-| All lose power, and one machine stays down | **Decisions took 15 s,** both ways: [the known issue](bug-power-loss-with-a-host-down.md) |
+| All lose power, and one machine stays down | **Decisions took 15 s,** both ways: [the known issue](bugs/power-loss-with-a-host-down.md) |
 | `bench` with slow round trips and stolen time, with and without faults | Clean |
 | `chaos` for 60 s with 4, 5, 8 and 12 hosts, 518 faults | Clean |
 | P10: 20,000 waits and 50 cycles a second on 16 hosts | No waiter was lost and no cycle was late. With the defaults 18,784 waits stood, and 84 of 500 cycles had no victim, which failed the run |
@@ -87,13 +87,13 @@ These are from before the check above. 60 held, 26 are broken, and 4 were not ch
 
 | | verdict | evidence |
 | --- | --- | --- |
-| P1 | **broken** | No run lost or mixed a commit, and neither an owner nor any of 85,000 doomed handlers saw a mix. Known issues: those of P7, and [set back handler sends what it read unpledged](bug-set-back-handler-sends-what-it-read-unpledged.md) |
-| P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bug-power-loss-with-a-host-down.md); `five_replicas_lose_two_hosts`, [three of five replicas wait](bug-three-of-five-replicas-wait.md); the waits of P42 and P44; and decisions of 5 to 10 s on starved cores. Also [restart in an unannounced handover](bug-restart-in-an-unannounced-handover.md), [outbid guardian waits for its own group](bug-outbid-guardian-waits-for-its-own-group.md), [decision waits behind a servers records](bug-decision-waits-behind-a-servers-records.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md) |
-| P3 | **broken** | Seen: `larger_gridlock+log`, [knots on starved hosts](bug-knots-on-starved-hosts.md); PostgreSQL on starved cores, [the search for sharers](bug-postgres-sharer-without-a-key.md). Also [cycles in a rush](bug-cycles-in-a-rush.md), [slow hosts delay their cycles](bug-slow-hosts-delay-their-cycles.md), [herd jams a narrow network](bug-herd-jams-a-narrow-network.md), and those of P36 |
+| P1 | **broken** | No run lost or mixed a commit, and neither an owner nor any of 85,000 doomed handlers saw a mix. Known issues: those of P7, and [set back handler sends what it read unpledged](bugs/set-back-handler-sends-what-it-read-unpledged.md) |
+| P2 | **broken** | Seen: decisions of 7 s in `blackout_leaves_one_down_by_default`, [power loss with a host down](bugs/power-loss-with-a-host-down.md); `five_replicas_lose_two_hosts`, [three of five replicas wait](bugs/three-of-five-replicas-wait.md); the waits of P42 and P44; and decisions of 5 to 10 s on starved cores. Also [restart in an unannounced handover](bugs/restart-in-an-unannounced-handover.md), [outbid guardian waits for its own group](bugs/outbid-guardian-waits-for-its-own-group.md), [decision waits behind a servers records](bugs/decision-waits-behind-a-servers-records.md), [herd jams a narrow network](bugs/herd-jams-a-narrow-network.md) |
+| P3 | **broken** | Seen: `larger_gridlock+log`, [knots on starved hosts](bugs/knots-on-starved-hosts.md); PostgreSQL on starved cores, [the search for sharers](bugs/postgres-sharer-without-a-key.md). Also [cycles in a rush](bugs/cycles-in-a-rush.md), [slow hosts delay their cycles](bugs/slow-hosts-delay-their-cycles.md), [herd jams a narrow network](bugs/herd-jams-a-narrow-network.md), and those of P36 |
 | P4 | held | none of 67,000 victims was false |
 | P5 | **broken** | None of 2.8 million answers was stale. Known issues: those of P7 |
 | P6 | held | no kill, pause, cut or restart cost an answer |
-| P7 | **broken** | Held for two bad disks of every kind, with three to six replicas. Known issues: [three bad disks across reboots](bug-three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md), [unheard resumption steps over a copy](bug-unheard-resumption-steps-over-a-copy.md), [postgres predecessor without a mark](bug-postgres-predecessor-without-a-mark.md) |
+| P7 | **broken** | Held for two bad disks of every kind, with three to six replicas. Known issues: [three bad disks across reboots](bugs/three-bad-disks-across-reboots.md), [cloned machine beside a bad disk](bugs/cloned-machine-beside-a-bad-disk.md), [set back with an odd number of replicas](bugs/set-back-with-an-odd-number-of-replicas.md), [epoch revived without a census](bugs/epoch-revived-without-a-census.md), [unheard resumption steps over a copy](bugs/unheard-resumption-steps-over-a-copy.md), [postgres predecessor without a mark](bugs/postgres-predecessor-without-a-mark.md) |
 | P8 | **broken** | No run lost a commit. Known issues: those of P7 and P79 |
 | P9 | held | `servers_of_every_style`, `own_servers_recover`. Neither the sharing of forces nor the shape of the tree was tried |
 | P10 | not checked | the largest cluster under load had 48 hosts. The documents say that the aim is missed |
@@ -106,7 +106,7 @@ These are from before the check above. 60 held, 26 are broken, and 4 were not ch
 | P17 | held | `deadlines_are_kept` failed in two ways, which are told below: votes that took their 3 s, and aborts that a starved driver heard of late. A daemon that stands still was not timed |
 | P18 | held | every restart |
 | P19 | **broken** | Seen: in the wait of P2, in PostgreSQL's collapse, and an `unknown` on a swamped disk |
-| P20 | **broken** | Seen: both convoys with the defaults on crowded cores, and `birth_hosts_lost` both ways; [defaults carry less load](bug-defaults-carry-less-load.md). `healthy` and `healthy_contention` now pass both ways |
+| P20 | **broken** | Seen: both convoys with the defaults on crowded cores, and `birth_hosts_lost` both ways; [defaults carry less load](bugs/defaults-carry-less-load.md). `healthy` and `healthy_contention` now pass both ways |
 | P21 | held | `retries_at_a_busy_key` |
 | P22 | not checked | |
 | P23 | held | 460 heirs |
@@ -122,34 +122,34 @@ These are from before the check above. 60 held, 26 are broken, and 4 were not ch
 | P33 | held | Python owners and stores in most of the audit's own scenarios, with the exceptions of P1 to P5 |
 | P34 | held | `python_under_kills`, `tower_under_kills`, `responses_are_cached_or_cut` |
 | P35 | held | kills, roles, an old disk and deferred constraints |
-| P36 | **broken** | No read was stale. Seen on starved cores, **and worse than at bc0829a9:** [the search for sharers](bug-postgres-sharer-without-a-key.md). That search has since been undone, so cycles through later sharers stand again |
+| P36 | **broken** | No read was stale. Seen on starved cores, **and worse than at bc0829a9:** [the search for sharers](bugs/postgres-sharer-without-a-key.md). That search has since been undone, so cycles through later sharers stand again |
 | P37 | held | 2,800 faults |
-| P38 | **broken** | `harms_*`, `two_bad_disks`, `*_three_disks` and `old_copies_wake` hold. Known issues: [unheard resumption steps over a copy](bug-unheard-resumption-steps-over-a-copy.md), [epoch revived without a census](bug-epoch-revived-without-a-census.md) |
+| P38 | **broken** | `harms_*`, `two_bad_disks`, `*_three_disks` and `old_copies_wake` hold. Known issues: [unheard resumption steps over a copy](bugs/unheard-resumption-steps-over-a-copy.md), [epoch revived without a census](bugs/epoch-revived-without-a-census.md) |
 | P39 | **broken** | as P2. Beside a hung disk all was decided in time |
 | P40 | held | `no_majority`, `a_power_loss_takes_two_disks` |
 | P41 | **broken** | The wait and its report hold with the setting, and the defaults do not have it. But a start also waits as in P2 |
-| P42 | **broken** | Seen: `stopped_hosts_wait_for_nobody`, [whole group waits for the fleet](bug-whole-group-waits-for-the-fleet.md) |
+| P42 | **broken** | Seen: `stopped_hosts_wait_for_nobody`, [whole group waits for the fleet](bugs/whole-group-waits-for-the-fleet.md) |
 | P43 | held | in effect; the round trip was not timed |
-| P44 | **broken** | Seen: the stalls of P47 and P49. Also [two bad disks beside a laggard](bug-two-bad-disks-beside-a-laggard.md), [newcomer without its copy](bug-newcomer-without-its-copy.md), [survivor wiped in the next epoch](bug-survivor-wiped-in-the-next-epoch.md) |
+| P44 | **broken** | Seen: the stalls of P47 and P49. Also [two bad disks beside a laggard](bugs/two-bad-disks-beside-a-laggard.md), [newcomer without its copy](bugs/newcomer-without-its-copy.md), [survivor wiped in the next epoch](bugs/survivor-wiped-in-the-next-epoch.md) |
 | P45 | held | `old_copies_wake`, `old_copy_beside_an_empty_disk`, and the reproducers |
 | P46 | held | `bits_rot_on_every_disk`, `another_clusters_files`, `last_pages_are_lost`. A failed fsync was not tried |
-| P47 | **broken** | Seen: `small_disk*`, in which hosts stay full at rest, [no room for a checkpoint](bug-no-room-for-a-checkpoint.md). Also [quota met in a rush](bug-quota-met-in-a-rush.md) |
+| P47 | **broken** | Seen: `small_disk*`, in which hosts stay full at rest, [no room for a checkpoint](bugs/no-room-for-a-checkpoint.md). Also [quota met in a rush](bugs/quota-met-in-a-rush.md) |
 | P48 | held | `harms_with_wrong_clocks`, and the reproducer of a frozen clock |
-| P49 | **broken** | Seen: `storm_3` waited for an operator after one old disk and a reboot, [two bad disks beside a laggard](bug-two-bad-disks-beside-a-laggard.md). One, two and six replicas hold |
+| P49 | **broken** | Seen: `storm_3` waited for an operator after one old disk and a reboot, [two bad disks beside a laggard](bugs/two-bad-disks-beside-a-laggard.md). One, two and six replicas hold |
 | P50 | held | `logs_and_memory_stop_growing`, for 50 s |
-| P51 | **broken** | Seen: [readers force by default](bug-readers-force-by-default.md). With the setting `forces_are_counted` finds one force for a commit and none for a reader. Round trips were not counted |
+| P51 | **broken** | Seen: [readers force by default](bugs/readers-force-by-default.md). With the setting `forces_are_counted` finds one force for a commit and none for a reader. Round trips were not counted |
 | P52 | held | `fleet_grows_and_shrinks`, `machines_are_replaced`, `guardians_move_in_a_storm`, with the exceptions of P1 to P5 |
 | P53 | held | `fleet_grows_and_shrinks` |
-| P54 | **broken** | `machines_are_replaced` holds. Known issue: [dead ward and dead guardian](bug-dead-ward-and-dead-guardian.md) |
+| P54 | **broken** | `machines_are_replaced` holds. Known issue: [dead ward and dead guardian](bugs/dead-ward-and-dead-guardian.md) |
 | P55 | held | the same; `debian_package`, `one_disk_hangs` |
 | P56 | held | a rotation under load; a missing and a foreign certificate. An expired one was not tried |
 | P57 | held | restored directories and another cluster's decrees. Two operators at once were not tried |
-| P58 | **broken** | Its scenarios hold, also with a restart in mid-command, and so do its reproducers once they give the operator's word. Known issue: [survivor wiped in the next epoch](bug-survivor-wiped-in-the-next-epoch.md) |
+| P58 | **broken** | Its scenarios hold, also with a restart in mid-command, and so do its reproducers once they give the operator's word. Known issue: [survivor wiped in the next epoch](bugs/survivor-wiped-in-the-next-epoch.md) |
 | P59 | held | `last_resort`, `last_resort_beside_empty_replicas` |
 | P60 | held | `mistakes_are_refused`. Edge hosts were not tried |
 | P61 | held | the same. A member that poses as another was not tried |
 | P62 | held | `local_users_knock` |
-| P63 | **broken** | The reproducers of invented waits pass. Known issue: [liars of many users can shield a cycle](bug-liars-of-many-users-can-shield-a-cycle.md) |
+| P63 | **broken** | The reproducers of invented waits pass. Known issue: [liars of many users can shield a cycle](bugs/liars-of-many-users-can-shield-a-cycle.md) |
 | P64 | held | only by the reproducers of three limits, and of a store at `log_mib` |
 | P65 | held | `mistakes_are_refused`. The refusal was not tried |
 | P66 | held | `one_client_floods`, `strangers_pester_a_daemon`. Versions were not tried |
@@ -164,8 +164,8 @@ These are from before the check above. 60 held, 26 are broken, and 4 were not ch
 | P75 | **broken** | `upgrade_*` read the logs of bc0829a9 with nothing lost. But that upgrade cannot go host by host, since the peers' protocol has changed. Older logs were not tried this time |
 | P76 | **broken** | As in P2. On eight cores 17 probes of `birth_hosts_lost` were late too, and 12 at bc0829a9 |
 | P77 | held | `values_look_like_the_log`, `strangers_pester_a_daemon`, and the reproducers of strangers |
-| P78 | **broken** | The reproducers pass, though that of a removed key speaks an old version and shows nothing. Known issue: [stale host believes removed keys](bug-stale-host-believes-removed-keys.md) |
-| P79 | **broken** | `bits_rot_on_every_disk` and `*_three_disks` hold, now with the last page or file too. Known issue: [log ends without a mirror](bug-log-ends-without-a-mirror.md) |
+| P78 | **broken** | The reproducers pass, though that of a removed key speaks an old version and shows nothing. Known issue: [stale host believes removed keys](bugs/stale-host-believes-removed-keys.md) |
+| P79 | **broken** | `bits_rot_on_every_disk` and `*_three_disks` hold, now with the last page or file too. Known issue: [log ends without a mirror](bugs/log-ends-without-a-mirror.md) |
 | P80 | held | an ignored `ROLLBACK`. A dropped statement was not tried |
 | P81 | held | an old disk, a second service, a successor and a move, as no superuser. A standby was not tried |
 | P82 | held | `postgres_scans_and_absent_rows`, `postgres_plain_reads` |
@@ -175,8 +175,8 @@ These are from before the check above. 60 held, 26 are broken, and 4 were not ch
 | P86 | not checked | |
 | P87 | held | `debian_package`, and the reproducer of a running host. Restarts by systemd were not tried |
 | P88 | held | three seeds gave the same traces twice. `scripts/test` was not run on two cores |
-| P89 | **broken** | The two reproducers of a reverted machine pass; the audit has no such fault. Known issues: [set back with an odd number of replicas](bug-set-back-with-an-odd-number-of-replicas.md), [cloned machine beside a bad disk](bug-cloned-machine-beside-a-bad-disk.md) |
-| P90 | **broken** | `postgres_service_moves` holds. Known issue: [postgres predecessor without a mark](bug-postgres-predecessor-without-a-mark.md) |
+| P89 | **broken** | The two reproducers of a reverted machine pass; the audit has no such fault. Known issues: [set back with an odd number of replicas](bugs/set-back-with-an-odd-number-of-replicas.md), [cloned machine beside a bad disk](bugs/cloned-machine-beside-a-bad-disk.md) |
+| P90 | **broken** | `postgres_service_moves` holds. Known issue: [postgres predecessor without a mark](bugs/postgres-predecessor-without-a-mark.md) |
 
 ## Since bc0829a9
 The check had 8 cores and then 16, beside other work at a load average of 40 to 220. Each control is a debug build of bc0829a9, with its own PostgreSQL adapter.
@@ -184,7 +184,7 @@ P89 and P90 are new. P38 and P54 now count as broken for their known issues, and
 
 ### What is worse than at bc0829a9
 - **PostgreSQL on few cores.** On two cores of its own, `postgres_stalls_at_busy_rows` failed both runs at 0a941c9a, with 334 and 387 commits. The control passed both, with 876 and 1,082, and so did the new daemon with the old adapter.
-  After eff6d75a, on a busier machine, it failed all eight runs, with 233 to 538 commits, and the control all five, with 638 to 880. So [that bug](bug-postgres-sharer-without-a-key.md) was smaller, and stood. The search was then undone, which did not make the scenario pass there. Two clusters on eight cores showed no difference.
+  After eff6d75a, on a busier machine, it failed all eight runs, with 233 to 538 commits, and the control all five, with 638 to 880. So [that bug](bugs/postgres-sharer-without-a-key.md) was smaller, and stood. The search was then undone, which did not make the scenario pass there. Two clusters on eight cores showed no difference.
 - **A slower return from one jam.** With the defaults the second reproducer of a collapse committed 33% of its load, and the control 81%, in one run each. But the control had a late cycle and a late decision, and this build had none.
 - **Perhaps a swamped disk.** With eight runs of `one_disk_hangs` at once, an owner on a sound host heard `unknown` in three, and in none of the control's. Beside eight more clusters it did in all. The mirror's second write is a suspect, and was not shown to be the cause.
 
@@ -195,7 +195,7 @@ P89 and P90 are new. P38 and P54 now count as broken for their known issues, and
 | `small_disk_on_one_guardian` | that host stayed full | so it did in one run of four |
 | `small_disks_on_all_guardians` | they stayed full | so they did in three runs of four. In one that was looked at, a store with a checkpoint of 30 MB pinned 71 MB of 90 |
 | `small_disks_under_four_writers` | all stayed full | so they did in two runs of three |
-| `five_replicas_lose_two_hosts` | not run | fails with the defaults, [as expected](bug-three-of-five-replicas-wait.md) |
+| `five_replicas_lose_two_hosts` | not run | fails with the defaults, [as expected](bugs/three-of-five-replicas-wait.md) |
 | `five_replicas_lose_each_host`, `harms_with_five_replicas`, `upgrade_of_three_replicas_of_five`, `a_survivor_restarts_while_its_log_is_reopened`, `postgres_service_moves` | not run, so they have not been shown to fail for a bug | pass, but for the last on starved cores |
 
 The small disks do not fail in every run, so `verdicts.py` cannot list them, and the audit exits with 1 when they do.
@@ -232,7 +232,7 @@ All 73 ran with the defaults, at 0a941c9a, 13b8ca06 or 1b719c1c, and 65 passed a
 | case | what it gave |
 | --- | --- |
 | the knot of 64,000 waits | It now passes: the longest cycle took 1.8 s |
-| the three collapses | **All three exited with 1** at 13b8ca06. In further runs the second was only too slow to return, as above, the third passed, and so did both with the setting. The control had late decisions in both. The first could not start within its 3 s in three more runs, nor in one of the control's two; the other got 48% of its load. See [a herd](bug-herd-jams-a-narrow-network.md) and [the defaults](bug-defaults-carry-less-load.md) |
+| the three collapses | **All three exited with 1** at 13b8ca06. In further runs the second was only too slow to return, as above, the third passed, and so did both with the setting. The control had late decisions in both. The first could not start within its 3 s in three more runs, nor in one of the control's two; the other got 48% of its load. See [a herd](bugs/herd-jams-a-narrow-network.md) and [the defaults](bugs/defaults-carry-less-load.md) |
 | three that reopen a log | They are refused for want of the operator's word, and pass with it |
 | the hung disk, the large outage | Their scripts break, as before |
 
@@ -273,7 +273,7 @@ All 73 ran at b8921c9 with the defaults, and 65 passed as they are.
 | case | what it gave |
 | --- | --- |
 | the knot of 64,000 waits | **It stands:** a cycle of 3.4 s. At 094eee6 the longest took 2.2 s |
-| two of the three collapses | **They stand, and that is new.** With the setting too, at d28736f and at 0b30915, one has a cycle of 3.8 and 3.1 s, and the other a lock that stays for 5.3 and 5.2 s. At 094eee6 all three passed, a minute before the last of those runs. The cause is not known; see [cycles in a rush](bug-cycles-in-a-rush.md) |
+| two of the three collapses | **They stand, and that is new.** With the setting too, at d28736f and at 0b30915, one has a cycle of 3.8 and 3.1 s, and the other a lock that stays for 5.3 and 5.2 s. At 094eee6 all three passed, a minute before the last of those runs. The cause is not known; see [cycles in a rush](bugs/cycles-in-a-rush.md) |
 | three that reopen a log | They are refused for want of the operator's word. With it they pass, and so do the others that reopen |
 | the hung disk | Its script breaks, as before |
 | the large outage | Its new cluster of 132 does not open with 12 hosts, at 094eee6 neither. Under `disks_are_never_restored` it passes at d28736f |
@@ -338,7 +338,7 @@ They were run on 7223469 first.
 - In `debian_package` the hosts were off for 40 s, and **the rig** gave up asking about an outcome after 30.
 
 **At 2c7f19c,** neither fully explained nor rerun, and with no test yet:
-- `postgres_behind_two_hosts` **thrashed with no fault,** which is now [a known issue](bug-postgres-rows-thrash.md). Sixty transfers a second on 30 rows fell to about two commits a second for over a minute, with 3,623 deadlocks and 2,143 timeouts, and next to no work was turned away.
+- `postgres_behind_two_hosts` **thrashed with no fault,** which is now [a known issue](bugs/postgres-rows-thrash.md). Sixty transfers a second on 30 rows fell to about two commits a second for over a minute, with 3,623 deadlocks and 2,143 timeouts, and next to no work was turned away.
   It ended only with the load. Two of PostgreSQL's own deadlocks were reported as `conflict`, which its page allows once a member has aborted, and the audit does not. The same scenario had 54 deadlocks at 103503c and 10 at 7223469, with seed 1.
 - In `tower_under_kills` a cycle of two stood for 3.1 s by the owners' clock. The driver was then 6 s behind, and three other hosts of five had faults, so the daemons may not be to blame.
 
@@ -367,11 +367,11 @@ These were judged by reading, by others than their authors. Nothing was run.
   judge what they read, and the scenarios keep their floors of deadlocks. But it excuses any such ring, not only one through a queue's order.
   In the later runs above it also gave an `overload` 260 ms instead of 100 where round trips take 80 ms. That limit had been raised after refusals of 165 to 187 ms failed it, and has been put back.
   So expect that rule to fail on the slow network until it is replaced by one that tells a refusal on arrival from one after a wait.
-- `stopped_hosts_wait_for_nobody` is unchanged, but is now expected to fail. Any of its expectations that fails counts as [the known issue](bug-whole-group-waits-for-the-fleet.md), so it could hide another.
+- `stopped_hosts_wait_for_nobody` is unchanged, but is now expected to fail. Any of its expectations that fails counts as [the known issue](bugs/whole-group-waits-for-the-fleet.md), so it could hide another.
   Its twin makes all the same demands, but only under `disks_are_never_restored`.
 
 **As strict, or stricter:**
 - The simulator's judge in 6d40937 counts more machines as intact and fewer as replacements, and draws no other dice.
 - In 35d48c5 `Flaky` fails the same two reads as before, and `redo_leaves_room_on_a_small_disk_for_the_next_checkpoint` has the same steps and assertion.
 - In aaf32be the split of `agree` and the new `Stage::hang_disk` change no existing story.
-- [The test of putting kept files back](bug-test-left-new-segments.md).
+- [The test of putting kept files back](bugs/test-left-new-segments.md).

@@ -21,7 +21,7 @@ that may be committed, so the survivors complete it instead of making their own.
 
 ## Three things that the survivors cannot settle
 - **The other half could be reopened too,** since two quorums of two need not meet. So a decree first names the survivors, on most hosts of the fleet, and a
-  command that finds the other half named refuses. The same decree [tells a survivor that has lost its disk](bug-restored-survivor-forgot-its-vote.md) whom it must hear.
+  command that finds the other half named refuses. The same decree [tells a survivor that has lost its disk](bugs/restored-survivor-forgot-its-vote.md) whom it must hear.
 - **The missing hosts are two sound replicas of an epoch that has ended, and do not know it.** After an ordinary handover only one such is left. If a survivor then lost
   its disk, it would pass the gate on their word, and the three would go on. So the new roster is a decree too. The map is outside the log, and spreads over every new link.
 - **A survivor may be a restored copy.** Only the gate shows that, and the gate needs a third replica. After a power loss, which is the main case, the survivors are at the gate.
@@ -33,7 +33,7 @@ The simulator found one bug. A missing host that kept its seat, for want of a su
 incarnation of the host's own group. The survivors still knew the discarded one's, which could be higher. The new replica now takes that over.
 
 Reading found another. An empty replica waits for a silent member if those that answer have restarted too, since their disks may be old. After a power loss the
-newcomer would thus have waited for the very ward that was missing. So the operator's word makes the survivors current. At first the gate did not wait for the others instead, which [could lose a commit](bug-gate-skipped-members-after-a-reopening.md).
+newcomer would thus have waited for the very ward that was missing. So the operator's word makes the survivors current. At first the gate did not wait for the others instead, which [could lose a commit](bugs/gate-skipped-members-after-a-reopening.md).
 
 ## How it is checked
 In three seeds of a hundred the simulator cuts one survivor off while owners work, takes the other half away, and reopens whatever has stalled. Orders are late or lost, survivors lose

@@ -48,7 +48,7 @@ Seed 91004302 had shown the same before. We blamed the simulated disk and made i
 That start takes a time which grows with the log. Besides such a loop, it can follow a crash in the moments after most of a host's records were given up, before the cleaner has released them.
 
 ## Damage in an old segment
-The second option has since [replaced](bug-rot-on-every-disk.md) the third.
+The second option has since [replaced](bugs/rot-on-every-disk.md) the third.
 
 It used to be found before the daemon listened. Now the daemon has voted by then, which is sound: its ledgers and entries were read and checked, and a disk may be lost at any time.
 

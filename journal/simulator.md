@@ -42,7 +42,7 @@ matched) was reached once in 100,000 ordinary seeds, and 11 times in 12,000 with
 hundred now have such a storm, but the bug on that path was found by reading, and only a scripted test holds it.
 
 ## What it found
-Three bugs, none of which gave a wrong answer; they are in [bugs.md](bugs.md). We had expected dozens, and lost commits among
+Three bugs, none of which gave a wrong answer; they are in [bugs.md](bugs/README.md). We had expected dozens, and lost commits among
 them. The log, the replicas and the store each had a fuzzer or a crash test of their own by then. One of the three showed only on
 1,000 hosts, and not for the size: only there does a host stay idle from a fault until the audit.
 

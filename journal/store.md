@@ -50,7 +50,7 @@ delete is gone, the first checkpoint's chunk is still there, and the key comes b
 would cure it. Waiting is simpler: a checkpoint starts copying only when its new tail can be above every earlier chunk. A
 transaction that delays it would have pinned the tail anyway.
 
-A checkpoint's first chunk names its base, so that one which a crash has cut short [can be resumed](bug-checkpoint-cut-short.md).
+A checkpoint's first chunk names its base, so that one which a crash has cut short [can be resumed](bugs/checkpoint-cut-short.md).
 
 A property test runs three transactions, checkpoints and crashes at random, and recovers a copy after every step. Each
 rule was taken out in turn to see that the test notices:

@@ -123,7 +123,7 @@ These came with the new sweeps, each from reading.
 
 ## What is left
 - **A sweep's CPU time grows with its waits,** and the simulator does not charge for it. At 433,000 waits on 64 hosts, cycles stood for 0.8 s of simulated time, but the detectors spent 1.2 s of a core for each sweep, on average and with
-  everything else that they did. So the number of waits [is limited](bug-knots-have-no-limit.md).
-- **Two steps are not sliced:** making a knot, and trying its sole victims. One turn took 79 ms at 188,000 waits, and 374 ms at 433,000, which could get the sweeper deposed. [The limit on knots](bug-knots-have-no-limit.md) now bounds them.
-- **Hosts that are 400 ms slower than the rest** use up [most of the 3 s](bug-gridlock-beside-slow-hosts.md) in a gridlock. That is four times the stated limit. One that is over 750 ms slower is in no sweep but its own. That is [open](bug-slow-hosts-delay-their-cycles.md).
+  everything else that they did. So the number of waits [is limited](bugs/knots-have-no-limit.md).
+- **Two steps are not sliced:** making a knot, and trying its sole victims. One turn took 79 ms at 188,000 waits, and 374 ms at 433,000, which could get the sweeper deposed. [The limit on knots](bugs/knots-have-no-limit.md) now bounds them.
+- **Hosts that are 400 ms slower than the rest** use up [most of the 3 s](bugs/gridlock-beside-slow-hosts.md) in a gridlock. That is four times the stated limit. One that is over 750 ms slower is in no sweep but its own. That is [open](bugs/slow-hosts-delay-their-cycles.md).
 - The gridlock has not been run on real machines again.

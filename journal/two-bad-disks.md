@@ -1,7 +1,7 @@
 # Two bad disks in one group, and a copy that only knocked
 
-Since then the gate's timeout has become a setting that is off: see [two old disks](bug-two-old-disks.md), [an old copy](bug-old-copy-beside-a-bad-disk.md) and
-[three bad disks](bug-three-bad-disks.md).
+Since then the gate's timeout has become a setting that is off: see [two old disks](bugs/two-old-disks.md), [an old copy](bugs/old-copy-beside-a-bad-disk.md) and
+[three bad disks](bugs/three-bad-disks.md).
 
 ## The problem
 An independent check lost a confirmed commit on real daemons. It was on replicas 0, 1 and 2. Then 0 came back with an old disk and 1 with

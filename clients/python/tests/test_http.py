@@ -184,7 +184,7 @@ def stop_halfway(cluster: Cluster, host: Host, client: httpx.Client, how: str) -
     return once(host, 1, "layered", "count debit")
 
 
-# Known issue: journal/bug-python-middleware-hides-an-error.md
+# Known issue: journal/bugs/python-middleware-hides-an-error.md
 # A 204 may also abort, now and then.
 @pytest.mark.parametrize(
     "how",
@@ -199,7 +199,7 @@ def test_nor_if_that_body_raises_or_its_response_seems_whole(
     assert stop_halfway(cluster, host, client, how) == "0"
 
 
-# Known issue: journal/bug-python-middleware-hides-an-error.md
+# Known issue: journal/bugs/python-middleware-hides-an-error.md
 @pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_nor_if_other_middleware_hides_that_error(
     cluster: Cluster, host: Host, client: httpx.Client

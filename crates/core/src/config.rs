@@ -198,7 +198,7 @@ pub struct Config {
     ///
     /// The daemon leaves it off with one replica, where the loss of a birth host would close the
     /// stores of others for ever. Its gain there was not measured; turn it on only if no host is
-    /// ever lost or removed. See `journal/coordinator-log.md` and `journal/bug-one-replica-removal.md`.
+    /// ever lost or removed. See `journal/coordinator-log.md` and `journal/bugs/one-replica-removal.md`.
     pub coordinator_log: bool,
     /// A birth host that has had no implicit vote from this host for so long is no longer trusted.
     pub trust_idle: Duration,
@@ -209,7 +209,7 @@ pub struct Config {
     /// In single simulated runs of 16 hosts, made before there were pledges, the lease took p50
     /// from 18 to 8 ms and p99 from 50 to 23. Its gain was not measured on real machines. It is off
     /// because no host can tell that it was frozen. Turn it on only if no machine is ever paused or
-    /// moved while it runs. See `journal/bug-frozen-clock.md`, and `journal/cost-of-the-fixes.md`
+    /// moved while it runs. See `journal/bugs/frozen-clock.md`, and `journal/cost-of-the-fixes.md`
     /// for the runs.
     pub machines_never_freeze: bool,
     /// The site's word that no machine is ever reverted to a snapshot with its memory. A host may then
@@ -220,7 +220,7 @@ pub struct Config {
     /// p99 from 2.4 to 4.5 s down to about 14 ms. It is off because data comes before time, and a
     /// host cannot count on being told of a revert. Turn it on, for all hosts alike, on bare
     /// machines and wherever no memory is ever resumed. See
-    /// `journal/bug-set-back-forgets-what-was-not-logged.md`, and `journal/cost-of-the-fixes.md`
+    /// `journal/bugs/set-back-forgets-what-was-not-logged.md`, and `journal/cost-of-the-fixes.md`
     /// for the runs.
     pub machines_are_never_set_back: bool,
     /// No host is ever started from a backup, a snapshot or a copy of its directory. A replica at the
@@ -231,8 +231,8 @@ pub struct Config {
     /// It gains availability: that wait otherwise lasts until the member is back or an operator
     /// vouches. No gain in speed was measured. It is off because a restored disk looks like one
     /// that has only lost power. Turn it on where nobody ever restores or copies a host's
-    /// directory, and a site must come back unattended. See `journal/bug-two-old-disks.md` and
-    /// `journal/bug-power-loss-with-a-host-down.md`.
+    /// directory, and a site must come back unattended. See `journal/bugs/two-old-disks.md` and
+    /// `journal/bugs/power-loss-with-a-host-down.md`.
     pub disks_are_never_restored: bool,
 }
 

@@ -93,7 +93,7 @@ impl Database {
     ///
     /// It lets a service start that would refuse; there is no gain to measure. It is off because it
     /// leaves commits half applied. Turn it on only if no later copy of the database is left. See
-    /// `journal/bug-postgres-old-disk.md`.
+    /// `journal/bugs/postgres-old-disk.md`.
     pub fn restored_without(self, lost: TxnId) -> Self {
         Self { lost: Some(lost), ..self }
     }
@@ -104,7 +104,7 @@ impl Database {
     ///
     /// There is no gain to measure. It is off because a new database looks like one that was
     /// restored to before its service came. See
-    /// `journal/bug-postgres-restored-to-before-any-service.md`.
+    /// `journal/bugs/postgres-restored-to-before-any-service.md`.
     pub fn adopted_by(self, service: &str) -> Self {
         Self { adopter: Some(service.to_owned()), ..self }
     }
@@ -116,7 +116,7 @@ impl Database {
     ///
     /// There is no gain to measure. It is off because two services on one database give stale
     /// reads, and a successor cannot tell an old disk. See
-    /// `journal/bug-postgres-successor-on-an-old-disk.md`.
+    /// `journal/bugs/postgres-successor-on-an-old-disk.md`.
     pub fn taken_over_from(self, tenure: &str) -> Self {
         Self { predecessor: Some(tenure.to_owned()), ..self }
     }
@@ -127,7 +127,7 @@ impl Database {
     /// three busy cores eight writers committed 208 to 387 a second in place of 122 to 268. It is
     /// off because a transaction can then read a mix and commit. Turn it on only if no answer and
     /// no write depends on two reads fitting together. See
-    /// `journal/bug-postgres-reads-show-a-mix.md`.
+    /// `journal/bugs/postgres-reads-show-a-mix.md`.
     pub fn with_unlocked_reads(self) -> Self {
         Self { locks_reads: false, ..self }
     }

@@ -243,7 +243,7 @@ impl Part {
     }
 
     /// Whether it may have changed anything. If it has notified, its vote will fail in any case.
-    /// Row locks can pass for a write: see `journal/bug-postgres-reader-cannot-reject.md`.
+    /// Row locks can pass for a write: see `journal/bugs/postgres-reader-cannot-reject.md`.
     pub async fn has_written(&self, adapter: &Adapter) -> Result<bool, Abort> {
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return Ok(false) };
         if !self.may_have_written() {

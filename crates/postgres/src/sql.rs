@@ -42,7 +42,7 @@ impl Sql {
     ///
     /// Use it for a statement whose result need fit nothing else. For its gain, and why it is not
     /// the default, see [`crate::Database::with_unlocked_reads`] and
-    /// `journal/bug-postgres-reads-show-a-mix.md`.
+    /// `journal/bugs/postgres-reads-show-a-mix.md`.
     pub fn unlocked(&self) -> Self {
         Self { locks_reads: false, ..self.clone() }
     }

@@ -281,7 +281,7 @@ fn add_and_restart_a_guardian(cluster: &Fixture) -> String {
     address
 }
 
-// Known issue: journal/bug-add-cannot-be-repeated.md
+// Known issue: journal/bugs/add-cannot-be-repeated.md
 #[test]
 #[should_panic(expected = "the command cannot be run again")]
 fn a_host_that_never_started_can_be_added_again_after_a_guardian_has_restarted() {

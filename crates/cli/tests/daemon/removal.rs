@@ -318,7 +318,7 @@ fn what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas() {
     assert_eq!(cluster.balance(0), 1);
 }
 
-// Known issue: journal/bug-stale-host-believes-removed-keys.md
+// Known issue: journal/bugs/stale-host-believes-removed-keys.md
 #[test]
 #[should_panic(expected = "it has stopped on the word of removed keys")]
 fn a_host_that_reaches_only_removed_keys_does_not_act_on_their_word() {

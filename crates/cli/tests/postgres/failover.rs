@@ -481,7 +481,7 @@ async fn nor_does_one_that_was_followed_under_an_earlier_version() {
 }
 
 /// The successor has left its rows and no mark, and has committed. Then the database goes back to before that.
-// Known issue: journal/bug-postgres-predecessor-without-a-mark.md
+// Known issue: journal/bugs/postgres-predecessor-without-a-mark.md
 #[tokio::test]
 #[should_panic(expected = "it answered from before the commit")]
 async fn nor_if_its_database_has_since_gone_back_to_before_that() {

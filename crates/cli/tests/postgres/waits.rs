@@ -463,14 +463,14 @@ async fn but_a_trigger_that_leads_its_writer_elsewhere_makes_no_victim() {
     }
 }
 
-// Known issue: journal/bug-postgres-sharer-without-a-key.md
+// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
 async fn a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken() {
     break_cycle_through_second_sharer(&get(0), "UPDATE cells SET n = 1 WHERE id < 1").await;
 }
 
-// Known issue: journal/bug-postgres-sharer-without-a-key.md
+// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
 async fn so_it_is_if_that_writer_is_unlocked() {
@@ -479,7 +479,7 @@ async fn so_it_is_if_that_writer_is_unlocked() {
 }
 
 /// The block has a savepoint of its own, whose id is gone from PostgreSQL's locks before the statement ends.
-// Known issue: journal/bug-postgres-sharer-without-a-key.md
+// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
 async fn and_if_the_row_was_shared_in_a_block_that_catches_errors() {
@@ -492,7 +492,7 @@ const CARGO: &str = "CREATE TABLE cargo (cell int REFERENCES cells ON DELETE CAS
 const LOAD: &str = "INSERT INTO cargo VALUES (0)";
 
 /// A foreign key shares its row, and only against those who may delete it or change its key.
-// Known issue: journal/bug-postgres-sharer-without-a-key.md
+// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
 async fn so_is_one_through_any_kind_of_sharer_and_writer() {
@@ -638,7 +638,7 @@ async fn a_writer_with_an_open_cursor_is_not_vetoed_for_having_waited() {
 }
 
 /// All that shows of the writer's lock is that it conflicts with the bystander's, as a weaker one would too.
-// Known issue: journal/bug-postgres-sharer-without-a-key.md
+// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
 #[should_panic(expected = "Some(Timeout) after")]
 async fn a_cycle_through_a_foreign_key_behind_a_reader_is_broken() {

@@ -302,7 +302,7 @@ mod tests {
         assert!(turns < 550, "too many turns for 3 s: {turns}");
     }
 
-    // Known issue: journal/bug-knots-on-starved-hosts.md
+    // Known issue: journal/bugs/knots-on-starved-hosts.md
     #[test]
     #[should_panic(expected = "too many turns for 3 s")]
     fn so_is_one_within_the_limit_on_a_third_of_a_core() {

@@ -190,7 +190,7 @@ fn an_old_copy_whose_daemon_restarts_does_not_push_out_its_successor() {
     assert_eq!(world.runs[0], successor);
 }
 
-// Known issue: journal/bug-cloned-machine-beside-a-bad-disk.md
+// Known issue: journal/bugs/cloned-machine-beside-a-bad-disk.md
 #[test]
 #[should_panic(expected = "the empty disk was rebuilt without the commit")]
 fn a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk() {

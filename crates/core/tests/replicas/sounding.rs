@@ -125,7 +125,7 @@ fn and_if_a_majority_votes_but_every_voter_lacks_records() {
     assert!(world.agrees_when_asked_twice(3));
 }
 
-/// See journal/bug-last-resort-behind-a-cut.md.
+/// See journal/bugs/last-resort-behind-a-cut.md.
 #[test]
 #[should_panic(expected = "it agrees to give up a log that works")]
 fn a_survivor_that_is_cut_off_with_the_operator_refuses_the_last_resort() {

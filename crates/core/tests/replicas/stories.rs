@@ -118,7 +118,7 @@ fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
     }
 }
 
-// Known issue: journal/bug-hedges-at-the-end-of-a-segment.md
+// Known issue: journal/bugs/hedges-at-the-end-of-a-segment.md
 #[test]
 #[should_panic(expected = "across the ends")]
 fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {

@@ -52,7 +52,7 @@ fn record(server: &str, lsn: u64) -> Data {
     Data { server: server.into(), lsn, txn: None, data, void: false }
 }
 
-// Known issue: journal/bug-decision-waits-behind-a-servers-records.md
+// Known issue: journal/bugs/decision-waits-behind-a-servers-records.md
 #[test]
 #[should_panic(expected = "the decision is late")]
 fn a_server_that_writes_faster_than_the_disks_holds_up_no_decision() {
@@ -280,7 +280,7 @@ fn a_log_wins_back_its_garbage_under_a_quota() {
     assert_outlives_a_quota(false);
 }
 
-// Known issue: journal/bug-quota-met-in-a-rush.md
+// Known issue: journal/bugs/quota-met-in-a-rush.md
 #[test]
 #[should_panic(expected = "stays full")]
 fn a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve() {
@@ -356,7 +356,7 @@ fn a_guardian_whose_disk_is_too_small_for_a_checkpoint_catches_up_once_that_is_c
     }
 }
 
-// Known issue: journal/bug-no-room-for-a-checkpoint.md
+// Known issue: journal/bugs/no-room-for-a-checkpoint.md
 #[test]
 #[should_panic(expected = "stays full")]
 fn a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody() {

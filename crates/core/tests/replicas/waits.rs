@@ -98,7 +98,7 @@ fn a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator(
     }
 }
 
-// Known issue: journal/bug-power-loss-with-a-host-down.md
+// Known issue: journal/bugs/power-loss-with-a-host-down.md
 #[test]
 #[should_panic(expected = "is undecided after 5 s")]
 fn a_majority_that_is_back_from_a_power_loss_decides_without_an_operator() {
@@ -164,7 +164,7 @@ fn two_empty_disks_are_not_rebuilt_from_one_that_may_be_old() {
     }
 }
 
-// Known issue: journal/bug-three-bad-disks-across-reboots.md
+// Known issue: journal/bugs/three-bad-disks-across-reboots.md
 #[test]
 #[should_panic(expected = "the group has opened without the commit")]
 fn a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted() {
@@ -324,7 +324,7 @@ fn two_old_disks_beside_a_laggard_without_proof_wait_for_a_word_about_it() {
     }
 }
 
-// Known issue: journal/bug-two-bad-disks-beside-a-laggard.md
+// Known issue: journal/bugs/two-bad-disks-beside-a-laggard.md
 #[test]
 #[should_panic(expected = "all four are back, and the group stays closed")]
 fn an_old_and_an_empty_disk_beside_a_laggard_that_has_rebooted_need_no_operator() {
@@ -757,7 +757,7 @@ fn a_guardian_outbids_a_dead_copy_without_its_own_group_on_the_operators_word() 
     assert!(world.finish_force().is_some_and(|took| took < ms(1000)));
 }
 
-// Known issue: journal/bug-outbid-guardian-waits-for-its-own-group.md
+// Known issue: journal/bugs/outbid-guardian-waits-for-its-own-group.md
 #[test]
 #[should_panic(expected = "three replicas of four are well, and force nothing")]
 fn a_guardian_that_a_dead_copy_has_outbid_serves_although_its_own_group_has_no_majority() {

@@ -51,7 +51,7 @@ fn a_chain_of_four_hosts_commits_over_round_trips_of_150_ms() {
     assert_eq!(end_of_a_slow_chain(4), Ok(Outcome::Committed));
 }
 
-// Known issue: journal/bug-deep-chains-outlast-the-vote.md
+// Known issue: journal/bugs/deep-chains-outlast-the-vote.md
 #[test]
 #[should_panic(expected = "Err(Timeout)")]
 fn so_does_a_chain_of_nine_hosts() {
@@ -74,7 +74,7 @@ fn and_where_machines_may_be_set_back_the_call_the_return_prepare_and_the_vote_e
     assert_eq!(cost_of(Vote::Recoverable), [3, 2]);
 }
 
-// Known issue: journal/bug-readers-force-by-default.md
+// Known issue: journal/bugs/readers-force-by-default.md
 #[test]
 #[should_panic(expected = "a reader forced the log")]
 fn a_reader_forces_nothing_with_the_defaults_too() {

@@ -823,7 +823,7 @@ fn nor_if_it_is_a_handler_that_forces_after_its_lock() {
     assert_request_shows_no_mix(scene, snapshot.stage, token);
 }
 
-// Known issue: journal/bug-set-back-handler-sends-what-it-read-unpledged.md
+// Known issue: journal/bugs/set-back-handler-sends-what-it-read-unpledged.md
 #[test]
 #[should_panic(expected = "the bearer is shown the old x beside the new y")]
 fn nor_if_it_is_a_handler_that_takes_its_lock_without_a_word() {

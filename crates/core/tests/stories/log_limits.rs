@@ -348,7 +348,7 @@ fn the_last_save_does_not_leave_an_idle_log_too_long() {
     assert!(lengths.iter().all(|&segments| segments <= 64), "{lengths:?}");
 }
 
-// Known issue: journal/bug-trim-was-skipped-or-too-short.md
+// Known issue: journal/bugs/trim-was-skipped-or-too-short.md
 #[test]
 #[should_panic(expected = "it rests with")]
 fn nor_does_a_save_that_shared_its_fsync_with_the_last_write() {

@@ -145,7 +145,7 @@ fn a_second_move_waits_until_most_hosts_know_of_the_first() {
     assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 1, 5, 4]);
 }
 
-// Known issue: journal/bug-whole-group-waits-for-the-fleet.md
+// Known issue: journal/bugs/whole-group-waits-for-the-fleet.md
 #[test]
 #[should_panic(expected = "all four are back with sound disks")]
 fn a_group_that_reboots_whole_opens_while_the_other_half_of_the_fleet_is_down() {
@@ -158,7 +158,7 @@ fn a_group_that_reboots_whole_opens_while_the_other_half_of_the_fleet_is_down() 
     assert!(stage.status(0).open, "all four are back with sound disks");
 }
 
-// Known issue: journal/bug-whole-group-waits-for-the-fleet.md
+// Known issue: journal/bugs/whole-group-waits-for-the-fleet.md
 #[test]
 #[should_panic(expected = "three of five hosts run")]
 fn a_machine_may_reboot_while_a_bare_majority_of_an_odd_fleet_is_up() {
@@ -186,7 +186,7 @@ fn former_members_that_start_again_as_init_made_them_revive_nothing() {
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
 }
 
-// Known issue: journal/bug-epoch-revived-without-a-census.md
+// Known issue: journal/bugs/epoch-revived-without-a-census.md
 #[test]
 #[should_panic(expected = "it serves from an epoch that has ended")]
 fn backups_from_before_the_fleet_grew_revive_nothing() {

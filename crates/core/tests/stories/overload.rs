@@ -498,7 +498,7 @@ fn and_to_one_that_is_long_only_at_times() {
     }
 }
 
-// Known issue: journal/bug-rare-slow-round-trips-cost-commits.md
+// Known issue: journal/bugs/rare-slow-round-trips-cost-commits.md
 #[test]
 #[should_panic(expected = "of 200 commit")]
 fn and_to_one_that_is_long_for_one_second_in_five() {

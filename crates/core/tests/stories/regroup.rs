@@ -622,7 +622,7 @@ fn an_empty_disk_that_fills_one_seat_forgets_no_mark_of_another() {
     assert!(marker.former.iter().any(|it| it.group == 7));
 }
 
-// Known issue: journal/bug-true-log-after-a-backup.md
+// Known issue: journal/bugs/true-log-after-a-backup.md
 #[test]
 #[should_panic(expected = "the true logs were given up")]
 fn true_logs_outlive_a_start_on_their_backups() {
@@ -685,7 +685,7 @@ fn nor_is_it_taken_for_another_copy_by_a_member_that_has_missed_its_leaving_and_
     assert!(!stage.host(3).replicas().state(0).unwrap().at_gate, "it waits for the dead one");
 }
 
-// Known issue: journal/bug-restart-in-an-unannounced-handover.md
+// Known issue: journal/bugs/restart-in-an-unannounced-handover.md
 #[test]
 #[should_panic(expected = "three of the new four run, and nothing is decided")]
 fn a_restart_delays_no_handover_that_was_never_announced() {
@@ -1123,7 +1123,7 @@ fn a_replacement_must_also_be_heard_in_a_group_that_it_learns_of_late() {
     });
 }
 
-// Known issue: journal/bug-dead-ward-and-dead-guardian.md
+// Known issue: journal/bugs/dead-ward-and-dead-guardian.md
 #[test]
 #[should_panic(expected = "the group has no majority for good")]
 fn a_group_outlives_a_ward_and_a_guardian_that_die_long_after_each_other() {
@@ -1136,7 +1136,7 @@ fn a_group_outlives_a_ward_and_a_guardian_that_die_long_after_each_other() {
     assert!(alive.count() >= 3, "the group has no majority for good");
 }
 
-// Known issue: journal/bug-newcomer-without-its-copy.md
+// Known issue: journal/bugs/newcomer-without-its-copy.md
 #[test]
 #[should_panic(expected = "the ward stays closed")]
 fn a_move_to_a_newcomer_that_loses_its_copy_costs_no_more_than_that_disk() {

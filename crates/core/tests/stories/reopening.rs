@@ -567,7 +567,7 @@ fn forces_a_record(stage: &mut Stage) -> bool {
     matches!(stage.next(server), Some(Notice::Forced(_)))
 }
 
-// Known issue: journal/bug-epoch-revived-without-a-census.md
+// Known issue: journal/bugs/epoch-revived-without-a-census.md
 #[test]
 #[should_panic(expected = "it commits in an epoch that has ended")]
 fn a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out() {
@@ -846,7 +846,7 @@ fn a_survivor_that_is_wiped_after_the_handover_was_proposed_stalls_nothing() {
     assert!(stage.status(0).open, "{}", stage.status(0).standing);
 }
 
-// Known issue: journal/bug-survivor-wiped-in-the-next-epoch.md
+// Known issue: journal/bugs/survivor-wiped-in-the-next-epoch.md
 #[test]
 #[should_panic(expected = "too few copies are left")]
 fn a_survivor_that_is_wiped_after_the_roster_was_published_stalls_nothing() {
@@ -1030,7 +1030,7 @@ fn nor_does_one_whose_fellow_newcomer_was_removed() {
 }
 
 /// Host 7 has never been rebuilt, so nothing can have been committed without host 1.
-// Known issue: journal/bug-restored-survivor-stalls-its-newcomers.md
+// Known issue: journal/bugs/restored-survivor-stalls-its-newcomers.md
 #[test]
 #[should_panic(expected = "waits for an operator")]
 fn a_newcomer_that_restarts_beside_a_restored_survivor_needs_no_last_resort() {
@@ -1151,7 +1151,7 @@ fn a_host_that_was_only_upgraded_takes_a_seat_beside_a_dead_ward() {
     assert_eq!(stall_of_a_newcomer_after_an_upgrade(false, false), None);
 }
 
-// Known issue: journal/bug-restart-during-an-upgrade.md
+// Known issue: journal/bugs/restart-during-an-upgrade.md
 #[test]
 #[should_panic(expected = "--old-machines-are-off")]
 fn and_one_that_was_restarted_while_it_waited_for_the_last_upgraded_host() {

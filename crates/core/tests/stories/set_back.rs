@@ -684,7 +684,7 @@ fn assert_not_told_to_undo(stage: &mut Stage, server: Process) {
     assert!(!is_told, "it is told to undo its part of a commit");
 }
 
-// Known issue: journal/bug-set-back-with-an-odd-number-of-replicas.md
+// Known issue: journal/bugs/set-back-with-an-odd-number-of-replicas.md
 #[test]
 #[should_panic(expected = "a second record is forced in the place of the first")]
 fn a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard() {
@@ -777,7 +777,7 @@ fn decides_beside_two_dead_hosts_of_five(machines_are_never_set_back: bool) {
     }
 }
 
-// Known issue: journal/bug-three-of-five-replicas-wait.md
+// Known issue: journal/bugs/three-of-five-replicas-wait.md
 #[test]
 #[should_panic(expected = "three of five run, and nothing is decided")]
 fn three_replicas_of_five_decide() {
@@ -871,7 +871,7 @@ fn a_guardian_of_three_that_had_long_been_away_keeps_its_branch_too() {
     assert_kept_by_a_guardian_that_had_been_away(false);
 }
 
-// Known issue: journal/bug-set-back-with-an-odd-number-of-replicas.md
+// Known issue: journal/bugs/set-back-with-an-odd-number-of-replicas.md
 #[test]
 #[should_panic(expected = "a branch is dropped in silence")]
 fn also_if_the_entry_that_marks_its_return_never_reaches_it() {

@@ -445,7 +445,7 @@ fn nor_do_two_that_have_the_user_and_the_host_of_an_honest_server() {
     }
 }
 
-// Known issue: journal/bug-liars-of-many-users-can-shield-a-cycle.md
+// Known issue: journal/bugs/liars-of-many-users-can-shield-a-cycle.md
 #[test]
 #[should_panic(expected = "the liars have kept the cycle standing")]
 fn nor_do_those_of_many_users() {

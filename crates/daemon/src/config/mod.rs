@@ -64,7 +64,7 @@ struct ConfigFile {
     /// Makes the daemon refuse to start without the hypervisor's count of generations, so that this
     /// guard against a revert cannot lapse unnoticed. There is no gain to measure. It is off
     /// because most machines lack the device, and one that is there is read anyway. Turn it on
-    /// wherever the device exists. See `journal/bug-hypervisor-generation-was-ignored.md`.
+    /// wherever the device exists. See `journal/bugs/hypervisor-generation-was-ignored.md`.
     vmclock: Option<PathBuf>,
     tls: TlsFiles,
     #[serde(default)]

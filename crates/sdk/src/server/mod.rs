@@ -59,7 +59,7 @@ pub trait Server: Send + Sync {
     /// It frees the locks of an aborted transaction one force sooner, which was not timed. It is
     /// off so that a server which says nothing is safe. Turn it on if neither a handler nor an
     /// offer prepares anything outside the log. See
-    /// `journal/bug-set-back-host-undoes-an-unread-offer.md`.
+    /// `journal/bugs/set-back-host-undoes-an-unread-offer.md`.
     const PREPARES_WHEN_ASKED: bool = false;
 
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
@@ -80,7 +80,7 @@ pub trait Server: Send + Sync {
     ///
     /// The default is no, since a last call makes the commit wait for one more call, which was not
     /// timed. Say yes only while such work is left, as a deferred constraint is: it then sees no
-    /// mix. See `journal/bug-postgres-deferred-constraint-sees-a-mix.md`.
+    /// mix. See `journal/bugs/postgres-deferred-constraint-sees-a-mix.md`.
     fn wants_last_call(&self, _txn: TxnId) -> bool {
         false
     }

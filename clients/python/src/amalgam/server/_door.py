@@ -84,7 +84,7 @@ def door(
     *,
     socket: Path | None = None,
     # `serve` says what each of these three gains, why it is off and when to turn it on. See
-    # journal/heirs.md, coordinator-log.md and bug-set-back-host-undoes-an-unread-offer.md.
+    # journal/heirs.md, coordinator-log.md and bugs/set-back-host-undoes-an-unread-offer.md.
     can_bequeath: bool = False,
     coordinator_log: bool = False,
     prepares_when_asked: bool = False,

@@ -43,7 +43,7 @@ async def serve(
     coordinator_log: bool = False,
     # It frees the locks of an aborted transaction one force sooner, which was not timed. It is off
     # so that a server which says nothing is safe. Turn it on if nothing is prepared outside the log
-    # before `vote`. See journal/bug-set-back-host-undoes-an-unread-offer.md.
+    # before `vote`. See journal/bugs/set-back-host-undoes-an-unread-offer.md.
     prepares_when_asked: bool = False,
 ) -> NoReturn:
     """Serves calls to `name`, through any number of restarts of the daemon.

@@ -440,7 +440,7 @@ fn a_mirror_that_came_after_the_first_force_does_not_pass_for_that_of_an_empty_s
     assert_eq!(start(&mut rig.disk).unwrap(), None);
 }
 
-// Known issue: journal/bug-cleaning-in-the-last-file.md
+// Known issue: journal/bugs/cleaning-in-the-last-file.md
 #[test]
 #[should_panic(expected = "the log ends in a hole")]
 fn a_log_that_cleans_in_its_last_file_outlives_the_loss_of_that() {
@@ -452,7 +452,7 @@ fn a_log_that_cleans_in_its_last_file_outlives_the_loss_of_that() {
     outlives_the_loss_of_its_last_file(rig);
 }
 
-// Known issue: journal/bug-cleaning-in-the-last-file.md
+// Known issue: journal/bugs/cleaning-in-the-last-file.md
 #[test]
 #[should_panic(expected = "the log ends in a hole")]
 fn so_does_one_whose_disk_has_no_room_to_mend_it_whatever_it_gives_up() {

@@ -1,0 +1,94 @@
+"""Which rules hold which promise, and what a run must have contained to have tried it."""
+
+import re
+from collections import Counter, defaultdict
+
+from rules import form
+from twins import base
+
+PROMISES = {
+    "1. All or nothing, durably": (
+        ["commits", "commits just before a crash"],
+        "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance volatile_state_dies"
+        " outcomes_are_remembered written_cells_have_finals",
+    ),
+    "   No owner is shown a mix": (
+        ["lost locks"],
+        "no_owner_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix",
+    ),
+    "   Nor is a handler": (["views of doomed handlers"], "no_handler_sees_a_mix"),
+    "   A rejection is true": (["rejections"], "rejections_are_true"),
+    "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
+    "3. Cycles broken in 3 s": (
+        ["deadlocks"],
+        "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields",
+    ),
+    "4. Only real victims": (["deadlocks", "timeouts"], "victims_were_in_a_cycle deadlines_are_kept"),
+    "5. Fresh reads": (
+        ["answers"],
+        "reads_are_fresh commits_see_their_own_writes strictly_serializable old_copies_tell_nothing_stale"
+        " commits_kept_their_locks",
+    ),
+    "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
+    "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
+    "Honest work commits": (["commits"], "honest_work_commits stalls_pass work_commits_in_calm no_false_overload"),
+    "No failure without a fault": (["attempts"], "no_false_alarm"),
+    "The runs were sound": (
+        ["faults"],
+        " ".join(rule.__name__ for rule in form.RULES if rule is not form.written_cells_have_finals)
+        + " enough_happened runs_to_its_end bad_traces_are_refused slow_decisions_can_be_judged",
+    ),
+}
+
+MISSES_A_COMMIT = {"expectations_are_met": ".*whether a committed read misses the confirmed commit.*"}
+
+# These rules must fail in these scenarios until the bug is fixed, and only in these words. They still count against their promises.
+KNOWN_ISSUES = {
+    # journal/bugs/three-bad-disks-across-reboots.md
+    "three_backups_start_after_reboots": MISSES_A_COMMIT,
+    # journal/bugs/cloned-machine-beside-a-bad-disk.md
+    "a_machine_goes_back_beside_an_empty_disk": MISSES_A_COMMIT,
+    # journal/bugs/set-back-with-an-odd-number-of-replicas.md
+    "a_machine_of_three_goes_back": MISSES_A_COMMIT,
+    # journal/bugs/power-loss-with-a-host-down.md
+    "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
+    "last_pages_are_lost_with_no_operator": {"enough_happened": r"only [34]\d\d commits, of 500"},
+    # journal/bugs/readers-force-by-default.md
+    "forces_are_counted": {"expectations_are_met": ".*whether a reader forces nothing.*"},
+    "forces_are_counted+log": {},
+    # journal/bugs/three-of-five-replicas-wait.md
+    "five_replicas_lose_two_hosts": {"expectations_are_met": ".*whether three of five commit in 5 s.*"},
+    "five_replicas_lose_two_hosts+log": {},
+    # journal/bugs/whole-group-waits-for-the-fleet.md
+    "stopped_hosts_wait_for_nobody": {
+        "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"
+    },
+}
+
+
+class Verdicts:
+    def __init__(self):
+        self.evidence, self.broken, self.scenarios = Counter(), defaultdict(dict), []
+
+    def add(self, scenario, evidence, broken):
+        self.evidence += evidence
+        self.scenarios.append(scenario)
+        for rule, violations in broken.items():
+            self.broken[rule][scenario] = violations
+
+    def surprises(self):
+        """The scenarios that broke other rules than their known issue's, or fewer, or in another way."""
+        return [each for each in self.scenarios if not self.is_as_expected(each)]
+
+    def is_as_expected(self, scenario):
+        known = KNOWN_ISSUES.get(scenario, KNOWN_ISSUES.get(base(scenario), {}))
+        broken = {rule: where[scenario] for rule, where in self.broken.items() if scenario in where}
+        return broken.keys() == known.keys() and all(re.fullmatch(known[rule], each, re.S) for rule in known for each in broken[rule])
+
+    def lines(self):
+        for promise, (kinds, rules) in PROMISES.items():
+            broken = [rule for rule in rules.split() if rule in self.broken]
+            verdict = "BROKEN" if broken else "kept" if self.evidence[kinds[0]] else "not tried"
+            yield f"{verdict:10}{promise:31}{', '.join(f'{self.evidence[kind]:,} {kind}' for kind in kinds)}"
+            for rule in broken:
+                yield f"{'':13}{rule}: {', '.join(f'{len(found)} in {where}' for where, found in self.broken[rule].items())}"

@@ -1,0 +1,584 @@
+//! Questions of latency and cost, answered in simulated time.
+
+use std::time::Duration;
+
+use amalgam_lab::{
+    trace::{Trace, Transaction},
+    workload::Workload,
+};
+use amalgam_sim::{
+    Counters,
+    load::{Conditions, Ending, Story, play},
+};
+use amalgam_wire::Reason;
+
+type Play = fn(&Trace, Conditions, u64) -> (Vec<Story>, Counters);
+
+/// The standard mix, with round trips so long that its hottest keys are at their limit.
+#[test]
+fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
+    mix_at_its_limit(play);
+}
+
+fn mix_at_its_limit(play: Play) {
+    let trace = Workload { waits: 1000, ..Workload::new(12, 3, 1200.0, 6.0, 1) }.trace().collect();
+    let ms = Duration::from_millis;
+    let conditions = Conditions {
+        replicas: 4,
+        round_trip: ms(3),
+        tail: ms(20),
+        packets_per_second: None,
+        fsync: ms(1),
+        cpu: ms(0),
+        slow_cpu: Duration::ZERO,
+        machines_never_freeze: false,
+        machines_are_never_set_back: true,
+        drain: ms(15_000),
+    };
+    let (stories, _) = play(&trace, conditions, 1);
+    let refused = stories.iter().filter(|story| !story.aborts.is_empty()).count();
+    assert!(refused > 100, "the keys are not at their limit");
+    for (transaction, story) in trace.transactions.iter().zip(stories) {
+        assert!(matches!(story.end, Some((_, Ending::Done))), "{}: {story:?}", transaction.id);
+    }
+}
+
+/// The commit times in microseconds, sorted, and the packets of one commit. Host 0 commits a
+/// transaction of its own every 4 ms, while its guardians are paused from and for these times.
+fn forces(
+    replicas: u32,
+    machines_never_freeze: bool,
+    pauses: impl IntoIterator<Item = (u16, u64, u64)>,
+) -> (Vec<u64>, f64) {
+    const COMMITS: u64 = 5000;
+    let transaction = |id: u64| {
+        let step = format!(r#"{{"op":"add","host":0,"service":0,"key":"{id}","delta":1}}"#);
+        (id * 4000, format!(r#"{{"id":{id},"at_us":{},"from":0,"steps":[{step}]}}"#, id * 4000))
+    };
+    let pause = |(host, at_ms, for_ms): (u16, u64, u64)| {
+        let (at, lasts) = (at_ms * 1000, for_ms * 1000);
+        (at, format!(r#"{{"fault":"pause","at_us":{at},"hosts":[{host}],"for_us":{lasts}}}"#))
+    };
+    let mut lines =
+        Vec::from_iter((0..COMMITS).map(transaction).chain(pauses.into_iter().map(pause)));
+    lines.sort();
+    let services = r#"[{"name":"stock","state":"recoverable"}]"#;
+    let header =
+        format!(r#"{{"trace":1,"name":"forces","hosts":{replicas},"services":{services}}}"#);
+    let text = lines.into_iter().fold(header, |text, (_, line)| text + "\n" + &line);
+    let trace = Trace::read(text.as_bytes()).unwrap();
+
+    let ms = Duration::from_millis;
+    let conditions = Conditions {
+        replicas,
+        round_trip: ms(1),
+        tail: ms(0),
+        packets_per_second: None,
+        fsync: ms(1),
+        cpu: ms(0),
+        slow_cpu: Duration::ZERO,
+        machines_never_freeze,
+        machines_are_never_set_back: true,
+        drain: ms(1000),
+    };
+    let (stories, counters) = play(&trace, conditions, 1);
+    let time = |(transaction, story): (&Transaction, Story)| match story.end {
+        Some((at_us, Ending::Done)) => at_us - transaction.at_us,
+        _ => panic!("{}: {story:?}", transaction.id),
+    };
+    let mut times = Vec::from_iter(trace.transactions.iter().zip(stories).map(time));
+    times.sort_unstable();
+    (times, counters["sim_packets"] as f64 / COMMITS as f64)
+}
+
+#[test]
+fn a_force_on_six_replicas_costs_two_packets_more_than_on_four() {
+    let [four, six] = [4, 6].map(|replicas| forces(replicas, true, []).1);
+    println!("packets: {four:.2} and {six:.2}");
+    assert!(four < 4.3 && six < four + 2.3);
+}
+
+#[test]
+fn without_a_lease_a_call_costs_as_many_packets_as_a_force() {
+    for replicas in [4, 6] {
+        let [leased, polled] = [true, false].map(|it| forces(replicas, it, []).1);
+        assert!(polled < 2.0 * leased + 0.3, "{replicas} replicas: {leased} and {polled}");
+    }
+}
+
+#[test]
+fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() {
+    let cases = [(4, 1..=1), (4, 2..=2), (4, 3..=3), (6, 1..=2), (6, 4..=5)];
+    for ((replicas, slow), has_leases) in
+        cases.iter().flat_map(|it| [(it.clone(), true), (it.clone(), false)])
+    {
+        for (period_ms, for_ms) in [(2003, 500), (61, 20), (13, 4)] {
+            let pauses = slow.clone().flat_map(|host| {
+                let starts = (500 + 7 * u64::from(host)..20_000).step_by(period_ms);
+                starts.map(move |at_ms| (host, at_ms, for_ms))
+            });
+            let (times, packets) = forces(replicas, has_leases, pauses);
+            let delayed = times.iter().filter(|&&time| time > times[times.len() / 2] + 600).count();
+            let (p99, slowest) = (times[times.len() * 99 / 100], times[times.len() - 1]);
+            println!(
+                "{replicas} replicas, {slow:?} pause for {for_ms} ms in {period_ms}: {delayed} commits \
+                 delayed, p99 {p99} us, at most {slowest} us, {packets:.2} packets"
+            );
+            assert!(delayed <= 4 * slow.len() && slowest < 3 * times[times.len() / 2]);
+        }
+    }
+}
+
+#[test]
+fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
+    pause_at_hot_keys(play);
+}
+
+fn pause_at_hot_keys(play: Play) {
+    let faults = vec!["pause@2s+500ms:3".parse().unwrap()];
+    let trace: Trace =
+        Workload { retries: 2, faults, ..Workload::new(16, 6, 2400.0, 6.0, 1) }.trace().collect();
+    let ms = Duration::from_millis;
+    let conditions = Conditions {
+        replicas: 4,
+        round_trip: Duration::from_micros(1500),
+        tail: ms(8),
+        packets_per_second: None,
+        fsync: Duration::from_micros(500),
+        cpu: ms(0),
+        slow_cpu: Duration::ZERO,
+        machines_never_freeze: false,
+        machines_are_never_set_back: true,
+        drain: ms(10_000),
+    };
+    let (stories, _) = play(&trace, conditions, 1);
+    let after = trace.transactions.iter().zip(stories).filter(|(it, _)| it.at_us >= 5_000_000);
+    for (transaction, story) in after {
+        let Some((at_us, Ending::Done)) = story.end else {
+            panic!("{}: {story:?}", transaction.id)
+        };
+        assert!(at_us - transaction.at_us < 500_000, "{}: {story:?}", transaction.id);
+    }
+}
+
+#[test]
+fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
+    stalls_at_hot_keys(play);
+}
+
+fn stalls_at_hot_keys(play: Play) {
+    for fault in ["pause@1s+500ms:3", "pause@1s+300ms:0-7"] {
+        let faults = vec![fault.parse().unwrap()];
+        let workload = Workload { retries: 0, faults, ..Workload::new(16, 6, 2400.0, 3.0, 1) };
+        let conditions = Conditions { tail: Duration::from_millis(8), ..wide(None) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+        let aborts = stories.iter().flat_map(|story| &story.aborts);
+        assert_eq!(aborts.filter(|it| it.1 == Reason::Overload).count(), 0, "{fault}");
+    }
+}
+
+#[test]
+fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
+    keys_past_their_limit(play);
+}
+
+fn keys_past_their_limit(play: Play) {
+    let workload =
+        Workload { retries: 0, hottest_rate: 200.0, ..Workload::new(16, 6, 2400.0, 8.0, 1) };
+    let conditions = Conditions { tail: Duration::from_millis(8), ..wide(None) };
+    let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+    let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done)))).count();
+    assert!(commits > stories.len() / 2, "{commits} of {} commit", stories.len());
+}
+
+/// Two faults fill for a moment a network that carries the usual load with ease.
+#[test]
+fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
+    full_network(play);
+}
+
+fn full_network(play: Play) {
+    let usual = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 100.0, 24.0, 1) };
+    let cut = Workload { faults: vec!["cut@3s+3s:0-23".parse().unwrap()], ..usual.clone() };
+    for workload in [cut, Workload { waits: 1000, ..usual }] {
+        let trace: Trace = workload.trace().collect();
+        let (stories, counters) = play(&trace, wide(Some(14_000)), 1);
+        let is_late_commit =
+            |it: &&Story| matches!(it.end, Some((18_000_000..24_000_000, Ending::Done)));
+        let commits = stories.iter().filter(is_late_commit).count();
+        assert!(commits >= 540, "{commits} commits in the last 6 s");
+        for (transaction, story) in trace.transactions.iter().zip(stories) {
+            let is_in_time = story.slowest_decision < Duration::from_secs(5);
+            assert!(is_in_time, "{}: {story:?}", transaction.id);
+        }
+        assert!(counters["slow_start_rounds"] > 0, "the network was never full");
+    }
+}
+
+/// The usual load takes under half of this network.
+#[test]
+fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
+    full_network_of_six(play, 100);
+    full_network_of_six(play, 130);
+}
+
+fn full_network_of_six(play: Play, rate: u32) {
+    let (commits, least) = (late_commits_of_six(play, rate), 6 * rate as usize * 9 / 10);
+    assert!(commits >= least, "it stays down, with {commits} commits in the last 6 s");
+}
+
+fn late_commits_of_six(play: Play, rate: u32) -> usize {
+    let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
+    let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, rate.into(), 36.0, 1) };
+    let (stories, _) = play(&workload.trace().collect(), wide(Some(7000)), 1);
+    let is_late_commit =
+        |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
+    stories.iter().filter(is_late_commit).count()
+}
+
+#[test]
+fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+    full_small_networks(play);
+}
+
+fn full_small_networks(play: Play) {
+    let cases = [(3, 4000, 4, false), (4, 6000, 4, false), (6, 4000, 4, true), (6, 3000, 1, false)];
+    for (hosts, packets, replicas, machines_never_freeze) in cases {
+        let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
+        let workload =
+            Workload { hottest_rate: 5.0, faults, ..Workload::new(hosts, 2, 100.0, 36.0, 1) };
+        let conditions = Conditions { replicas, machines_never_freeze, ..wide(Some(packets)) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+        let is_late_commit =
+            |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
+        let commits = stories.iter().filter(is_late_commit).count();
+        assert!(commits >= 540, "{hosts} hosts: {commits} commits in the last 6 s");
+        assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5)));
+    }
+}
+
+// Known issue: journal/bugs/herd-jams-a-narrow-network.md
+#[test]
+#[should_panic(expected = "a decision was late")]
+fn decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network() {
+    for seed in 1..=40 {
+        let (hottest_rate, faults) = (5.0, vec!["cut@3s+10s:0-2".parse().unwrap()]);
+        let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 23.0, seed) };
+        let drain = Duration::from_secs(2);
+        let conditions = Conditions { machines_never_freeze: true, drain, ..wide(Some(4000)) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, seed);
+        let is_in_time = stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5));
+        assert!(is_in_time, "a decision was late with seed {seed}");
+    }
+}
+
+/// For 20 s the six hosts are offered ten times their load, and polls take seconds.
+#[test]
+fn a_small_fleet_gets_back_to_its_load_after_a_long_rush() {
+    let usual =
+        |seconds, seed| Workload { hottest_rate: 5.0, ..Workload::new(6, 2, 100.0, seconds, seed) };
+    let bursts = Some("10:20s/25s".parse().unwrap());
+    let mut trace: Trace = Workload { bursts, ..usual(25.0, 1) }.trace().collect();
+    let afterwards: Trace = usual(60.0, 2).trace().collect();
+    for mut it in afterwards.transactions {
+        (it.id, it.at_us) = (trace.transactions.len() as u64, it.at_us + 25_000_000);
+        trace.transactions.push(it);
+    }
+    let (stories, _) = play(&trace, wide(Some(7000)), 1);
+    let is_late_commit =
+        |it: &&Story| matches!(it.end, Some((35_000_000..85_000_000, Ending::Done)));
+    let commits = stories.iter().filter(is_late_commit).count();
+    assert!(commits >= 4500, "it stays down, with {commits} commits in the last 50 s");
+}
+
+#[test]
+fn hosts_without_guardians_do_not_take_their_idle_time_for_a_queue() {
+    for hosts in [4, 64] {
+        let workload = Workload {
+            hottest_rate: 5.0,
+            ..Workload::new(hosts, 2, 3.0 * f64::from(hosts), 10.0, 1)
+        };
+        let (_, counters) =
+            play(&workload.trace().collect(), Conditions { replicas: 1, ..wide(None) }, 1);
+        assert_eq!(counters.get("slow_start_rounds"), None, "{hosts} hosts");
+    }
+}
+
+#[test]
+fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
+    dead_hosts(play);
+}
+
+fn dead_hosts(play: Play) {
+    for fault in ["power_loss@1s+6s:0-9", "pause@1s+3s:0-9", "cut@1s+6s:0-11"] {
+        let (hottest_rate, faults) = (5.0, vec![fault.parse().unwrap()]);
+        let workload = Workload { hottest_rate, faults, ..Workload::new(48, 2, 100.0, 10.0, 1) };
+        let (_, counters) = play(&workload.trace().collect(), wide(None), 1);
+        assert_eq!(counters.get("slow_start_rounds"), None, "{fault}");
+    }
+}
+
+#[test]
+fn a_crowd_of_idle_waits_costs_few_packets() {
+    let packets = |seconds| {
+        let workload = Workload { waits: 1000, ..Workload::new(48, 2, 1.0, seconds, 1) };
+        play(&workload.trace().collect(), wide(None), 1).1["sim_packets"]
+    };
+    let per_second = (packets(15.0) - packets(10.0)) / 5;
+    assert!(per_second < 4000, "{per_second} packets a second");
+}
+
+fn wide(packets_per_second: Option<u32>) -> Conditions {
+    Conditions {
+        replicas: 4,
+        round_trip: Duration::from_micros(1500),
+        tail: Duration::ZERO,
+        packets_per_second,
+        fsync: Duration::from_micros(500),
+        cpu: Duration::ZERO,
+        slow_cpu: Duration::ZERO,
+        machines_never_freeze: false,
+        machines_are_never_set_back: true,
+        drain: Duration::from_secs(10),
+    }
+}
+
+/// 96 hosts on slow processors are offered many times what they can commit.
+fn rush() -> (Trace, Conditions) {
+    let trace = Workload { retries: 2, ..Workload::new(96, 2, 1500.0, 1.5, 1) }.trace().collect();
+    let ms = Duration::from_millis;
+    (trace, Conditions { round_trip: ms(90), cpu: ms(2), drain: ms(3000), ..wide(None) })
+}
+
+#[test]
+fn in_a_wide_fleet_that_is_far_behind_few_hosts_sweep() {
+    let (trace, conditions) = rush();
+    let sweeps = play(&trace, conditions, 1).1["sweeps"];
+    assert!(sweeps < 50, "{sweeps} sweeps");
+}
+
+// Known issue: journal/bugs/cycles-in-a-rush.md
+#[test]
+#[should_panic(expected = "a cycle stood")]
+fn cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors() {
+    assert_cycles_are_broken(rush(), 6);
+}
+
+// Known issue: journal/bugs/cycles-in-a-rush.md
+#[test]
+#[should_panic(expected = "a cycle stood")]
+fn cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast() {
+    assert_cycles_are_broken(rush(), 3);
+}
+
+#[test]
+fn without_the_rush_those_processors_are_quick_enough() {
+    let (mut trace, conditions) = rush();
+    // The last one keeps the run going for as long.
+    trace.transactions.drain(..trace.transactions.len() - 1);
+    assert_cycles_are_broken((trace, conditions), 6);
+}
+
+fn assert_cycles_are_broken((mut trace, conditions): (Trace, Conditions), slowness: u32) {
+    const CLOSED_US: u64 = 1_500_000;
+    let member = |id: u64| {
+        let next = id / 3 * 3 + (id + 1) % 3;
+        let add = |host| format!(r#"{{"op":"add","host":{host},"service":0,"key":"r","delta":1}}"#);
+        let steps = format!(r#"[{},{{"op":"sleep","us":1000000}},{}]"#, add(id), add(next));
+        format!(r#"{{"id":{id},"at_us":0,"from":{id},"timeout_ms":20000,"steps":{steps}}}"#)
+    };
+    let services = r#"[{"name":"stock","state":"recoverable"}]"#;
+    let header = format!(r#"{{"trace":1,"name":"rings","hosts":96,"services":{services}}}"#);
+    let text = (0..30).fold(header, |text, id| text + "\n" + &member(id));
+    trace.transactions.iter_mut().for_each(|it| it.at_us += 500_000);
+    trace.transactions.splice(..0, Trace::read(text.as_bytes()).unwrap().transactions);
+    let (cpu, drain) = (conditions.cpu * slowness, Duration::from_secs(3));
+    let has_late_cycle = |&seed: &u64| {
+        let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, seed);
+        stories[..30].chunks(3).any(|ring| {
+            let mut aborts = ring.iter().flat_map(|story| &story.aborts);
+            !aborts.any(|&(at, why)| why == Reason::Deadlock && at < CLOSED_US + 3_000_000)
+        })
+    };
+    let late = Vec::from_iter((1..=8).filter(has_late_cycle));
+    assert!(late.is_empty(), "a cycle stood with the seeds {late:?}");
+}
+
+/// The same without `machines_are_never_set_back`.
+mod with_the_defaults {
+    use super::*;
+
+    fn as_it_is(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+        play(trace, Conditions { machines_are_never_set_back: false, ..conditions }, seed)
+    }
+
+    /// Locks are held for about three times as many round trips and forces. This puts the keys as near their limit.
+    fn quicker(trace: &Trace, it: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+        let (round_trip, tail, fsync) = (it.round_trip / 3, it.tail / 3, it.fsync / 3);
+        as_it_is(trace, Conditions { round_trip, tail, fsync, ..it }, seed)
+    }
+
+    /// A transaction takes a little over twice the packets. This leaves the network no more room.
+    fn wider(trace: &Trace, it: Conditions, seed: u64) -> (Vec<Story>, Counters) {
+        let packets_per_second = it.packets_per_second.map(|rate| rate * it.replicas.min(2));
+        as_it_is(trace, Conditions { packets_per_second, ..it }, seed)
+    }
+
+    #[test]
+    fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
+        mix_at_its_limit(quicker);
+    }
+
+    #[test]
+    fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
+        pause_at_hot_keys(quicker);
+    }
+
+    #[test]
+    fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
+        stalls_at_hot_keys(quicker);
+    }
+
+    #[test]
+    fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
+        keys_past_their_limit(quicker);
+    }
+
+    #[test]
+    fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
+        full_network(as_it_is);
+    }
+
+    #[test]
+    fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
+        full_network_of_six(wider, 100);
+    }
+
+    #[test]
+    fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+        full_small_networks(wider);
+    }
+
+    /// From the first moment, 48 hosts are offered a little more than their network carries.
+    #[test]
+    fn a_wide_fleet_holds_back_before_its_network_is_jammed() {
+        for seed in 1..=2 {
+            let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 150.0, 6.0, seed) };
+            let conditions = Conditions { drain: Duration::ZERO, ..wide(Some(12_000)) };
+            let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
+            let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done))));
+            let commits = commits.count();
+            assert!(commits >= 300, "seed {seed}: {commits} commits in 6 s");
+            assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(2)));
+        }
+    }
+
+    /// The mix for 48 hosts at this rate, on a network that carries about 120 a second.
+    fn narrow_rush(rate: f64) -> (Trace, Conditions) {
+        let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, rate, 1.5, 1) };
+        let conditions = Conditions { machines_are_never_set_back: false, ..wide(Some(12_000)) };
+        (workload.trace().collect(), conditions)
+    }
+
+    #[test]
+    fn cycles_are_broken_in_time_when_the_load_outgrows_the_network() {
+        assert_cycles_are_broken(narrow_rush(150.0), 1);
+    }
+
+    // Known issue: journal/bugs/herd-jams-a-narrow-network.md
+    #[test]
+    #[should_panic(expected = "a cycle stood")]
+    fn and_when_many_times_what_it_carries_comes_at_once() {
+        assert_cycles_are_broken(narrow_rush(2000.0), 1);
+    }
+
+    /// The load takes three quarters of this network, so the backlog of the cut lasts to the end.
+    #[test]
+    fn the_backlog_of_a_jam_does_not_fill_the_network_again() {
+        for seed in 1..=4 {
+            let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
+            let workload =
+                Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, seed) };
+            let conditions = Conditions { machines_never_freeze: true, ..wide(Some(8000)) };
+            let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
+            let mut commits = [0; 18];
+            for (at_us, _) in
+                stories.iter().filter_map(|it| it.end).filter(|it| it.1 == Ending::Done)
+            {
+                commits
+                    .get_mut(at_us as usize / 2_000_000)
+                    .into_iter()
+                    .for_each(|count| *count += 1);
+            }
+            assert!(commits[10..].iter().all(|&count| count >= 100), "seed {seed}: {commits:?}");
+        }
+    }
+
+    #[test]
+    fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
+        dead_hosts(as_it_is);
+    }
+
+    /// For 16 s the hottest keys are wanted about twice as often as they can be had, and then the load falls.
+    #[test]
+    fn past_the_limit_of_its_keys_a_fleet_refuses_early_commits_the_rest_and_recovers() {
+        for (retries, seed) in [(0, 1), (2, 3)] {
+            let workload = |hottest_rate, seconds| Workload {
+                retries,
+                hottest_rate,
+                ..Workload::new(8, 6, 600.0, seconds, seed)
+            };
+            let mut trace: Trace = workload(50.0, 16.0).trace().collect();
+            let afterwards: Trace = workload(3.0, 3.0).trace().collect();
+            for mut it in afterwards.transactions {
+                (it.id, it.at_us) = (trace.transactions.len() as u64, it.at_us + 16_000_000);
+                trace.transactions.push(it);
+            }
+            let ms = Duration::from_millis;
+            let conditions = Conditions { round_trip: ms(4), fsync: ms(2), ..wide(None) };
+            let (stories, _) = as_it_is(&trace, conditions, seed);
+            assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5)));
+            // Of those due in these seconds: how many in a hundred have their first answer in a second, and commit.
+            let shares = |from: u64, to: u64| {
+                let all = trace.transactions.iter().zip(&stories);
+                let due =
+                    Vec::from_iter(all.filter(|it| (from..to).contains(&(it.0.at_us / 1_000_000))));
+                let is_prompt = |(it, story): &&(&Transaction, &Story)| {
+                    let first = story.aborts.first().map(|it| it.0).or(story.end.map(|it| it.0));
+                    first.is_some_and(|at_us| at_us - it.at_us < 1_000_000)
+                };
+                let commits = due.iter().filter(|it| matches!(it.1.end, Some((_, Ending::Done))));
+                [due.iter().filter(is_prompt).count(), commits.count()]
+                    .map(|it| 100 * it / due.len())
+            };
+            let ([prompt, commits], after) = (shares(10, 16), shares(17, 19));
+            assert!(prompt >= 90, "{prompt}% were answered in a second, with {retries} retries");
+            assert!(commits >= 70, "{commits}% committed, with {retries} retries");
+            assert!(after.iter().all(|&it| it >= 95), "it has not recovered: {after:?}");
+        }
+    }
+
+    // Known issue: journal/bugs/defaults-carry-less-load.md
+    #[test]
+    #[should_panic(expected = "pause@1s+500ms:3")]
+    fn the_same_machines_carry_the_same_hot_keys() {
+        stalls_at_hot_keys(as_it_is);
+    }
+
+    // Known issue: journal/bugs/defaults-carry-less-load.md
+    #[test]
+    #[should_panic(expected = "it stays down")]
+    fn the_same_network_carries_the_same_load() {
+        // It carries about 93 a second, so the lesser load would pass or fail by chance.
+        full_network_of_six(as_it_is, 130);
+    }
+
+    /// That expected failure would not notice a collapse.
+    #[test]
+    fn but_it_gets_back_to_what_it_can_carry() {
+        for rate in [100, 130] {
+            let commits = late_commits_of_six(as_it_is, rate);
+            assert!(commits >= 480, "{commits} commits in the last 6 s, at {rate} a second");
+        }
+    }
+}

@@ -1,24 +1,0 @@
-# A whole machine that is cloned or set back can lose a commit beside another bad disk
-
-New. Open.
-Found by the independent check of [another fix](bug-set-back-machine-overwrites-commits.md).
-
-## How it showed
-A commit can vanish if a group has a bad disk and, at the same time, a machine that was set back to a snapshot with its memory by a hypervisor that shows no generation, or a clone with the same machine id, name, network card and paths that runs beside its original.
-The gate's model and a story in memory show it.
-
-## The cause
-Such a machine has all the proof that a healthy one has: it has passed the gate, or finds a marker that its log reaches. Together with a replica that missed the commit it vouches for the bad disk, and the three go on without
-the fourth.
-
-## The fix
-The three cannot tell this from one bad disk beside a dead host, where promise 2 demands that they go on: every bit that they hold is the same. So it needs proof from outside the machine's image.
-[The hypervisor's generation](bug-hypervisor-generation-was-ignored.md) now gives that for snapshots and clones with memory, where the kernel shows one. No fix exists for a machine that is shown nothing, or for a
-clone that boots with the same id, name and card: the count does not tell machines apart. [A clone with another name or network card](bug-clone-with-the-same-machine-id.md) is told apart. `amalgam fleet replace` rules out the clone, since it voids the old certificate.
-
-## Tests
-`a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
-
-## An independent check
-By reading, the proof holds for a machine that differs in nothing: promise 2 demands both a reboot and a lost log beside a silent host, and the loss needs no more than those two steps.
-It did not hold for clones that share only their machine id. One of those lost a commit on real processes, and that is now fixed.

@@ -1,47 +1,0 @@
-# A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet
-
-H1. Open.
-Found while H1, which an independent review had reported, was being fixed and checked.
-
-## How it showed
-When 240 hosts share two cores and are offered ten times what they can commit, a cycle may stand for up to 9 s. Decisions stay in time, and most late cycles close in the first seconds of the rush.
-
-What 48 real daemons met on a full network had other causes: [an outage taken for a round trip](bug-outage-taken-for-a-round-trip.md), [a slow start that came too late](bug-slow-start-came-too-late.md), and [a herd](bug-herd-jams-a-narrow-network.md).
-
-## The cause
-A cycle takes about ten round trips to find and confirm, and they then take hundreds of milliseconds each, or seconds. In the simulator, a host had let in 11 transactions before its limit or its slow start held one back,
-1.5 s into the rush. Those were several seconds of work.
-
-## The fix
-Fewer sweeps, fewer dials and the slow start took the late cycles of one run from nine to three.
-
-Earlier limits were then tried in the simulator, on ten cycles among 96 hosts with round trips of 90 ms, with two seeds each. These are the cycles that ended as deadlocks in time, of 20:
-
-| processor time for each input and packet | 2 ms | 4 ms | 6 ms | 12 ms |
-| --- | --- | --- | --- | --- |
-| no rush | 20 | 20 | 20 | 20 |
-| the rush | 13 | 0 | 0 | 0 |
-| never more than one transaction of each host | 20 | 10 | 10 | 2 |
-| none begins while timers are 20 ms late twice in a row | 13 | 3 | 2 | 0 |
-| none while one was 10 ms late, and a lull follows from that at once | 20 | 13 | 9 | 4 |
-
-None was kept. Even the harshest leave cycles late, and they would hold back a fleet that is merely busy. So admission alone is not enough.
-
-Short turns were tried next, in the simulator's daemon, which then took all the detectors' letters and only four other inputs. These are the cycles in time, of 30:
-
-| | 6 ms | 12 ms |
-| --- | --- | --- |
-| a quick search goes on when its answer comes late | 0 | 0 |
-| that, and short turns, with or without the replicas' messages and pings going first too | 0 | 0 |
-| that search, and none begins for 500 ms after a timer was 10 ms late | 19 | 0 |
-| all of these | 19 | 3 |
-| that search and that hold, and a slow start from the first poll that is 20 ms late | 21 | 10 |
-
-None was kept. With short turns fewer searches even began, so the members' own calls seem to wait among the rest, and the cycles to close late.
-Left to try: a daemon that serves its input by the age of the transaction, so that what began before a rush is not behind it.
-
-## Tests
-`cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` and `cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast` are expected to fail. `without_the_rush_those_processors_are_quick_enough` is their control.
-
-The second once seemed to pass. Since [a first start takes the census](bug-first-disks-revive-an-ended-epoch.md), hosts this slow were not yet open when the trace began, and the test took the `failure` of a member for a broken cycle.
-`sim-load` now slows the processors only once the cluster is open, and both tests demand a deadlock. The 240 real hosts were not run again.

@@ -1,21 +1,0 @@
-# A PostgreSQL handler that has only locked rows cannot always reject
-
-New. Open.
-
-Found by an independent tester of the clients, on real processes.
-
-## How it shows
-A handler runs `SELECT .. FOR UPDATE` without a key or unlocked, or a keyed `SELECT` and an unlocked one, and rejects. Its transaction is vetoed, although it has written nothing.
-So it is if a statement has the word "notify" anywhere and one is unlocked. Nothing is lost, and nothing wrong commits.
-
-## The cause
-A row's lock gives a transaction an id, as a write does. Only for a keyed statement can the adapter tell them apart.
-
-## What was tried
-A rejection went by PostgreSQL's counts of changed rows, summed over all tables before and after. That [let half a call commit](bug-postgres-counts-miss-a-write.md), which is worse, so it was undone.
-Going by the locks on tables was not built: by reading, a change to the catalog, such as a `GRANT`, keeps none.
-
-One part is kept. The word "notify" alone no longer turns a rejection into a veto, since a transaction that has really notified is vetoed at its vote.
-
-## Tests
-`a_handler_that_has_only_locked_rows_may_reject` is expected to fail. `a_keyed_reader_may_reject_whatever_its_columns_are_called` shows what is kept, and `but_not_one_that_has_written_in_any_way` guards the other side.

@@ -1,37 +1,0 @@
-# Rows that many wanted in PostgreSQL thrashed for as long as the load lasted
-
-New. Fixed.
-Found by the audit.
-
-## How it showed
-In one run of the audit, sixty transfers a second on 30 rows fell to about two commits a second after a slow moment, and stayed there, although no host had failed. Pausing the services for 1.5 s under that load does it at will.
-
-## The cause
-[The rules against thrashing](../docs/architecture.md#under-load) lived in the SDK's lock table, which a row passed only if its service named it. So nobody was turned away from a row's queue, no row counted as busy, and
-for owners without tries to spare no host ever saw thrashing. Each victim also costs a backend, which makes cycles in PostgreSQL slower to clear than a store's.
-
-## The fix
-A statement that finds its row by a key now counts as a request for that row, and the same rule decides whether it may join the queue (`Waits::arrive`). Its wait is reported under the row's name, and as busy if the row
-has lately changed hands. Whoever has the row by its key, or has locked its table, is never refused.
-
-The wait itself stays in PostgreSQL. In the SDK's table it would have been hidden from PostgreSQL's own detector, which alone sees sessions that bypass the adapter. Tables, and rows that no key names, still refuse nobody.
-
-## What it costs
-A row's long queue now refuses work as `overload`, as a store's does. These are alternating runs of that load on three busy cores. The rate is that of the last five seconds of the load, of about 55 a second that could commit.
-
-| pause | seed | commits a second, before | after | deadlocks, before | after |
-| --- | --- | --- | --- | --- | --- |
-| 0.6 s | 4 | 3 | 52 | 1,169 | 101 |
-| 0.6 s | 1 | 51 | 51 | 154 | 70 |
-| 0.6 s | 2 | 52 | 52 | 69 | 65 |
-| 1.5 s | 4 | 6 | 55 | 1,072 | 177 |
-| 1.5 s | 5 | 2 | 51 | 1,164 | 148 |
-
-At 100 transfers a second those cores committed little even before the pause, and with the fix about five a second after it. That was not run without the fix.
-
-## Tests
-`tries_that_can_yield_are_turned_away_from_a_long_queue_for_a_row` was the expected failure, and passes unchanged. `a_servers_own_lock_that_changes_hands_is_busy_and_takes_no_new_work_in_thrashing` is for other owners, and
-`one_that_already_shares_that_row_is_not_turned_away` for upgrades.
-
-## An independent check
-A transaction that had [locked the whole table](bug-postgres-table-holder-is-turned-away.md) was turned away from the queue that waited for it. That is fixed. The figures were not measured again.

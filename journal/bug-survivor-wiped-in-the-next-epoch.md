@@ -1,17 +1,0 @@
-# A survivor that is wiped just after a reopening stalls its group until the last resort
-
-New. Open.
-Found in the course of the other fixes. By whom was not recorded.
-
-## How it showed
-If a survivor loses its whole disk before the newcomers have caught up, and the other survivor has entered the next epoch or has rebooted, the group says that too few copies are left. Nothing is lost: the other survivor has the whole log, and `fleet refound` goes on from that.
-
-## The cause
-Three of the four new members have no log. The fourth sees just the same if those three had been rebuilt, had made a commit while it was cut off, and had then lost their disks. If it has rebooted in the old epoch, it may also have been restored from the next.
-
-## The fix
-No rule at the gate can tell these histories apart, and to open would lose that commit in silence. [The case in which the other survivor can prove that the epoch has not begun](bug-wiped-survivor-stalls-its-group.md) is fixed.
-Left to try: the command has the newcomers copy the log before it publishes the roster, as a move does.
-
-## Tests
-`a_survivor_that_is_wiped_after_the_roster_was_published_stalls_nothing` is expected to fail.

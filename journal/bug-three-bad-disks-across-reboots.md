@@ -1,25 +1,0 @@
-# Three bad disks of four lose a commit unnoticed if the fourth replica knows of no commit that they all lack
-
-G5. Open.
-Found while G5, which an independent review had reported, was being fixed and checked.
-
-## How it showed
-If the three disks that hold a commit all go bad at once, two or three of them are backups that start after a reboot, and the fourth replica has seen no commit since the newest of those backups, the group opens without that commit. Another host may still show its part of the transaction.
-
-A run on empty disks between the reboot and the backups makes no difference. At `4923c7d4` it could make the group wait, by a rule that [also gave up true logs](bug-marker-forgot-the-lost-log.md).
-
-## The cause
-The commit is gone with its three copies, so the group could only refuse to open. Take the newest backup, and say that the fourth has heard nothing since. Now let that machine lose power at the moment of the backup instead, and let the others be as they are.
-Every replica sees the same in both histories. In the second no commit was lost. If all three backups are of one time it is a plain power loss, after which the second promise demands that the group opens by itself.
-
-## The fix
-Only asking an operator after every power loss would cover that. [The cases with markers or two empty disks](bug-three-bad-disks.md) are fixed, and so is [a fourth replica that is ahead of all three](bug-three-old-disks-in-silence.md).
-So is [a fourth that has met later runs of those hosts](bug-old-disks-that-lack-a-run.md), also [across further reboots and on other machines](bug-reboots-hid-a-missing-run.md), but for a loop of crashes on both sides of the backup.
-In what is left the fourth knows of no commit and no run that the three lack, so no fix is possible.
-
-Two backups may also be older than the third, which shows one bad disk. The proof holds there too. Let all four lose power while one guardian rests, and restore one other disk: two replicas are behind, and nothing is lost.
-Or back up that guardian and the third host at that moment, let them make a commit with the first while the fourth is down, and restore all three. The four disks are the same. The first history has one bad disk and all hosts in reach,
-so to wait would break the second promise after any power loss that costs a disk. It was tried: that history and seven other stories, in which a group now comes back by itself with every commit, then needed an operator.
-
-## Tests
-`a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` is expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.

@@ -1,28 +1,0 @@
-# An idle log can still rest longer than the cleaner allows
-
-New. Open.
-
-Found by the simulator, in seed 2201725331477 of a7cd6dcd.
-
-## How it showed
-A host with ten replicas and segments of 2 KiB kept 40 KiB at rest, which is more than the simulator allows. Nothing was lost.
-
-## The cause
-The [trim after a large save](bug-last-save-left-a-long-log.md) has two gaps.
-- A save that shares its fsync with a write is not trimmed, since the log seems busy. That write may be the last. This is what the seed met.
-- A trim is one pass. If that meets live records, it wins back less than the next save takes.
-
-Either way the excess is about one save, and the next write lets the cleaner go on.
-
-## What was tried
-Such a save was trimmed a second later if nothing had been written by then, and a trim went on until the next save fitted too. The seed and the test below then passed.
-
-But one seed of 3,000 then failed, and there was no time to mend that too, so the change was not kept.
-
-## What that seed showed
-It was 2199023256880, on 096c7a36 with the change. A host stayed closed to the end of the run. Its disk had been given a quota while its log took the room for unlimited.
-A pass over live records and the entries that followed used up all the files before the floor had moved, and the log then had a backlog that it could not write.
-A debugger showed that the pass was an ordinary one and no trim. So this seems to be an older fault, onto which the change only moved the seed. It is not mended, and has no test.
-
-## Tests
-`nor_does_a_save_that_shared_its_fsync_with_the_last_write` is expected to fail. Its log rests with up to 70 segments. It had 69 with the first gap closed, and 59 with both.

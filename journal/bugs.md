@@ -1,570 +1,0 @@
-# Bugs, and what found them
-
-Each bug that was found at `7223469` or since has a file of its own. Independent reviews found those with an id: L for lost data, S for security, G for the gate, W for a wrong answer and H
-for a hang. The rest came to light while those were fixed and the fixes attacked. Those that are open are also [known issues](../README.md#known-issues).
-
-| id | what was wrong | |
-| --- | --- | --- |
-| L1 | [Stored values that looked like frame headers made sound logs count as damaged](bug-forged-headers.md) | fixed |
-| L2 | [The last resort chose a replica that was still fetching, and erased the complete ones](bug-last-resort-chose-an-incomplete-replica.md) | fixed |
-| L3 | [Another cluster's `cluster.changes` on one host erased every replica of a log](bug-foreign-changes.md) | fixed |
-| L4 | [Another cluster's segments on one host overwrote the three sound replicas](bug-foreign-segments.md) | fixed |
-| L5 | [The files of a damaged log were deleted while they were the last copy](bug-kept-files-deleted.md) | fixed |
-| L5 | [The loss of the last page of three logs stalled their groups](bug-last-page-of-three-logs.md) | fixed |
-| L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](bug-log-ends-without-a-mirror.md) | fixed |
-|  | [The first segment of a new log had half a mirror](bug-half-a-mirror.md) | fixed |
-|  | [On a full disk, a last file that was cut short was not mended from its mirror](bug-no-room-to-mend.md) | fixed |
-|  | [`fleet add` cannot be run again for a host that never started, once one of its guardians has restarted](bug-add-cannot-be-repeated.md) | **open** |
-|  | [A log that has to clean in its last file does not outlive the loss of that file](bug-cleaning-in-the-last-file.md) | **open** |
-| L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](bug-rot-after-the-last-save.md) | fixed |
-| L5 | [One rotten bit near the end of each of three logs put their data out of reach](bug-rot-in-the-last-frames.md) | fixed |
-| L5 | [One rotten bit on each of four hosts lost all their data](bug-rot-on-every-disk.md) | fixed |
-| L6 | [A lost last page took many commits with it in silence, even after a clean stop](bug-lost-last-page.md) | fixed |
-| L6 | [A replica that was left out, or overruled, destroyed its copy without a word](bug-void-replicas-were-destroyed.md) | fixed |
-| L7 | [The Rust store committed and showed a write that it had never logged](bug-store-write-after-reply.md) | fixed |
-| L8 | [A Python server lost the write of a late call in a transaction that committed](bug-python-voided-vote.md) | fixed |
-| L9 | [After a failover to a synchronous standby, the janitor rolled back an acknowledged commit](bug-postgres-failover-loses-a-commit.md) | fixed |
-| L10 | [`SET LOCAL ROLE` left a commit half applied, and the service dead for good](bug-postgres-local-role.md) | fixed |
-| L11 | [`fleet replace` said that a host with data had never run, and its removal was not refused](bug-never-run-was-false.md) | fixed |
-| L12 | [With one replica, removing or losing a birth host closed other hosts' stores for ever](bug-one-replica-removal.md) | fixed |
-| L13 | [A removed host's commits stayed prepared in PostgreSQL, and its successor read past them](bug-postgres-removed-host.md) | fixed |
-| L14 | [PostgreSQL came back on an old disk, and its service answered from before a commit](bug-postgres-old-disk.md) | fixed |
-| L15 | [`amalgam-install-host` moved the log of a daemon that was running](bug-install-under-a-running-daemon.md) | fixed |
-| L16 | [In the freight example, uploading "manifest 2" replaced the file "manifest"](bug-example-name-with-space.md) | fixed |
-| S1 | [One handshake by a stranger stopped a daemon for nine seconds](bug-strangers-chain.md) | fixed |
-| S2 | [One report of waits could stall its daemon, or kill those of other hosts](bug-report-stops-daemons.md) | fixed |
-| S3 | [Any local user could freeze the daemon by passing it a socket](bug-passed-descriptor.md) | fixed |
-| S4 | [A removed host's key erased logs, by way of a host that had been down](bug-removed-key-at-a-start.md) | fixed |
-| S4 | [A host that was cut off during a removal, and ran on, still believed the removed key](bug-removed-key-behind-a-cut.md) | fixed |
-| S4 | [The keys of several removed hosts could have any log dropped, by way of a host that had missed their removals](bug-several-removed-keys.md) | fixed |
-| S4 | [A host that reaches only the keys of several removed hosts believes them until it meets a true one](bug-stale-host-believes-removed-keys.md) | **open** |
-| S5 | [A server that lied about its own callers could keep their cycle at other servers standing](bug-a-called-server-can-shield-a-cycle.md) | fixed |
-| S5 | [A client could abort others' transactions, or keep their cycles standing, with invented waits](bug-invented-waits.md) | fixed |
-| S5 | [Servers of many users that lie about the same callers can keep their cycle standing](bug-liars-of-many-users-can-shield-a-cycle.md) | **open** |
-| S5 | [Many servers of one user could keep a cycle of their callers standing](bug-many-liars-can-shield-a-cycle.md) | fixed |
-| S6 | [A local user who could write the map's files could become the cluster's authority](bug-map-open-to-others.md) | fixed |
-| S7 | [Any user of a database could keep its service from starting, with one `PREPARE`](bug-postgres-strangers-entry.md) | fixed |
-| S8 | [One user could fill a host with checkpoints, despite `user.transactions`](bug-checkpoints-fill-host.md) | fixed |
-| S8 | [A request took 700 MiB to decode before anybody had judged it](bug-frames-decoded-first.md) | fixed |
-| S8 | [A connection with one unread byte could keep 8 MB of the daemon's memory](bug-idle-buffers.md) | fixed |
-| S8 | [A service could pass `log_mib` by moving its tail past an open transaction's records](bug-records-behind-the-tail.md) | fixed |
-| G1 | [Two old disks beside a silent replica lost a confirmed commit](bug-two-old-disks.md) | fixed |
-| G2 | [One restored host revived an epoch that had ended, and then overwrote the true replicas](bug-restored-host-revives-an-ended-epoch.md) | fixed |
-| G3 | [A machine that was set back with its memory forgot what it had promised without logging it](bug-set-back-forgets-what-was-not-logged.md) | fixed |
-| G3 | [A machine that was set back to a snapshot with its memory lost commits for good](bug-set-back-machine-overwrites-commits.md) | fixed |
-| G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](bug-old-copy-beside-a-bad-disk.md) | fixed |
-| G4 | [`fleet replace` succeeded while a member that could go on with the old machine lacked its decree](bug-replace-beside-a-member-that-is-away.md) | fixed |
-| G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](bug-old-disks-that-lack-a-run.md) | fixed |
-| G5 | [Three bad disks of four lose a commit unnoticed if the fourth replica knows of no commit that they all lack](bug-three-bad-disks-across-reboots.md) | **open** |
-| G5 | [With an old disk and two empty ones, a group opened without a word and showed a mix](bug-three-bad-disks.md) | fixed |
-| G5 | [Three disks were restored across reboots, and the group opened although the fourth replica could see it](bug-three-old-disks-in-silence.md) | fixed |
-| G6 | [A replaced host whose clock had stood still answered from before an acknowledged commit](bug-frozen-clock.md) | fixed |
-| G7 | [Under the packaged unit, two copies of a host pushed each other out for ever](bug-two-copies-take-turns.md) | fixed |
-| G8 | [With three replicas, a dead host and a restarted daemon left a majority that decided nothing](bug-three-replicas-stall.md) | fixed |
-| W1 | [A gRPC reply that was lost after its head aborted nothing, so a retry paid twice](bug-grpc-reply-lost-after-head.md) | fixed |
-| W2 | [Half a call committed after a refused `ROLLBACK`](bug-postgres-ignored-rollback.md) | fixed |
-| W2 | [SQL that ran after the response committed in part](bug-postgres-sql-after-the-response.md) | fixed |
-| W2 | [Half a call committed when its handler rejected after a nested write](bug-rejection-after-nested-write.md) | fixed |
-| W3 | [Through PostgreSQL a reader was shown a mix, and committed](bug-postgres-reads-show-a-mix.md) | fixed |
-| W4 | [A deferred constraint missed an acknowledged commit](bug-postgres-deferred-constraint-is-stale.md) | fixed |
-|  | [With one replica, a backup from before a rotation could never be used again](bug-only-copy-could-not-be-replaced.md) | fixed |
-|  | [A deferred trigger missed an acknowledged commit, and let a violation commit](bug-postgres-deferred-trigger-is-stale.md) | fixed |
-|  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](bug-postgres-snapshot-taken-early.md) | fixed |
-|  | [A PostgreSQL handler that has only locked rows cannot always reject](bug-postgres-reader-cannot-reject.md) | **open** |
-|  | [Half a call committed when PostgreSQL's counts missed its write](bug-postgres-counts-miss-a-write.md) | fixed |
-|  | [A cancelled PostgreSQL statement could abort as `vetoed`](bug-postgres-second-error-hides-the-first.md) | fixed |
-|  | [A cursor that was older than its table's lock gave an old answer](bug-postgres-cursor-older-than-its-lock.md) | fixed |
-|  | [A cursor `WITH HOLD` could write at a reader's vote, outside its transaction](bug-postgres-cursor-with-hold-writes.md) | fixed |
-|  | [`DEALLOCATE ALL` spoiled a connection for later transactions](bug-postgres-deallocate.md) | fixed |
-|  | [A user's trigger that the catalog calls internal read without locks](bug-postgres-partition-trigger-on-14.md) | fixed |
-| W4 | [With two services on one database, reads were stale and cycles were not seen](bug-postgres-second-service.md) | fixed |
-| W5 | [A cycle through a deferred constraint ended as a conflict](bug-cycle-through-a-deferred-constraint.md) | fixed |
-| W5 | [With default settings, one real cycle in twenty ended as `conflict`](bug-cycles-ended-as-conflict.md) | fixed |
-| W6 | [A request for a lock outlived its call, and a transaction that waited for nobody was aborted as a deadlock](bug-wait-outlives-call.md) | fixed |
-| W7 | [A statement began after its abort, and made a false victim](bug-postgres-statement-after-its-abort.md) | fixed |
-| W8 | [A dropped statement aborted nothing](bug-postgres-dropped-statement.md) | fixed |
-| W9 | [A stateless server's `Quit` was ignored, and the transaction committed](bug-stateless-quit.md) | fixed |
-| W10 | [An owner was shown a mix after a server that had offered its vote lost a lock and quit](bug-mix-after-quit.md) | fixed |
-| W11 | [A write to a foreign table stayed after an abort](bug-postgres-foreign-table.md) | fixed |
-| W11 | [A Python request ran on after its abort, and left a trace](bug-python-steps-after-end.md) | fixed |
-| W12 | [A cached success was passed on as the handler's, and the stale read committed](bug-cached-response.md) | fixed |
-| W13 | [`fleet show` said "All is well" beside a hung disk or a cut, and `status` called stalled groups sound](bug-all-is-well-beside-a-hung-disk.md) | fixed |
-| W13 | [`amalgam log verify` said that no record was missing when most were](bug-verify-misses-gaps.md) | fixed |
-| W14 | [Outcomes were forgotten early when a host came back with another clock](bug-outcomes-forgotten-early.md) | fixed |
-| W15 | [A good token got 403 when its server was at a limit](bug-good-token-forbidden.md) | fixed |
-| W15 | [A full queue at `Sql::lock` could end as a veto](bug-postgres-full-queue-is-a-veto.md) | fixed |
-| W15 | [PostgreSQL's idle timeout was reported as a failure](bug-postgres-idle-timeout.md) | fixed |
-| W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](bug-postgres-new-column.md) | fixed |
-| W15 | [A Python gateway that passed on the headers of a response aborted every time](bug-python-gateway-receipt.md) | fixed |
-|  | [Half of the work of a streamed body committed behind other middleware](bug-python-stream-behind-middleware.md) | fixed |
-|  | [Half of a streamed body's work commits behind middleware that is inside `Join`](bug-python-middleware-hides-an-error.md) | **open** |
-|  | [Aborts used up the connections of an asynchronous HTTP client](bug-python-abort-leaks-http-connections.md) | fixed |
-|  | [`transact` passed on a rejection that it had not been able to confirm](bug-rejection-unconfirmed-at-a-limit.md) | fixed |
-| W16 | [A handler could see a mix, in a transaction that was bound to abort](bug-handler-sees-a-mix.md) | fixed |
-| W16 | [A veto could rest on a mix](bug-veto-rests-on-a-mix.md) | fixed |
-| H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](bug-cycles-in-a-rush.md) | **open** |
-| H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](bug-full-network.md) | fixed |
-| H1 | [A herd that comes all at once can keep a narrow network full until a cycle or a decision is late](bug-herd-jams-a-narrow-network.md) | **open** |
-| H1 | [After an outage, one lost request for a voucher could stop a host for over 5 s](bug-outage-taken-for-a-round-trip.md) | fixed |
-| H1 | [A load just beyond its network jammed a fleet of 48 for seconds before anybody held back](bug-slow-start-came-too-late.md) | fixed |
-| H1 | [A fleet of six hosts or fewer whose network was full stayed down under its usual load](bug-small-fleet-on-a-full-network.md) | fixed |
-| H1 | [After a rush, a wide fleet kept its cores busy with handshakes and sweeps](bug-storm-of-handshakes.md) | fixed |
-| H2 | [One hung disk left transactions undecided for as long as it hung](bug-hung-disk.md) | fixed |
-| H3 | [One host's checkpoints could fill the disks, and then stalled everybody on them](bug-checkpoint-stalled-its-hosts.md) | fixed |
-| H3 | [A disk that filled once stayed full for ever, although most of it was garbage](bug-full-for-ever.md) | fixed |
-| H3 | [A guardian that had filled its disk during a checkpoint stayed full after that was complete](bug-full-guardian-never-heard-the-tail.md) | fixed |
-| H3 | [A server that was too large for a checkpoint filled the disks for everybody](bug-large-server-filled-the-disk.md) | fixed |
-| H3 | [A checkpoint that does not fit on the disks is never given up](bug-no-room-for-a-checkpoint.md) | **open** |
-| H3 | [Hosts with small disks stayed full at rest](bug-small-disks-stayed-full-at-rest.md) | fixed |
-|  | [The mark of a full disk lapsed for a moment](bug-full-disk-mark-lapsed.md) | fixed |
-|  | [An empty disk beside an old one did not name the last resort](bug-wait-did-not-name-the-last-resort.md) | fixed |
-| H3 | [Redo took the room on the disks that the next checkpoint needed](bug-redo-filled-the-disk.md) | fixed |
-| H4 | [A host that waited on 100 others, or knew 100 to be down, never pinged the rest](bug-starved-pings.md) | fixed |
-| H5 | [A store that reached `log_mib` could never start again](bug-store-at-log-limit.md) | fixed |
-| H6 | [A token that was refused at a limit hung its handler, or the commit, for ever](bug-refused-token-hangs.md) | fixed |
-| H7 | [A paused server kept a cycle standing in which it had no part](bug-paused-bystander.md) | fixed |
-| H8 | [One call that waited for many keys stopped a Rust store for minutes](bug-store-many-waits.md) | fixed |
-| H8 | [One transaction with very many calls stopped its callee's daemon](bug-wide-calls.md) | fixed |
-| H8 | [Two transactions that waited for thousands of keys stopped their host's daemon](bug-wide-waits.md) | fixed |
-| H9 | [Nothing kept a knot from growing until its cycles outlasted 3 s](bug-knots-have-no-limit.md) | fixed |
-| H9 | [On hosts that are short of processor time, a knot within the limit is not all broken as deadlocks in 3 s](bug-knots-on-starved-hosts.md) | **open** |
-| H9 | [Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits](bug-large-knots.md) | fixed |
-| H9 | [A sweep that was short of processor time went on choosing victims for as long as that took](bug-starved-sweep-had-no-time-limit.md) | fixed |
-| H9 | [Several sweeps worked on one large knot at once, and refuted each other's accusations](bug-sweeps-of-one-knot-refuted-each-other.md) | fixed |
-| H10 | [A cycle through a holder that kept running statements was not broken in time](bug-postgres-holder-at-work.md) | fixed |
-| H10 | [A cycle through the pool outlived all its victims](bug-postgres-long-queue-for-the-pool.md) | fixed |
-| H10 | [A cycle through a row's second sharer was not seen](bug-postgres-second-sharer.md) | fixed |
-|  | [A cycle through a row's second sharer stood if its writer was an upsert, or its table had a trigger](bug-postgres-upsert-names-no-row.md) | fixed |
-| H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](bug-postgres-sharer-behind-a-scan.md) | fixed |
-| H10 | [A cycle through a row's second sharer is not seen if no key names the row](bug-postgres-sharer-without-a-key.md) | **open** |
-| H11 | [After a cut from its database, an aborted transaction kept its rows](bug-postgres-cut-keeps-rows.md) | fixed |
-| H12 | [A bulk transfer on a slow link made cycles late](bug-letters-behind-bulk.md) | fixed |
-| H13 | [A long log used up the open files](bug-open-files.md) | fixed |
-| H13 | [A sector that could not be read kept its host down for good](bug-unreadable-sector.md) | fixed |
-| H14 | [`fleet reopen` kept deposing a group whose missing host had returned](bug-reopen-deposed-a-sound-group.md) | fixed |
-| H15 | [Removing the dead host that a group waited for was refused, because the group waited](bug-documented-cure-was-refused.md) | fixed |
-| H15 | [Commands that were interrupted left wrong advice, or could not be run again](bug-interrupted-commands.md) | fixed |
-| H15 | [A move that could not end was never given up](bug-moves-that-cannot-end.md) | fixed |
-| H15 | [Removing a host that had never started blocked every later rolling restart](bug-never-started-host-left-a-group.md) | fixed |
-| H16 | [Whoever took a transaction over was turned away from a convoy](bug-handed-over-turned-away.md) | fixed |
-| H16 | [An owner with no tries to spare was turned away from a busy lock after one short stall](bug-last-tries-turned-away.md) | fixed |
-| H16 | [On a busy host, a transaction could wait over 5 s to begin while newer ones passed it](bug-old-waiters-begin-last.md) | fixed |
-| H16 | [Old retries starved at a key that was merely busy](bug-starved-retries.md) | fixed |
-| H17 | [After a fork, the death of a Python owner or server went unnoticed](bug-python-fork.md) | fixed |
-| H18 | [A large transaction could never commit in the Python store](bug-python-large-transaction.md) | fixed |
-| H19 | [A restart waited for a birth host that had fallen silent minutes before](bug-trust-in-a-silent-host.md) | fixed |
-| H19 | [A restart waited for a birth host that ran on without a majority](bug-trust-in-a-stalled-group.md) | fixed |
-| H20 | [`transact` returned before its abort was sent](bug-abort-not-sent.md) | fixed |
-| H20 | [The guide's `Meter` could not start again after a crash](bug-empty-record-at-restart.md) | fixed |
-| H20 | [One panic in a Rust handler ended its whole server](bug-handler-panic.md) | fixed |
-| H20 | [A wake-up of the Rust SDK's connection could be lost](bug-lost-wake-up.md) | fixed |
-| H20 | [The adapter panicked if its login role had a default role](bug-postgres-default-role.md) | fixed |
-| H20 | [A retired name could never be used again for PostgreSQL](bug-postgres-retired-name.md) | fixed |
-| H20 | [Python's `Join` shut its door for good if the old process kept the name for two seconds](bug-python-door-gives-up.md) | fixed |
-| H20 | [A Python `Host` that nobody held kept its connection for ever](bug-python-host-leaks-connection.md) | fixed |
-| H20 | [A task that waited for a lock of the Rust store was never woken when its transaction aborted](bug-store-task-never-woken.md) | fixed |
-| H20 | [The unit stopped restarting a daemon that had failed for five seconds](bug-unit-gives-up.md) | fixed |
-| H21 | [A host that lacked over 8 MiB of changes to the map could never be told them](bug-decrees-outgrow-a-frame.md) | fixed |
-| H21 | [A cycle stood for good if its holders had no branch, and no link, where they were awaited](bug-holder-without-a-branch-has-no-detour.md) | fixed |
-| H21 | [A log that was mostly garbage was read whole before its host voted](bug-overgrown-log-delays-a-vote.md) | fixed |
-| H21 | [One transaction in doubt stopped its whole PostgreSQL service](bug-postgres-doubt-stops-the-service.md) | fixed |
-| H21 | [Cycles through a host that is far slower than the rest can stand for over 3 s](bug-slow-hosts-delay-their-cycles.md) | **open** |
-| H21 | [A cycle with a root on a host that was 800 ms slower than the rest was never broken](bug-slow-roots-answered-in-vain.md) | fixed |
-| H21 | [A ward that was lost just as it replaced a dead guardian left its transactions undecided](bug-unannounced-handover.md) | fixed |
-|  | [The operator's word opened an added host of three replicas, and one bad disk then stalled it for good](bug-added-host-opened-on-a-word.md) | fixed |
-|  | [`fleet show` said that all was well while outcomes piled up](bug-all-is-well-beside-an-unsettled-host.md) | fixed |
-|  | [The simulator took any fault for the cause of any `failure`, and believed every `overload`](bug-any-fault-excused-any-failure.md) | fixed |
-|  | [Any server could keep a stopped PostgreSQL service from starting](bug-any-server-could-mark-a-log.md) | fixed |
-|  | [The audit excused whole runs from two of its rules](bug-audit-excused-whole-runs.md) | fixed |
-|  | [The backlog of a jam filled the network again, just as the slow start ended](bug-backlog-fills-the-network-again.md) | fixed |
-|  | [Former members that were restored to just after a reopening revived that epoch](bug-backups-revive-a-reopened-epoch.md) | fixed |
-|  | [A streamed request could show a mix to a bearer on an old copy of its host](bug-bearer-on-an-old-copy.md) | fixed |
-|  | [With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other](bug-branch-dropped-for-a-snapshot.md) | fixed |
-|  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](bug-checkpoint-cut-short.md) | fixed |
-|  | [An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted](bug-checkpoint-waits-for-a-late-writer.md) | fixed |
-|  | [The cleaner reused damaged segments whose records no replica had](bug-cleaner-erased-unmended-damage.md) | fixed |
-|  | [A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost](bug-clone-with-the-same-machine-id.md) | fixed |
-|  | [A whole machine that is cloned or set back can lose a commit beside another bad disk](bug-cloned-machine-beside-a-bad-disk.md) | **open** |
-|  | [A host that was behind committed a transaction after its deadline](bug-commit-after-deadline.md) | fixed |
-|  | [The last copies of a commit were dropped in silence after a reopening from a ward that had been set back](bug-commit-written-over-before-a-reopening.md) | fixed |
-|  | [Copies of a host that met at the gate kept all disks of its groups busy](bug-copies-outbid-each-other-without-pause.md) | fixed |
-|  | [A crash loop on a full disk could use up the cleaner's reserve](bug-crash-loop-on-a-full-disk.md) | fixed |
-|  | [Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it](bug-crowd-of-knots-turned-a-queue-away.md) | fixed |
-|  | [A large report made all its quick searches in one turn of the event loop](bug-crowd-of-searches.md) | fixed |
-|  | [Hosts with many long waits all pinged in the same moment, and so kept their slow starts low](bug-crowds-were-pinged-in-step.md) | fixed |
-|  | [During a slow start, a cycle beside cut links could stand for over 3 s](bug-cycles-beside-cuts-in-a-lull.md) | fixed |
-|  | [A restart of a daemon kept the followers from completing a handover whose leader was lost](bug-daemon-restart-in-an-unannounced-handover.md) | fixed |
-|  | [A record could rot on one running host after another, until no copy was left](bug-damage-gathers-unnoticed.md) | fixed |
-|  | [Damage to a log's last forces passed for a torn tail, although its mirror had them](bug-damaged-force-passed-for-a-torn-tail.md) | fixed |
-|  | [A dead copy's knock and a takeover together left a healthy host down](bug-dead-copy-and-a-takeover.md) | fixed |
-|  | [A group whose ward is dead replaces no guardian that dies later](bug-dead-ward-and-dead-guardian.md) | **open** |
-|  | [A host with an empty disk was never rebuilt, once most of the first hosts had been removed](bug-deaf-with-old-rosters.md) | fixed |
-|  | [A decision waits behind all that the host's servers have written before](bug-decision-waits-behind-a-servers-records.md) | **open** |
-|  | [A move that was under way gave a seat to a host that had just been drained](bug-drained-host-got-a-seat.md) | fixed |
-|  | [Three restored disks lost a commit on machines that had stayed up, if those had run on empty disks in between](bug-marker-forgot-the-lost-log.md) | fixed |
-|  | [Three true logs were given up if their machines had rebooted with the logs' directories unmounted](bug-true-log-after-an-empty-disk.md) | fixed |
-|  | [A true log is given up if its daemon has just been started on a backup](bug-true-log-after-a-backup.md) | **open** |
-|  | [A server that waited for no force put four times as much ahead of every decision as one that does](bug-server-got-far-ahead-of-the-disks.md) | fixed |
-|  | [Transactions that were handed over and never taken counted against their user's limit for an hour after they had ended](bug-ended-hand-overs-counted-for-an-hour.md) | fixed |
-|  | [A deep chain of nested calls over slow links never commits](bug-deep-chains-outlast-the-vote.md) | **open** |
-|  | [A host whose clock was behind starved the owners of all other hosts at a busy key](bug-wrong-clock-starved-a-queue.md) | fixed |
-|  | [A rotation that reached only a cut-off machine voided the certificate of its later replacement](bug-rotation-voided-a-replacement.md) | fixed |
-|  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](bug-defaults-carry-less-load.md) | **open** |
-|  | [A deposed leader took itself for a machine that had been set back](bug-deposed-leader-thought-itself-set-back.md) | fixed |
-|  | [A server's force waited for room that only its own checkpoint could free](bug-diary-waited-for-its-own-garbage.md) | fixed |
-|  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](bug-doubted-user-hid-its-honest-servers.md) | fixed |
-|  | [A replica filled a gap from spares that nobody had said they lacked](bug-empty-answer-about-another-gap.md) | fixed |
-|  | [A host that guarded hundreds of groups could clean its log for ever](bug-endless-cleaning.md) | fixed |
-|  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](bug-epoch-revived-without-a-census.md) | **open** |
-|  | [A member that returned during a reopening raised the alert about lost commits](bug-false-alert-after-a-reopening.md) | fixed |
-|  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](bug-false-alert-of-old-disks.md) | fixed |
-|  | [A host without guardians took a far peer for a full network](bug-far-peer-passed-for-a-queue.md) | fixed |
-|  | [A damaged disk that had much to fetch could fill up before it was cleaned](bug-fetch-past-a-hole-fills-the-disk.md) | fixed |
-|  | [Former members that start again as `init` made them revive their first epoch](bug-first-disks-revive-an-ended-epoch.md) | fixed |
-|  | [A full disk could be cleaned without end](bug-full-disk-cleaned-in-vain.md) | fixed |
-|  | [A full disk did not show if the cleaner's reserve was more than the spares hold](bug-full-disk-did-not-show.md) | fixed |
-|  | [A server that filled a sweep could have the callers of other servers aborted](bug-full-sweep-turned-bystanders-away.md) | fixed |
-|  | [The fuzzers' cluster met an objection only by luck](bug-fuzzers-met-no-objection.md) | fixed |
-|  | [After a reopening, two bad disks lost a commit without a wait](bug-gate-skipped-members-after-a-reopening.md) | fixed |
-|  | [Records that the last resort had given up could pass for new ones](bug-given-up-records-came-back.md) | fixed |
-|  | [In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s](bug-gridlock-beside-slow-hosts.md) | fixed |
-|  | [A busy ward asks its resting guardian whenever a replica comes to the end of a segment](bug-hedges-at-the-end-of-a-segment.md) | **open** |
-|  | [Past the limit of a few keys, every owner without tries to spare waited for seconds](bug-holds-fed-the-thrashing.md) | fixed |
-|  | [One rotten bit could leave a returning guardian's disk full for ever](bug-hole-held-the-cleaner-for-new-records.md) | fixed |
-|  | [An entry that had been given up could stand in for its rotten replacement](bug-hole-revived-a-dropped-entry.md) | fixed |
-|  | [One rotten frame could cost a replica many records that were intact](bug-hole-took-intact-records.md) | fixed |
-|  | [A machine vouched for its old state although its hypervisor had shown that it was set back](bug-hypervisor-generation-was-ignored.md) | fixed |
-|  | [`amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file](bug-init-overwrote-a-key.md) | fixed |
-|  | [The simulator called a host well although its disk had just refused it a file](bug-judge-missed-a-brief-full-disk.md) | fixed |
-|  | [A restored founder still hid a lost disk if the only replica that knew of it rebooted](bug-laggard-forgot-the-founders-run.md) | fixed |
-|  | [Last calls were still made after one of them had aborted the transaction](bug-last-call-after-an-abort.md) | fixed |
-|  | [Records that the last resort had given up could still come back, and those that it had kept could go](bug-last-resort-forgot-what-it-gave-up.md) | fixed |
-|  | [The word of a last resort spared a replacement on a full disk from being heard by all](bug-last-resort-vouches-for-a-replacement.md) | fixed |
-|  | [The last resort never ended if the ward was among the lost hosts](bug-last-resort-waited-for-its-lost-ward.md) | fixed |
-|  | [A large save could leave an idle log longer than the cleaner allows](bug-last-save-left-a-long-log.md) | fixed |
-|  | [An idle log can still rest longer than the cleaner allows](bug-trim-was-skipped-or-too-short.md) | **open** |
-|  | [A cycle through a server that took 0.8 s to answer was never broken](bug-late-checks-counted-for-nothing.md) | fixed |
-|  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](bug-late-replacement-in-a-reopened-group.md) | fixed |
-|  | [Followers completed a handover on the strength of a copy that its leader had lost](bug-leaving-leader-was-counted.md) | fixed |
-|  | [The last copy of a commit was dropped in silence after a reopening if its log was damaged further back](bug-loose-commit-dropped-after-a-reopening.md) | fixed |
-|  | [A healthy peer was taken for down, because a ping that its link had lost was not repeated](bug-lost-ping-was-not-repeated-in-a-lull.md) | fixed |
-|  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](bug-marker-directory-taken.md) | fixed |
-|  | [A host with `machines_are_never_set_back` aborted calls of hosts without it](bug-mixed-settings-aborted-overtaken-calls.md) | fixed |
-|  | [A host that copied other logs onto a slow disk kept its own decisions waiting](bug-newcomer-pulls-starve-its-own-commits.md) | fixed |
-|  | [A move lets a sound replica go although its newcomer has lost its copy](bug-newcomer-without-its-copy.md) | **open** |
-|  | [After a reopening, two lost disks were rebuilt from one that was old](bug-newcomers-trusted-an-old-survivor.md) | fixed |
-|  | [Word that one damaged record was needless let the cleaner erase the last copy of another](bug-one-answer-wrote-off-every-hole.md) | fixed |
-|  | [One client whose work waited for locks could have its host refuse the work of others](bug-one-client-throttles-its-host.md) | fixed |
-|  | [One handler that could not be validated kept everybody from committing on its host](bug-one-handler-holds-up-its-host.md) | fixed |
-|  | [One packet that was a quarter of a second late aborted every call on its link as `failure`](bug-one-late-packet-broke-a-link.md) | fixed |
-|  | [One record that nobody had kept a replica from fetching those of all later servers](bug-one-lost-record-stopped-all-fetching.md) | fixed |
-|  | [Two wiped disks anywhere excused a whole simulated run from coming to rest](bug-one-ruin-excused-the-run.md) | fixed |
-|  | [After a reopening or two moves, a daemon that restarted could take itself for another copy](bug-origins-out-of-step.md) | fixed |
-|  | [A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting](bug-outbid-guardian-ignores-the-word.md) | fixed |
-|  | [A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches](bug-outbid-guardian-waits-for-its-own-group.md) | **open** |
-|  | [After a move, a daemon that restarted took its own earlier run for another copy](bug-own-origin-lost-in-a-move.md) | fixed |
-|  | [A paused server with no room for a `Check` still kept a cycle of others standing](bug-paused-server-without-room.md) | fixed |
-|  | [A sweep whose host had been paused aborted transactions as overload for waits that might be long gone](bug-paused-sweep-turned-stale-waiters-away.md) | fixed |
-|  | [So did one that was paused while it gathered](bug-sweep-paused-while-it-gathered.md) | fixed |
-|  | [A sweep counted a knot again in each look, and turned its members away within the limit](bug-looks-counted-the-same-waits-twice.md) | fixed |
-|  | [A jam that lasted for 15 s taught the slow start that polls of seconds were usual](bug-polls-of-seconds-became-usual.md) | fixed |
-|  | [A read by a row's address took no lock if its statement also inserted there](bug-postgres-address-beside-an-insert.md) | fixed |
-|  | [A read by address beside an insert took no lock if it was escaped, or run by text search](bug-postgres-address-by-another-spelling.md) | fixed |
-|  | [A row that a function found by failing to insert it was not locked](bug-postgres-caught-insert.md) | fixed |
-|  | [A commit that was finished at a former primary was missed at its successor](bug-postgres-commit-finished-at-a-former-primary.md) | fixed |
-|  | [A statement that had closed a cursor was run again, and one that had only waited beside a cursor was vetoed](bug-postgres-cursor-looked-for-too-late.md) | fixed |
-|  | [A default or a check that gave a query to one of PostgreSQL's own functions read without a lock](bug-postgres-default-runs-a-query.md) | fixed |
-|  | [A deferred constraint was satisfied by a transaction that came after its own](bug-postgres-deferred-constraint-sees-a-mix.md) | fixed |
-|  | [A deferred trigger was shown a mix, and its transaction committed](bug-postgres-deferred-trigger.md) | fixed |
-|  | [After a dump was loaded, the first service of a database passed for its last](bug-postgres-dump-hides-the-last-service.md) | fixed |
-|  | [An owner whose session PostgreSQL had ended was shown a mix](bug-postgres-ended-session-shows-a-mix.md) | fixed |
-|  | [A former primary that could be reached again answered from before a commit](bug-postgres-former-primary-reached-again.md) | fixed |
-|  | [After a failover, a former primary that lived on answered from before a commit](bug-postgres-former-primary.md) | fixed |
-|  | [A service that was retired, or followed under an earlier version, took its database back unasked](bug-postgres-former-service-needs-no-word.md) | fixed |
-|  | [A statement that was run again skipped the rows that its function had fetched from a cursor](bug-postgres-function-moves-a-cursor.md) | fixed |
-|  | [A notification in a function, view or rule was sent before its transaction was decided](bug-postgres-hidden-notify.md) | fixed |
-|  | [An insert that might do nothing lost its place in the queue for its table](bug-postgres-insert-queues-twice.md) | fixed |
-|  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](bug-postgres-old-value-behind-a-scan.md) | fixed |
-|  | [A service that was said to have stopped for good took its database back if that was restored to before its successor](bug-postgres-predecessor-on-an-old-disk.md) | fixed |
-|  | [A service that was followed under an earlier version, or from another cluster, takes its database back if that is restored to before the move](bug-postgres-predecessor-without-a-mark.md) | **open** |
-|  | [A successor that had moved under an earlier version never marked its predecessor's log](bug-postgres-successor-left-no-mark.md) | fixed |
-|  | [A function that copied a table and then dropped it lost a committed row](bug-postgres-read-before-drop.md) | fixed |
-|  | [A function that copied a table and then emptied it lost a committed row](bug-postgres-read-before-truncate.md) | fixed |
-|  | [A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none](bug-postgres-reader-waits-as-a-writer.md) | fixed |
-|  | [A read by an index that was then dropped, or by a row's address, took no lock](bug-postgres-reads-that-no-count-shows.md) | fixed |
-|  | [A database that went back to before any service was taken as it was by a new one](bug-postgres-restored-to-before-any-service.md) | fixed |
-|  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](bug-postgres-rows-thrash.md) | fixed |
-|  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](bug-postgres-savepoint-shows-a-mix.md) | fixed |
-|  | [With warnings turned off, a vote was cast that no standby had](bug-postgres-silent-standby.md) | fixed |
-|  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](bug-postgres-stranded-commit-is-forgotten.md) | fixed |
-|  | [Any user of a database could keep its service from starting, with the name of an old commit](bug-postgres-strangers-old-name.md) | fixed |
-|  | [The adapter used a table of commits that a stranger had made](bug-postgres-strangers-table.md) | fixed |
-|  | [A service that was new to a database could not tell that it was on an old disk](bug-postgres-successor-on-an-old-disk.md) | fixed |
-|  | [A transaction that had locked a table was turned away from the queue that waited for it](bug-postgres-table-holder-is-turned-away.md) | fixed |
-|  | [A trigger that a deferred trigger put off again ran after other servers had let go](bug-postgres-trigger-deferred-again.md) | fixed |
-|  | [What an operator, a cast or a domain read in PostgreSQL was not locked](bug-postgres-unnamed-calls.md) | fixed |
-|  | [A victim of PostgreSQL's own detector was told of a cycle with only itself in it](bug-postgres-victim-without-its-cycle.md) | fixed |
-|  | [A commit at a former primary was acknowledged after its successor had been found to lack nothing](bug-postgres-vote-overtaken-by-a-failover.md) | fixed |
-|  | [A writer that turned out to need its whole table was passed by later scans](bug-postgres-writer-queues-twice.md) | fixed |
-|  | [After a power loss that leaves one replica down, three of four run and decide nothing](bug-power-loss-with-a-host-down.md) | **open** |
-|  | [An owner or a handler that was set back with its machine could be shown a mix](bug-processes-that-are-set-back.md) | fixed |
-|  | [A guardian on a small disk waited for ever for room that its pull did not need](bug-pull-waited-for-needless-room.md) | fixed |
-|  | [A Python handler that was slow to stop left a trace of its aborted transaction](bug-python-slow-handler-outlives-end.md) | fixed |
-|  | [A Python request was told of a veto while its transaction committed without it](bug-python-veto-after-commit.md) | fixed |
-|  | [A host that first meets a user's quota while it catches up can stay full](bug-quota-met-in-a-rush.md) | **open** |
-|  | [A host that could not store a change to the map never took it](bug-full-disk-missed-a-change.md) | fixed |
-|  | [A log under a user's quota used up its reserve, and stayed full for ever](bug-quota-took-the-reserve.md) | fixed |
-|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](bug-rare-slow-round-trips-cost-commits.md) | **open** |
-|  | [A transaction that only reads forces the log, unless machines are never set back](bug-readers-force-by-default.md) | **open** |
-|  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](bug-reboots-hid-a-missing-run.md) | fixed |
-|  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](bug-recorder-drops-slow-hosts.md) | fixed |
-|  | [A transaction that a server had aborted could end as `failure` without a fault](bug-refusal-overtakes-its-reason.md) | fixed |
-|  | [`fleet remove` succeeded although one removed key could still deceive a host that was down](bug-removal-forgot-earlier-rosters.md) | fixed |
-|  | [`fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet](bug-removal-forgot-smaller-fleets.md) | fixed |
-|  | [`fleet remove` left a group of five with too few replicas to go on](bug-removal-leaves-three-of-five.md) | fixed |
-|  | [Removing a running host while one of its guardians was down left its log without a majority](bug-removal-stalled-its-own-log.md) | fixed |
-|  | [A removed host that ran on could be told that its commit was forgotten, and abort its part](bug-removed-host-aborts-its-part.md) | fixed |
-|  | [A reopened group lost a commit if a newcomer that had been rebuilt was removed](bug-removed-newcomer-passed-for-unused.md) | fixed |
-|  | [A reopening lost a commit if a survivor's machine had been set back with its memory](bug-reopening-from-a-set-back-survivor.md) | fixed |
-|  | [Restarts and large ledgers still left a full disk full for ever](bug-reserve-ran-out.md) | fixed |
-|  | [A request that was given up just after its response had come aborted nothing, so a retry paid twice](bug-response-given-up.md) | fixed |
-|  | [After a server's restart, its redo could fill a small disk again](bug-restart-forgot-the-checkpoints-size.md) | fixed |
-|  | [A reboot just after a handover whose leader was lost keeps the next epoch at its gate](bug-restart-in-an-unannounced-handover.md) | **open** |
-|  | [A cleaner that had come to rest could spin](bug-resting-cleaner-spins.md) | fixed |
-|  | [A restored founding disk hid a lost one, and commits vanished without a word](bug-restored-founder-hides-a-lost-disk.md) | fixed |
-|  | [Beside a restored founding disk, no replica took the operator's word](bug-restored-founder-voids-every-word.md) | fixed |
-|  | [A slow guardian of an added host refused the operator's word](bug-slow-guardian-refused-the-word.md) | fixed |
-|  | [A survivor that lost its disk during a reopening helped commit what was then overwritten](bug-restored-survivor-forgot-its-vote.md) | fixed |
-|  | [A survivor that is restored before the newcomers are rebuilt can leave a reopened group to the last resort](bug-restored-survivor-stalls-its-newcomers.md) | **open** |
-|  | [A run that resumed could outrank another copy of its host by chance, and lose that copy's commits](bug-resumption-steps-over-a-copy.md) | fixed |
-|  | [Damage to the promises that three disks had just made stalled their group](bug-rot-in-fresh-promises.md) | fixed |
-|  | [After the last resort, salvaged replicas destroyed the commits that it had given up](bug-salvaged-commits-dropped-in-silence.md) | fixed |
-|  | [A salvaged replica could leave its disk full for ever](bug-salvaged-replica-kept-its-disk-full.md) | fixed |
-|  | [A save could take more room than the cleaner's reserve, and the disk then stayed full](bug-save-overruns-the-reserve.md) | fixed |
-|  | [With short segments, saves made garbage faster than a start could read it back](bug-saves-outrun-the-readback.md) | fixed |
-|  | [After a long pause, a detector planned a search for a quarter of a minute later](bug-search-planned-far-ahead.md) | fixed |
-|  | [A log that had just been mended was thrown away by the next start](bug-second-salvage-drops-the-mended-log.md) | fixed |
-|  | [A server that takes its own locks and pledges none can show a bearer a mix, if its machine is set back](bug-set-back-handler-sends-what-it-read-unpledged.md) | **open** |
-|  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](bug-set-back-host-drops-a-call-that-had-left.md) | fixed |
-|  | [A machine that was set back could forget what its bearer relied on, and that handler was then shown a mix](bug-set-back-host-forgets-a-brief.md) | fixed |
-|  | [A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix](bug-set-back-host-forgets-a-first-call.md) | fixed |
-|  | [A machine that was set back could forget a call, whose handler was then shown a mix](bug-set-back-host-forgets-an-orphan.md) | fixed |
-|  | [A machine that was set back and then refused a call could leave an orphan that was shown a mix](bug-set-back-host-refuses-a-call-that-it-took.md) | fixed |
-|  | [A machine that was set back could take a forgotten commit for an abort, and have a database undo its part](bug-set-back-host-takes-a-forgotten-commit-for-an-abort.md) | fixed |
-|  | [A machine that was set back could have a server undo a vote that a late call had voided](bug-set-back-host-undoes-a-voided-vote.md) | fixed |
-|  | [A machine that was set back could have a database on another machine undo its part of a commit](bug-set-back-host-undoes-an-outside-part.md) | fixed |
-|  | [A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere](bug-set-back-host-undoes-an-unread-offer.md) | fixed |
-|  | [A machine that was set back could forget a read that it had sent on with a token, and the bearer was then shown a mix](bug-set-back-issuer-forgets-what-it-sent.md) | fixed |
-|  | [With three replicas or one, a machine that is set back can replace a commit](bug-set-back-with-an-odd-number-of-replicas.md) | **open** |
-|  | [With five or seven replicas, a machine that was set back could replace a commit](bug-set-back-with-five-replicas.md) | fixed |
-|  | [A host without guardians took a far peer for a full network once its near peer missed a ping](bug-silent-near-peer-passed-for-a-queue.md) | fixed |
-|  | [Judged runs of the simulator charged nothing for work or packets, and their disks had no limit](bug-simulated-work-was-free.md) | fixed |
-|  | [A cycle whose servers took a second or more to answer could stand for over 3 s](bug-slow-servers-delay-their-cycle.md) | fixed |
-|  | [Slow servers of one cycle were hidden in turn, so that no sweep saw it whole](bug-slow-servers-hidden-in-turn.md) | fixed |
-|  | [A round trip that grew for good kept a host of a wide fleet at a tenth of its load](bug-slow-start-after-a-longer-round-trip.md) | fixed |
-|  | [After a long rush, a small fleet on a full network stayed down](bug-slow-start-grew-between-slow-polls.md) | fixed |
-|  | [Round trips that were long only at times kept a host of a wide fleet at a fraction of its load](bug-slow-start-under-changing-round-trips.md) | fixed |
-|  | [With one replica, a lightly loaded wide fleet took its idle time for a full network](bug-slow-start-without-guardians.md) | fixed |
-|  | [A network so full that polls took a second started no slow start](bug-slowest-polls-were-no-sign.md) | fixed |
-|  | [One user with many small servers could have the callers of another's larger server aborted](bug-small-servers-turned-bystanders-away.md) | fixed |
-|  | [A replica filled a gap from spares although the holder only had yet to find the record](bug-spares-taken-during-a-readback.md) | fixed |
-|  | [Redo was refused for a disk that had room again](bug-stale-free-space-refused-redo.md) | fixed |
-|  | [A start from the last save wrote zeros over a page that it could not read](bug-start-zeroed-a-page-before-the-save.md) | fixed |
-|  | [A start wrote zeros over intact frames when one read failed](bug-start-zeroed-unread-frames.md) | fixed |
-|  | [One starved host kept the quick ones from sweeping, and cycles stood for over 3 s](bug-starved-host-held-off-the-sweeps.md) | fixed |
-|  | [Nearly all stories tested a patience that nobody runs](bug-stories-ran-impatient.md) | fixed |
-|  | [The simulator owed no time to anybody while any host had a fault](bug-storms-were-never-timed.md) | fixed |
-|  | [Hosts that answered late could take a sweep far beyond its limit](bug-stragglers-overfilled-a-sweep.md) | fixed |
-|  | [`amalgam check` never timed the locks that a lost owner or birth host left behind](bug-stranded-locks-were-never-timed.md) | fixed |
-|  | [A request that was streamed while its sender made other calls could show a handler a mix](bug-streamed-request-shows-a-mix.md) | fixed |
-|  | [A reopening lost a commit if a survivor went back in time after the command had begun](bug-survivor-restored-during-a-reopening.md) | fixed |
-|  | [A survivor that is wiped just after a reopening stalls its group until the last resort](bug-survivor-wiped-in-the-next-epoch.md) | **open** |
-|  | [A reopening wrote over a commit if its survivors were on two branches of a ward that had been set back](bug-survivors-on-two-branches.md) | fixed |
-|  | [A server that reported waits faster than they were looked at could fill its daemon's memory](bug-suspects-pile-up.md) | fixed |
-|  | [A disk that was far behind starved its cleaner, and rival copies could put it ever further behind](bug-swamped-disk-starved-its-cleaner.md) | fixed |
-|  | [The last resort gave up all of a server's records, although they were intact](bug-tail-beyond-a-hole-took-the-records.md) | fixed |
-|  | [While all answers were slow, a peer that kept talking was given up after a quarter of the patience](bug-talking-peer-given-up-early.md) | fixed |
-|  | [The test of putting kept files back failed now and then](bug-test-left-new-segments.md) | fixed |
-|  | [Tests went with their mechanisms, and nothing took their place](bug-tests-without-successors.md) | fixed |
-|  | [With the defaults, a group of five decides nothing while two of its hosts are down](bug-three-of-five-replicas-wait.md) | **open** |
-|  | [Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload](bug-tiny-knots-turned-a-ring-away.md) | fixed |
-|  | [A host forgot that its round trips were long at times, and held its work back again every three minutes](bug-tolerated-polls-were-forgotten.md) | fixed |
-|  | [A mirror that the next segment had torn could pass for whole](bug-torn-mirror-passed-for-whole.md) | fixed |
-|  | [A move that raced with a seal was taken for a forgery, and the log's replicas were set aside](bug-true-roster-refuted-by-a-seal.md) | fixed |
-|  | [Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back](bug-two-bad-disks-beside-a-laggard.md) | **open** |
-|  | [Two stuck chains had a host refuse work that needed no lock](bug-two-chains-throttled-a-host.md) | fixed |
-|  | [An old copy that restarted twice could outrank its successor by chance](bug-unheard-resumption-steps-over-a-copy.md) | fixed |
-|  | [One call that waited for the pledge of an abort held up the calls to every server of its host](bug-unpledged-abort-held-up-all-calls.md) | fixed |
-|  | [After an upgrade, a reopening waited for its dead ward until every daemon had restarted once more](bug-upgraded-hosts-passed-for-moved.md) | fixed |
-|  | [On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted](bug-waiters-hung-behind-an-unpledged-abort.md) | fixed |
-|  | [A wait that outlasted its server's part in the transaction kept a true cycle standing](bug-waits-outlast-a-servers-part.md) | fixed |
-|  | [A ward that had been set back could copy the false branch at the gate, and never open](bug-ward-copied-the-false-branch.md) | fixed |
-|  | [A group that reboots whole stays closed while half of the fleet is down](bug-whole-group-waits-for-the-fleet.md) | **open** |
-|  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](bug-wiped-survivor-stalls-its-group.md) | fixed |
-|  | [`amalgam-install-host` left a dangling link in the place of the log](bug-installed-log-dangled.md) | fixed |
-|  | [A map that kept changing kept a removed host in its group](bug-changing-map-put-off-moves.md) | fixed |
-|  | [The last resort went ahead on a log that worked](bug-last-resort-on-a-working-log.md) | fixed |
-|  | [The last resort went ahead if the survivor missed only its leader, or its cut had just healed](bug-last-resort-took-silence-for-no-majority.md) | fixed |
-|  | [The last resort goes ahead beside a majority that neither the operator nor the survivor reaches](bug-last-resort-behind-a-cut.md) | **open** |
-|  | [Two last resorts from different survivors had the same epoch](bug-last-resorts-shared-an-epoch.md) | fixed |
-|  | [`fleet rotate` broke links that carried large calls](bug-rotation-broke-busy-links.md) | fixed |
-|  | [A rotation on the small side of a cut had the true replicas of a log set aside](bug-seal-refuted-another-operators-rosters.md) | fixed |
-|  | [A replacement or two removals let the small side of a cut seal, and a new host's log was set aside](bug-seal-counted-a-replacement.md) | fixed |
-|  | [A rotation that reached one host had the log of a newly added host set aside](bug-seal-covered-an-unknown-host.md) | fixed |
-|  | [Guardians that were near each other deposed a healthy ward that was far away](bug-far-ward-was-deposed.md) | fixed |
-|  | [A host that died just after its server's first record was not marked as unsettled](bug-last-record-left-a-host-settled.md) | fixed |
-|  | [A host whose calendar began again in 1970 refused every peer](bug-clock-in-1970-refused-all-peers.md) | fixed |
-|  | [The simulator called a server late at the instant at which it woke from a pause](bug-judge-looked-as-a-server-woke.md) | fixed |
-|  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](bug-restart-during-an-upgrade.md) | **open** |
-|  | [A replacement that guarded nobody crashed as it gave up its own replica](bug-giving-up-the-only-replica-crashed.md) | fixed |
-|  | [A replacement let the small side of a cut give out a host's id, or reopen a log, a second time](bug-replacement-made-up-a-majority.md) | fixed |
-|  | [One restored host let the small side of a cut seal, and a new host's log was set aside](bug-seal-trusted-a-restored-host.md) | fixed |
-|  | [A host that was restored during a cut could let two operators give out one id, or reopen both halves of a log](bug-restored-host-forgets-a-bid.md) | fixed |
-|  | [Two guardians that stalled together could each hold up the same commit](bug-two-stalls-held-up-one-commit.md) | fixed |
-|  | [A peer was given up to 75 ms less than the patience when answers had just become slow](bug-beat-counted-for-more-than-it-took.md) | fixed |
-|  | [The audit called a timeout of the votes a missed deadline](bug-audit-forgot-the-votes-time.md) | fixed |
-|  | [After a very long field, a turn with a small input can allocate megabytes](bug-long-field-costs-a-later-turn.md) | **open** |
-
-## Earlier bugs
-| what was wrong | what found it | the fix |
-| --- | --- | --- |
-| `amalgam down` could return while the process that owned the cluster was still ending | the test of `up` and `down`, on a busy machine | its lock is released only by its exit |
-| Any message from a peer counted as proof that it was up. With a link cut one way, the deaf side pinged, so the other never gave up: calls hung, with their locks, until their deadlines. | The simulator: a participant still waited after 5 s | Only an answer counts (`peers.rs`) |
-| A pulled log could replace entries that the present leader counted as matched, and its next poll then had the wrong ones applied: a guardian said "aborted" of a commit | review, then `replicas::scripted` | a puller that gives up such entries leaves the term |
-| When a tail moved, records still on their way to the ledger were left out of the size of the stream, so checkpoints were asked for at the wrong times. | The simulator: a disk held far more than its ledgers accounted for | They count as kept (`servers/streams.rs`) |
-| After a pause of 2 s the hot locks jammed for good: 100 commits a second of 1,000, with 3,000 in flight | `amalgam chaos`, whose runs took 30 s to drain | a jammed lock turns newcomers away ([lock-jams.md](lock-jams.md)) |
-| A return that was lost in a short cut left its call hanging until the deadline, with its locks, since the callee's host answered pings again. So did a lost call, and a callee that restarted unnoticed. We first blamed tokens, but they only used up the 5 s that the hang had left | the simulator, seeds 10346424, 10821715 and 10978432; then `stories::lost_calls` | a caller probes the call itself, twice a second once it is 500 ms old (`txn/probe.rs`). Counting each link's messages would also show a loss, but only at the next message, which may be that of an innocent call an hour later |
-| One cut link that no call used left a cycle standing until its deadline. It could also abort a transaction whose nested calls all got through | an independent check; then the audit's `cycles_beside_cut_links` | [detours](cut-links.md) |
-| `amalgam check` and the audit excused any late outcome while the birth host was cut off, and any late cycle beside a fault | an independent check, with a history doctored to 14.5 s | [fewer excuses](history-checker.md#what-faults-excuse) |
-| A root that had every vote while a call was still outstanding started round after round until its stack overflowed. Only a peer that breaks the protocol can cause it | fuzzing peer messages | it aborts |
-| A pull that could not succeed (the holder's ledger named records that it lacked) was repeated at once, for ever | fuzzing peer messages | pulls start at least 5 ms apart |
-| Well-checksummed frames with an index of 0 or 2^64 - 1, or with entries of a later term than the replica's own, overflowed in recovery or were served to others for ever | fuzzing log frames | recovery refuses the disk |
-| A host in doubt about a transaction whose birth host is not in the cluster file indexed past its table of peers | fuzzing log frames, after 1.8 million | it stops, and says why |
-| A stream's size in a senseless ledger image overflowed at the next record | fuzzing ledger images and peer messages | it saturates |
-| A young term's committed ids were saved at two bytes each, not one bit, so four ledgers outweighed all records on a tiny disk | The simulator, seed 19556: a disk did not shrink | Ids in a row are saved as runs. For a term with many gaps, see seed 140963457 |
-| A `Visit` that outlived its transaction could begin one in PostgreSQL that never ended | reading | [it only finds its part](rough-edges.md), and makes none |
-| Python's test cluster could kill a daemon while `amalgam up` was still starting, which then stopped every host | two new tests that restart a daemon at once, on a busy machine | the fixture also waits for `up` to report |
-| After a server's `Quit` no era began for up to 50 ms, although PostgreSQL had freed the locks, so an owner could be shown a mix | [review](audit.md#the-round-of-eras-and-leases), then `nor_after_its_server_quit` | a `Quit` lets go at once |
-| A successor that first passed the gate of an ended epoch ignored its old copy's lease in the next | the same review, then `a_successor_that_passes_the_gate_of_an_ended_epoch_…` | every gate counts, until the host first opens |
-| When PostgreSQL died, the adapter said nothing of an idle reader's lost locks until its vote. The reader was shown a mix, and could even confirm it | the audit's `postgres_hears_late`, then `postgres/lost_locks.rs` | a part quits when its connection ends. That may go unnoticed across a network, so a new connection first looks for backends that have gone |
-| A late append from a dead ward spoilt the guardians' pre-votes, and the takeover took 37 ms | `guardians_take_over_at_once_…` | the first pre-vote is repeated within 10 ms |
-| After a crash between a snapshot and the entries that follow it, a later recovery could take a sound disk for damaged | review, then `replica::store::tests` | every start writes the unapplied entries again |
-| The peer's sessions read one cell and then wrote it while warming up, so with several client threads they deadlocked | the first comparison above 1,000 a second | they write first |
-| a timeout of 250 ms on unacknowledged data broke every busy link of a machine that stalled | the first run on several machines | 2 s, and a second dial beside a link that is stuck |
-| Offering a vote wrote the redo with every reply, so a large upload never filled a batch and lost its pace | the test of a 100 MB file | a transaction over 128 KiB offers nothing, and takes turns as before |
-| A guardian that raised the term, failed to win and lost interest told nobody. Its idle ward found out with its next transaction, however much later, was deposed, and aborted all that it had running. | The simulator, on 1,000 hosts: an abort as `failure` in a healthy cluster | A doubt lasts until somebody leads the term (`replica/group/election.rs`) |
-| A witness refused by silence, so the transaction held its locks for 3 s, and an old copy that only read never learnt of its successor | review; `stories::witnesses` | the witness answers `Replaced`; the superior aborts, and has that copy ask its group |
-| A stalled vote asked its silent witnesses again at every look: 196 messages in a second | review; `stories::stalls` | every 100 ms |
-| Haste followed calls but not Prepare, so a holder stuck two hosts down waited until that host counted as down | review; `stories::stalls` | it also goes to subordinates that have been asked |
-| The simulator overflowed its stack while it judged the order of a long run | seed 108900 | an iterative search for cycles |
-| A cycle through a waiter deep in a queue froze that queue from its grant until the next sweep | a pause under load, then `sim-deadlock jam` | a search at each hand-over |
-| A long sweep never repeated a lost question, so a ring of 1,000 outlived 1% of loss | `sim-deadlock ring` | each question has its own patience |
-| Each period's sweeps stopped the last one's, so a graph that took longer to read was never read whole | the same at 5% of loss | a sweep that has grown far goes on |
-| One waiter that ran out of time made an honest convoy count as jammed, and half of it was aborted as `overload` | the audit, `convoys_with_quitters` | timeouts and requested aborts are no evidence of a jam (`sdk/locks/table.rs`) |
-| A cut that began while a host was paused let packets through to that host, since only receivers enforced it | the audit, `storm_12` | senders enforce it too (`lab/faults/network.rs`) |
-| A member of a real cycle was aborted as `overload`, because the search for an obstruction took part of a long queue for all of it | reading; then the audit, `buried_cycles` | such a search follows everybody ahead, and gives no verdict on a queue that it cannot see whole (`deadlock/search.rs`) |
-| A birth host that restarted unnoticed and stuck at its gate answered pings but no inquiries, so unprepared orphans kept their locks until their deadlines, and a cycle through one stood for over 3 s | one seed in a million (1808022) | a branch that has not promised lets go after twelve unanswered inquiries |
-| A waiter with a deadline of 20 ms was refused as `overload` by a queue of 50 ms on a healthy cluster | the audit's `convoys_with_quitters` | a queue of under half a second turns nobody away |
-| The cleaner counted a ledger at its last saved size, so an idle host kept the space of all that it had since forgotten | 30 seeds in a million (220623) | it is measured when it forgets ([second-attack.md](second-attack.md), as are those below) |
-| The one guardian that was telling an idle ward of a takeover restarted, and the ward's next commit aborted | 2 seeds in a million (1223318) | every guardian reminds it |
-| Logs that looked damaged on all hosts at once were all erased | reading; `daemon/bad_disks.rs` | they are kept until the rebuild is done |
-| A flood of local connections used up the open files, and the daemon stopped | reading; `daemon/bad_input.rs` | sessions get half of the limit |
-| After one run with a clock far ahead, commits were never forgotten; beyond the year 2248, the host never started again | reading; `stories::survival`, `replicas::gate` | such times are passed over, and capped |
-| A replica pulled a log that ended in a later term but lacked an entry that it knew to be committed, took that for damage, and stopped | seed 1385607, among long storms picked to test the cleaner | it keeps its own log (`replica/group/pull.rs`) |
-| The recorder stopped asking about unknown outcomes 90 s after its own last fault, or after its start if it had none | 46 late decisions after a loss of power on 8 VMs, whose locks were [free when next asked for](audit-runs.md#two-runs-on-real-machines). It would explain the next row too | it waits 90 s from each question as well |
-| The recorder threw away answers that took over 1 s and kept asking, so once behind it learned no outcome until the load ended | 2,551 late decisions on 48 VMs | it keeps them, and asks no faster than they come ([far-behind.md](far-behind.md), as are those below) |
-| With round trips of over 100 ms the window shed nothing, and pings and inquiries took the CPU that decisions needed | 120 hosts on two cores | all three follow the round trip |
-| A full host refused a crowd that woke together, and then stood idle, so the last starved | seeds 5110 and 9341 | they wait to begin |
-| The simulated server forgot `keep_locks` after a read-only vote, so in a second round its store let go of a checkpoint's locks | seeds 24904, 25243 and 222830 | it passes it on in every round; real servers did (`sim/actors/server.rs`) |
-| A host that had flapped through hundreds of terms kept 34 bytes for each, which outweighed all records on its disk | seed 105256 | a short term is saved as a list ([all-together.md](all-together.md), as are the next three) |
-| A checkpoint that changed nothing wrote no decision, so a host that asked heard "aborted", and aborted the heir in a healthy cluster | seed 3011380 | every checkpoint writes one |
-| A senseless ledger image with an empty part in a bitmap read back unequal, once short terms were lists | fuzzing ledger images | such parts are dropped |
-| The simulator did not count a newcomer that had lost its copy as a lost disk, and blamed a group for a stall that safety demands | seed 3114813 | it does, and the fault model names the case |
-| A PostgreSQL service that restarted after its vote and got a late call left the transaction prepared after an abort, and hung | an independent review | see [audit.md](audit.md) |
-| Any process could report waits for any transaction, and so have it aborted | reading | see [tokens.md](tokens.md) |
-| An HTTP handler's panic was answered without a receipt, so its veto raced the abort for a lost response. When that won, the owner heard `failure`, and retried | `sdk/transports/http.rs`, in 2 of 6 runs on a busy machine | whatever has started answers with a receipt, as in Python (`tower/src/join.rs`) |
-| A test's daemon once never came up. Its last words were lost, so this is inferred: a child that another test is starting holds copies of all files until its exec, and so kept the log's lock or a probed port | `daemon/telemetry.rs`, in 1 of 7 runs on a busy machine | the test unlocks before it closes, and the probe for free ports does not listen |
-| A test expected three prepared names in a fixed order, and one of them is random | `postgres/crashes.rs`, in 1 of 11 runs | it compares sets |
-| A guardian that had been cut off deposed its healthy ward as the cut ended, which aborted all that the ward had under way | the audit, on real machines; now the simulator's outcast | a guardian backs another only once its own probe has failed ([elections.md](elections.md#a-guardian-that-was-cut-off)) |
-| Any server that a transaction had called could have it aborted as a `deadlock`, with any cycle or none. So could any SQL that raised 40P01 | a review | it must be working for the transaction, and name only its own locks; PostgreSQL's report must come from its detector. The rest is `conflict` |
-| A cycle through the middle of a long queue waited for a sweep, 450 ms at p99 | the audit's `buried_cycles` | a queue shows a search its own origin ([when-to-search.md](when-to-search.md#cycles-through-the-middle-of-a-queue)) |
-| Once guardians probed for themselves, one that had voted for a loser probed it for 590 ms, and ignored its new trials meanwhile | the simulator, seed 9083 | the presumed leader's own trial shows that it does not lead |
-| A host said that its disk was full for ever. Short of space, the cleaner began a pass on every turn, and took what the last had written for garbage. It ran 11 MB ahead of the disk, in memory, so the spares that end a shortage were never there | seed 6140237, one in 264,000; it takes many groups on small segments | in a shortage a pass waits until the last one's segment is reused, and the disk has answered any request for room that is due (`replica/cleaner.rs`) |
-| A daemon panicked when a validation waited for a host that was not on its map yet. A call had gone on to it from a host that knew it, and its voucher came back to the root | seed 7342707 | such a host counts as down, so the transaction aborts (`peers.rs`) |
-| An apprentice whose first pull was cut short kept the records that it had fetched until the group next changed. It had no entries, and so passed for one that was already dismissed | seed 7389748 | they go 10 s after the last invitation, since no handover can name it (`replica/group/apprentice.rs`) |
-| A newcomer that was down for its own move and the next took itself for a lost disk, since only one roster named its ticket. With a dead ward and one disk really lost, the group stalled for good | seed 7487741 | every roster names the ticket of each seat ([changing-members.md](changing-members.md#a-newcomer-that-sleeps), as is the next) |
-| An old copy of a host pulled the log and its successor got the seat, so that was a lost disk. The simulator did not count it, lost another beside a removed host, and blamed the group for a stall that safety demands | seed 7250015 | it counts such a newcomer until it has caught up. The hosts are unchanged |
-| An added host opened before its slowest guardian had the new map, so that guardian counted as a lost disk. One more bad disk and a pause then stalled the group, with a commit in doubt | the simulator, seed 7085307 | the founder waits for all its guardians, for at most the grace. Trusting the latecomer's empty log instead would be unsafe: the others cannot tell it from a wiped one |
-| A host that asked about a removed host's transaction learnt from the first reply that the group was dissolved, then ignored the verdicts as strangers', and said "undecided" after 500 ms | the simulator, seed 7502259 | the news of a dissolution answers the questions that wait |
-| Once a founder waited for all its guardians, an added host that was set back to its first disk waited ten minutes for a dead guardian, and its transactions stayed undecided | [review](audit.md#the-last-fixes-of-that-round), then `an_added_host_that_is_set_back_to_its_first_disk_…` | only a founder with an empty log waits for all |
-| A volatile store lost committed data with no crash: its daemon closed it at 64 MiB unread, or at 98,304 reported waits, and neither SDK said so | an outside client, then `daemon/floods.rs` | [its callers are pushed back](push-back.md), and a loss is an error that is seen |
-| A service's name of 2 MiB, a server's long reason or a report of many calls made a frame that the peer refused, which broke the link for everybody | an outside client, then `daemon/oversize.rs` | [fields are bounded where they enter](push-back.md#long-fields), and no such frame can be written |
-| A flood of calls held up the guardians' answers on the same link, so a healthy host had no majority and aborted calls as `failure` | `a_paused_store_keeps_its_data_…`, on two busy cores | pings and the replicas' messages go ahead (`links/queue.rs`) |
-| With 21 transactions that each waited for the same 1,024 locks, listing a sweep's leads stopped the daemon for over 30 s | `a_store_outlasts_a_crowd_of_waiters`, on two busy cores | each transaction is followed once |
-| A guardian that was behind, or empty, fetched every record before it voted. With its ward dead, a decision took 22 s after 1 GB | an independent check; now the simulator's straggler, `replicas::backfill` and `daemon/catching_up.rs` | [the ledger first, the records later](backfill.md) |
-| A host that had missed a reopening and kept its seat stopped as "replaced" when it returned | the simulator; then `stories::reopening` | [its new replica takes over the incarnation](reopening.md#what-went-wrong) |
-| A return that was meant for a host's earlier run gave its marks to the transaction whose call had the same number, which then yielded as a blocker that it was not | the simulator's judge of reasons, once in 12,000 seeds | the whole stamp must match |
-| An old disk and a replica that was behind vouched for an empty one, and a confirmed commit was lost. Two old disks did the same if the sound one answered last | an independent check, then `an_old_disk_and_an_empty_one_…` | [a replica relies on those that have passed the gate, or hears everybody](two-bad-disks.md) |
-| A dead copy's late knock reached one guardian, whose word then stopped the healthy host as "replaced" | the simulator, seed 7099284, then `the_late_knock_of_a_dead_copy_…` | [a host that a majority still follows outbids its rival](two-bad-disks.md#a-copy-that-only-knocked) |
-| A host that had come to keep 96 replicas cleaned its idle log for ever, 400 segments a second. Each pass writes every replica's promises again, and they were counted as garbage | the simulator, seed 10045224, then `a_host_that_guards_hundreds_…` | they count as live. The judge saw only the size of the disk, which was right for so many replicas; it now allows for them, and demands that cleaning ends |
-| A fault of the judge: it demanded an outcome from a host that was cut off from everybody when it was asked. The owner was left over from the rush, and had been restarted in the outcast's season. The election that we first blamed had no part in it | the simulator, seed 10992286 | the outcast is asked again, and must tell once it is back |
-| With the coordinator log, a commit was lost if its server came back in the plain style before the host crashed. And a chained transaction could commit without an inherited lock. Neither was ever released | reading, then the model `fence` and a story each | [a restart holds any redo of a trusted birth host in doubt, and only a vote that answers `Prepare` outlives its server](coordinator-log.md#what-we-guessed-wrong) |
-| Retries that needed only healthy hosts waited 4 s to begin, because those that called a dead host had emptied the retry budget | the audit's `blackout_leaves_one_down` | a retry that meets a failure gives its token back |
-| `transact` ran its work 4,000 times a second while that failed for a reason which the daemon had not seen | the audit's `tower_under_kills`, then `sdk/owners.rs` | both SDKs pause between tries again |
-| A cycle stood across a partition until its deadlines. Each member held a lock on the other side by an implicit vote, which could not let go, and neither root had a call outstanding there | the simulator's `BrokenInTime`, once in 30,000 seeds | a transaction that may be waiting aborts when a subordinate is down, whether or not that has voted |
-| One key at three times its limit refused nobody until its queue was 8 s long, and then everybody | `scripts/measure SEED hot-rush:750`; then `locks::tests` | it sheds once it is 1.5 s behind ([blockers.md](blockers.md)) |
-| A reader that waited to upgrade counted as its own blocker, and yielded | the simulator's judge `Reasons`; then `a_reader_that_waits_to_upgrade_is_no_blocker` | a report is read as a whole |
-| A convoy that drained a little too slowly was taken for an overloaded key | the audit's `convoys_with_quitters` | the excess must be 1.5 s of work |
-| A detector's question climbed for long between two hosts that were each other's superior, and copies of it multiplied on the way | the simulator, whose seed 1530 ran out of memory on a draft of [blockers](blockers.md) | it stops climbing at a host that it has passed twice |
-| A detector's letter circled between two hosts that named each other as superior, up to its limit of hops. A network that repeats messages multiplied it without bound | two seeds of 19,000 that never ended | it climbs to no host a third time, which replaces the rule above and the limit of hops (`stories::cut_links`) |
-| In a gridlock, cycles stood for over 3 s, and some until their deadlines. Sweeps stopped each other, choosing victims was quadratic, and accusations named members that were about to give up | 16 VMs at four times the standard load; then `sim-deadlock gridlock` | [sweeps that ask hosts](sweeps.md) |
-| An old waiter behind a young head took that one's turn, and younger victims that came back at once passed it for ever | `sim-deadlock jam`, in half of its seeds | [the turn at the head never falls](sweeps.md#the-jam-that-never-cleared). A first fix looked only near the front, and left one seed of six |
-| In a gridlock, cycles stood for over 3 s if messages were both lost and slow, or if some hosts took over 300 ms to answer | an independent check, with `sim-deadlock troubled-gridlock` | [a sweep repeats sooner and waits longer](sweeps.md#amid-faults) |
-| No sweep followed a holder that had no branch on the host of its queue | the same check; then `a_sweep_follows_a_holder_…` | its birth host is a neighbour |
-| A root confirmed each step of an accusation, but not that they closed a cycle | the same check; then `true_waits_that_close_no_cycle_…` | it checks |
-| A clearance gave a detour 25 ms, so a cycle beyond a cut link could end as `conflict` | reading; then `stories::contention` | the host that passes a detour on says if the next is silent |
-| Callers could get a server closed for its reported waits, and a host's own limit dropped waits without a word | reading; then `daemon/floods.rs` | the waiter is aborted as `overload` |
-| With one link cut, a cycle among owners that can yield ended as `conflict`, since the host beyond the cut looked silent | reading; then `a_blocker_whose_cycle_lies_beyond_…` | a clearance asks by a detour before it gives up on a host |
-| A cycle among the orphans of a host that was stuck at its gate stood for over 3 s, once patience was a second | the simulator, seed 70242796 | [a blocker gives up sooner](slow-is-not-dead.md#what-we-guessed-wrong) |
-| One guardian had noted a dead copy of a host, and another was dead. The host could neither outbid that copy nor be sure that it was replaced, and never committed again | the simulator, seeds 70327647, 90072356 and 90482840, then `a_dead_copy_beside_a_dead_guardian_…` | [silence counts as a refusal in the end](two-bad-disks.md#a-copy-that-only-knocked), so it restarts |
-| An old copy took its successor for dead and outbid it, just as that passed the gate. The successor then stopped as "replaced" | the simulator, seeds 90222542, 90341017 and 90680222, then `a_successor_outlives_the_late_bid_…` | [a bid can be told from a start](two-bad-disks.md#a-copy-that-only-knocked), and is answered |
-| A fault of the judge: it counted a majority by a roster that only a ward knew, which was cut off as it committed the handover | the simulator, seed 70137922 | [a roster counts once a host in reach knows it](changing-members.md#a-roster-that-nobody-else-knows) |
-| A host that kept stopping before the end of its readback never cleaned its log, which grew without bound | the simulator, seed 95016408, then `a_host_that_never_lives_to_the_end_…` | [an overgrown log is read at the start](restart-points.md#a-host-that-keeps-stopping) |
-| A seed seemed never to end. It passes after 160 s: in a long storm, copies of one host stopped each other 1,519 times, and each start searched several segments of 2 MiB | seed 70295185, and a profile | none was needed, but [a run's steps are now bounded](simulator.md#runs-that-do-not-end), so that we can tell |
-| A daemon read its whole log before it listened, so a decision that needed it took longer the more was on its disk: 2.5 s with 4.5 GB | reading; then `what_a_guardian_reads_before_it_helps_to_decide_…` | [restart points](restart-points.md) |
-| A restart stayed closed for a second beside a silent birth host, although that host's guardians had taken over and could answer | the audit's `birth_host_and_participant_lost`; then `guardians_that_have_taken_over_answer_…` | they are asked early, but not yet to take over |
-| Guardians deposed a flooded ward that was short of a core, although it was answering their probes | the audit's `one_client_floods` on a busy machine; then `a_doubt_does_not_depose_a_ward_that_answers_…` | [longer patience once it has heard the probe](slow-is-not-dead.md#options) |
-| On a network with packets of 60 KB, one burst stopped a busy link for seconds, and its calls ended as `failure` | runs of three minutes on 16 VMs, then a test of the links | [segments far smaller than the window](links.md#segments-larger-than-the-window) |
-| At 400 hosts, one slow machine drew the searches of all the others, stayed slow, and jammed the fleet | a cut on 100 VMs; then `sim-load` with 400 hosts | [no repeats, and no searches from those who can yield](storms.md#the-detector) |
-| With 10,000 links on a machine, dials that timed out kept the whole fleet down | 16 VMs with 25 hosts each | [a few dials at a time](storms.md#dials) |
-| A thousand words to learners that waited for one fsync crowded out its acknowledgement, which then came late | review, then `words_to_learners_crowd_out_no_acknowledgement` | they wait as one |
-| A host whose guardians stalled together for a moment failed its calls | `scripts/measure stalls`; then `the_work_of_a_host_whose_guardians_stall_together_…` | [it holds them for a second](slow-is-not-dead.md) |
-| After a rush, the backlog kept fresh work slow for seconds | `rush-on-4` and `hot-rush`, with real processes | [the limit stays, and only age makes a retry backlog](blockers.md#after-a-rush-with-real-processes) |
-| With fewer than 64 held back, slow calls passed for usual and the limit was lifted | `calls_that_stay_slow_while_a_crowd_…` | a crowd is more than a few, at any time in an epoch |
-| At an overloaded lock, old retries that cannot yield kept fresh work out | an independent check of changed tests | they queue behind nobody there, in Rust and in Python |
-| A confirmation's detours led over the links of other cycles, and were cut off when those ended | `a_cycle_needs_no_links_…`, once quick searches took no detours | [they also follow its own calls](sweeps.md#routes-that-did-not-last) |
-| A disk kept 34 empty segments at rest. After a pause its host had made files for a long backlog, and a crash took the backlog. The start kept them all as spares, and only the log's growth would have used them up | the simulator, seed 7312703, then `a_start_gives_back_the_spares_…` | a start keeps four spares at most |
-| A start overflowed on a ledger whose tail lay beyond its last record, while it judged whether the log was overgrown. The frame had a good checksum and senseless contents | the fuzzer `log_frames`, then `a_tail_beyond_the_last_record_…` | such a stream names no records |
-| A host that was back on a new link stayed down until its next ping, once pings were rarer | `the_root_dies_during_commit`, in 13 runs of 24 | it is pinged at once |
-| A veto deep in the tree was reported as `failure`. A late call began a new branch on that host, whose return overtook the objection | the simulator, seed 130963090, then `a_veto_deep_in_the_tree_…` | every objection also goes straight to the root |
-| A prepared branch never asked the guardians of its paused birth host. Its superior was dead, and each ping to that lost a link, upon which the branch asked the birth host alone. That used up its one question for the interval, and both came every 200 ms | the simulator, seed 140797906, then `a_superior_whose_link_keeps_breaking_…` | a lost link to the superior goes by the same rule as the watch, which asks the guardians when that is due |
-| A young term with many gaps was still saved at two bytes for each commit. Four ledgers took 11,395 bytes beside 3,663 of records, and a tiny disk did not shrink | the simulator, seed 140963457, then `a_young_term_with_many_gaps_…` | a plain bitmap where that takes half or less. The log's format and the peers' protocol are now version 4; older logs are still read |
-| Beside a cut link, a cycle through a nested call ended as `conflict`, against promise 3. The root took that callee for its own, and so tried no detour | the audit's `cut_links_make_no_cycle_yield`, then `so_does_one_whose_nested_call_…` | [only a failed detour counts](audit-runs.md#a-cycle-that-ends-as-a-conflict) |
-
-## Seen before `7223469`, and not measured again
-- On 100 VMs, 1,000 hosts at 60,000 a second collapsed, 400 hosts jammed beside 20,000 waits and were slow after a cold start, and two decisions took 5.1 and 5.2 s ([storms.md](storms.md)).
-  [A full network](bug-full-network.md) is the likely cause.
-- The audit's `gridlocks`, `one_client_floods`, `birth_hosts_lost` and `healthy_contention` failed on machines with more work than cores ([audit-runs.md](audit-runs.md#three-loose-ends)).
-
-## Told elsewhere
-Bugs that were found while a part was being built are with that part.
-
-| part | what found them |
-| --- | --- |
-| [changes of members](changing-members.md#what-the-simulator-found): a last resort announced before it was durable, a lost ticket, five stalls | reading, the simulator and a model |
-| [the map and the certificates](fleet-map.md#what-we-got-wrong): a flood that kept peers out, a move to a host that never started, messages from strangers | trying by hand, reading, and the links' fuzzer |
-| [the gate](gate-model.md) | its model |
-| [retries that passed every lane](gridlock.md) | runs with faults |
-| [a package whose removal left the daemon running](local-guard.md) | installing it |
-| [redo that rides the vote](redo-rides-the-vote.md#what-the-simulator-found), which was not kept | the simulator |
-| [replies to a transaction that can no longer commit](doomed-readers.md) | the audit |

@@ -1,0 +1,20 @@
+# A decision waits behind all that the host's servers have written before
+
+New. Open.
+Found by the simulator.
+
+## How it showed
+Servers write records of their own, and the disks of their group cannot take 4 MiB for each of them, or 16 MiB in all, within 5 s. Commits that are born on their host, or need a vote from there, then take longer than 5 s. Nothing is lost.
+
+Seed 72007868 of the simulator showed it: a server wrote three times as fast as the disks for 3 s. The judge is unchanged, so a rare seed fails as `DecidedInTime`.
+
+## The cause
+A host proposes its records in the order in which they were written, and a force covers all before it. That queue is bounded in bytes, not in time: the daemon stops reading from a server at 4 MiB of its own records, or at 16 MiB in all.
+So real disks must take less than about 1 MB a second for it to show beside one server, and 4 MB beside several. The simulator has no such driver, and its disks take a few kilobytes at a time.
+
+## The fix
+A server that waits for no force [is now held to the 4 MiB](server-got-far-ahead-of-the-disks.md) that the protocol allows. What is left can happen beside servers that keep to it.
+To hold those back at a second's work was thought through, and not built. A server's replies and votes may rest on its earlier records, so they would have to wait too, and a store would not be heard for most of a checkpoint. To let them release the records instead would help only beside a server that takes no calls.
+
+## Tests
+`a_server_that_writes_faster_than_the_disks_holds_up_no_decision` is expected to fail. It writes straight to the log, with small segments.

@@ -1,0 +1,26 @@
+# A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch
+
+New. Open.
+Found by the independent check of [another fix](restored-host-revives-an-ended-epoch.md).
+
+## How it showed
+A log can serve old state, and confirm commits that are later set aside, if its ward is reverted with its memory to before a reopening, is shown no generation, and reaches only the members that were left out. So it can if three former members are
+restored to when the fleet was much smaller, and meet no host that knows better.
+
+Stories in memory show both. In the first, the true commits stay once the hosts meet, and the ward keeps what it wrote and raises `AmalgamCommitsMayBeLost`.
+
+## The cause
+[The census](restored-host-revives-an-ended-epoch.md) is taken at a start, and asks the hosts of the asker's map. A machine that is set back does not start, and the two that were only cut off have forgotten nothing. A restored map of
+four hosts makes those four the whole fleet.
+
+## The fix
+A ward whose [hypervisor shows a generation](hypervisor-generation-was-ignored.md) now stops, and takes the census. For the rest no fix exists. The ward and the two hold the same bits as a majority that is cut off from the fleet while nothing else happens, and promise 2 demands that those go on. The restored hosts hold the same bits as the small fleet after a
+power loss. Each pair differs only in what happened to hosts that are out of reach, so no rule can treat them differently. Stop the members that a reopening leaves out before any machine is reverted, and start restored hosts only in reach of the fleet.
+
+## Tests
+`a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out` and `backups_from_before_the_fleet_grew_revive_nothing` are expected to fail.
+`a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote` passes. So does
+`backups_from_between_a_reopening_and_its_first_entry_revive_nothing`, which was a third way.
+
+## An independent check
+By reading, both proofs hold: in each pair the hosts in reach hold the same bits and hear the same messages, and promise 2 demands progress in one of the two.

@@ -1,0 +1,20 @@
+# A herd that comes all at once can keep a narrow network full until a cycle or a decision is late
+
+H1. Open.
+Found while H1, which an independent review had reported, was being fixed and checked.
+
+## How it showed
+When an outage ends, or many times the load that the network carries arrives at once, round trips can stay at half a second or more for several seconds. A cycle that closes then may stand for over 3 s, and a decision may take over 5 s.
+
+48 real daemons on a network of 10,000 packets a second had one cycle of 3.1 s after an outage of all links. Six simulated hosts with leases, whose load takes most of their network, have a decision of 5.3 to 5.6 s after a cut of 10 s, with three seeds of six.
+
+## The cause
+The whole herd begins before any poll can show a queue, so [no slow start](slow-start-came-too-late.md) is in time. What has begun cannot be held back, and each transaction that stands still adds pings, inquiries and sweeps.
+
+## The fix
+Tried on the real daemons, in a jam of the same kind: inquiries only once a second, quick searches that outlast a silence, and no begin at all just after a sign. The last shortened the jam by about 2 s, but each run still had a late cycle.
+In the simulator, the wide fleets' limit of 50 ms kept the six hosts' decisions in time after a cut of 4 s. It was not kept, since a small fleet on a busy machine would meet it all the time.
+Left to try: let the retries that have waited for a lost host begin no faster than first tries came before the outage.
+
+## Tests
+`and_when_many_times_what_it_carries_comes_at_once` and `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` are expected to fail.

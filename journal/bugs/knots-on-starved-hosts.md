@@ -1,0 +1,21 @@
+# On hosts that are short of processor time, a knot within the limit is not all broken as deadlocks in 3 s
+
+H9. Open.
+Found while H9, which an independent review had reported, was being fixed and checked.
+
+## How it showed
+If tens of thousands of waits are in one knot, and the hosts have only a part of a core each, some of its members are aborted as `overload` and not as `deadlock`. Some of its cycles may still stand for over 3 s.
+
+On six busy cores the first reproducer still fails in [one run of four](sweeps-of-one-knot-refuted-each-other.md), where 094eee6 failed in none. `larger_gridlock` had no late cycle in its one run there, and 2,471 aborts as `overload`.
+
+## The cause
+A knot of 64,000 waits needs about 8,000 victims, and each confirmation asks two dozen questions. In a test build, eight hosts used up six cores for 3 s on one such knot. The search for cycles was a twentieth of that.
+
+## The fix
+Sweeps [no longer get in each other's way](sweeps-of-one-knot-refuted-each-other.md), and one [stops judging after 1.5 s](starved-sweep-had-no-time-limit.md). That keeps the time by giving up the reason.
+It does not help hosts that are too starved to gather, confirm and abort in the other 1.5 s.
+
+A quicker search would not be enough. Of the 434 turns of the test below, 145 pay for the accusations, and the test allows 233.
+
+## Tests
+`so_is_one_within_the_limit_on_a_third_of_a_core` is expected to fail. Its clock stands still, so it counts the turns that it takes to judge every suspect. The audit's `larger_gridlock` shows it on real processes.

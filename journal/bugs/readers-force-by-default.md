@@ -1,0 +1,27 @@
+# A transaction that only reads forces the log, unless machines are never set back
+
+New. Open.
+Found by an independent check.
+
+## How it showed
+With the defaults, a transaction that changes nothing waits for fsyncs on every host that it reads. One that read a key on each of two other hosts cost five forces, and none with `machines_are_never_set_back`.
+
+An independent check counted them, since [the saved promises](../../docs/promises.md) say that reads force nothing (P51).
+
+## The cause
+It is the price of [pledges](set-back-forgets-what-was-not-logged.md). A reply promises that its locks stand, and a machine that is set back must not forget that. A wrong answer was the worse bug, so that fix stays.
+
+## The fix
+A reader's pledge need not outlive a crash of its own host, which ends its locks anyway. So the idea was to keep it in the guardians' memory alone. That is not as safe:
+
+1. A reader locks `x` on host 4. Guardians 5 and 6 note the pledge, and 7 misses it, as one that rests usually does.
+2. Host 4 is set back to before the read, guardian 5 reboots, and 6 is slow or cut off.
+3. Hosts 4, 5 and 7 are a majority that knows nothing of the lock. A writer changes `x` and `y` in the same era, and the reader is shown the new `y` beside its old `x`.
+
+A story gave just that mix when guardian 5 came back with its log from before the read, which is all that it would have. [The fault model](../../docs/fault-model.md#with-four-replicas) allows any loss of power beside one set-back.
+
+Without a write, those three cannot tell this from a run with no read and no set-back. So any such scheme must have a healthy host give up all its locks and its term whenever it cannot reach two guardians that have kept their memory.
+A reboot of one guardian beside a dead one would then cost the ward what a crash does. That is left to try. It was not built, since it changes how every group counts its majority, in order to save fsyncs.
+
+## Tests
+`a_reader_forces_nothing_with_the_defaults_too` is expected to fail, and so is the audit's `forces_are_counted`. `nor_if_a_guardian_has_lost_its_memory_too` plays the steps above, and any cheaper pledge must pass it.

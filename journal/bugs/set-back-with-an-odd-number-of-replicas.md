@@ -1,0 +1,29 @@
+# With three replicas or one, a machine that is set back can replace a commit
+
+New. Open.
+Found in the course of the other fixes. By whom was not recorded.
+
+## How it showed
+In a fleet with three replicas or one, a machine that is reverted to a snapshot with its memory can lose a confirmed commit, if its hypervisor shows no generation and it reaches only the replica that missed that commit.
+The default of four is safe, and [so are five and more](set-back-with-five-replicas.md), but a fleet of three hosts has only three.
+
+## The cause
+Two majorities of three may share only the reverted machine. So it and the laggard force a second entry for one place, and neither [checksums](set-back-machine-overwrites-commits.md) nor pledges meet anybody who knows better.
+
+## The fix
+None that bears a dead host exists without [a generation](hypervisor-generation-was-ignored.md). The ward and the laggard hold the same bits as a majority whose third replica died just after the snapshot, and promise 2 demands that those go on.
+To wait for all three would stop a fleet for every dead host, which is far commoner than this fault. With one replica nothing can save it.
+
+The loss is now louder. A machine that finds itself set back logs `COMMITS MAY BE LOST` for each group of three in which it does. A guardian of three that must give up a branch keeps it as a copy aside, which raises the alert,
+although it may never have heard that the branch was committed. A ward that has restarted may instead wait beside both branches.
+It does so [also if the other branch comes as a snapshot](branch-dropped-for-a-snapshot.md), and no record of the losing branch is then mixed into the other.
+
+A guardian still gives way to a snapshot in silence if the ward had not heard it for 64 entries, and it got nothing that the ward wrote after hearing it again. That is one round trip after its return.
+The winning branch has no sign of where that was, so it would have to keep every checksum for as long as a guardian is away. Checksums at growing distances were tried, and missed a single entry against 2,000.
+The only other way is not to count a returning guardian until it has one more entry. That was not built: it would save no commit, and would hold up decisions whenever that entry cannot be written, as behind a handover.
+
+## Tests
+`a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `also_if_the_entry_that_marks_its_return_never_reaches_it` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.
+
+## An independent check
+By reading, the proof holds, since a revert looks to the ward like a pause. It shows that with three replicas promises 1 and 2 cannot both be kept.

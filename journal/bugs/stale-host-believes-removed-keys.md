@@ -1,0 +1,24 @@
+# A host that reaches only the keys of several removed hosts believes them until it meets a true one
+
+S4. Open.
+Found while S4, which an independent review had reported, was being fixed and checked.
+
+## How it showed
+A host has missed the removal or replacement of two of its three guardians, or three members of another group, and whoever has all those keys reaches it before any true peer. Until one does, that host can be stopped, lose its own replicas, or give its services wrong answers.
+
+`remove` and `replace` name the hosts that have not heard. Copy `cluster.changes` to them before they start, which also lets one start again that was told that it had been removed.
+One key does the same where several hosts of one group have all missed a `replace`, or were restored to before a removal.
+
+## The cause
+It sees exactly what it would see if it and two true guardians were cut off from the rest. There the second promise demands that it go on.
+
+## The fix
+So no rule in the daemon can both refuse the keys and keep that promise. [Seals](several-removed-keys.md) keep forged rosters from spreading, except for a group that was stalled when the keys were shut out.
+They do not undo what the keys have said of transactions. Only certificates that expire within hours would bound the time, and every host would then need the authority that often.
+
+## Tests
+`a_host_that_reaches_only_removed_keys_does_not_act_on_their_word` is expected to fail.
+
+## An independent check
+By reasoning only, the proof holds. The keys can replay what their hosts would have sent had they never been removed, and the stale host's disk is the same in both histories. Only its clock could
+differ, and not even that if the removals took less time than a cut may last.

@@ -1,0 +1,17 @@
+# With the defaults, a group of five decides nothing while two of its hosts are down
+
+New. Open.
+Found in the course of the other fixes. By whom was not recorded.
+
+## How it showed
+In a fleet that was made with `--replicas 5`, a group that has lost two members waits, although a majority runs. So does one of seven that has lost three. Nothing is lost, and four or six replicas are not affected.
+
+## The cause
+[Such a group takes one replica more than a majority](set-back-with-five-replicas.md), so that a machine which is set back can replace no commit.
+
+## The fix
+None exists without a generation. Three replicas whose two others are dead hold the same bits as a reverted ward and two laggards, whose two others have a commit. Data comes first.
+The wait ends when a host returns, or with `amalgam fleet reopen`. Six replicas bear two dead hosts, and so do five with `machines_are_never_set_back`.
+
+## Tests
+`three_replicas_of_five_decide` is expected to fail. `they_do_where_machines_are_never_set_back` and `a_group_of_five_is_reopened_from_three` pass.
