@@ -33,7 +33,7 @@ async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
             Ok(stored(txn.get(name).await?)?.to_string().into())
         }
         b"read" => {
-            let piece = txn.get(piece_key(name, number(rest)?)).await?;
+            let piece = txn.get(piece_key(name, number(rest.trim_ascii())?)).await?;
             piece.ok_or_else(|| Error::rejected(format!("{name} has no such piece")))
         }
         b"append" => {

@@ -25,11 +25,12 @@ outcome ID                 ask what became of any transaction
 services                   list this host's services
 quit                       leave, and abort what is open
 
+REQUEST is the rest of the line, exactly as written. A line that begins with # is a comment.
 For example: call 0 inventory add tea 100. A service that is called with `help` says what it takes.";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Commands, one to a line; it stops at the first that fails [default: standard input]
+    /// Commands in UTF-8, one to a line; it stops at the first that fails [default: standard input]
     script: Option<PathBuf>,
     /// The host on which transactions are born [default: the first]
     #[arg(long)]
@@ -75,19 +76,23 @@ impl Shell {
         if by_hand {
             println!("On host {} of {}. Type help for help.", self.host.id(), self.host.hosts());
         }
-        let mut lines = BufReader::new(input).lines();
+        let mut lines = BufReader::new(input).split(b'\n');
         for number in 1.. {
             if by_hand {
                 let txn = self.open.as_ref().map(|txn| txn.id().to_string());
                 print!("{}> ", txn.unwrap_or_default());
                 stdout().flush()?;
             }
-            let Some(line) = lines.next_line().await?.filter(|line| line.trim() != "quit") else {
-                break;
+            let Some(bytes) = lines.next_segment().await? else { break };
+            let result = match decode(&bytes) {
+                Ok(line) if line.trim() == "quit" => break,
+                Ok(line) if by_hand => self.execute(line).await,
+                Ok(line) => self.execute(line).await.with_context(|| format!("{line:?}")),
+                Err(error) => Err(error),
             };
-            match self.execute(&line).await {
+            match result {
                 Err(error) if by_hand => println!("{error:#}"),
-                result => result.with_context(|| format!("line {number}: {line}"))?,
+                result => result.with_context(|| format!("line {number}"))?,
             }
         }
         ensure!(by_hand || self.open.is_none(), "the last transaction was left open, and aborted");
@@ -102,10 +107,11 @@ impl Shell {
                 ensure!(self.open.is_none(), "commit or abort first");
                 format!("begun {}", self.open.insert(self.host.begin().await?).id())
             }
-            ["call", host, service, ref request @ ..] => {
+            ["call", host, service, ..] => {
                 let host = host.parse().context("a host is a number")?;
-                let reply = self.call(host, service, &request.join(" ")).await?;
-                if reply.is_empty() { "ok".into() } else { String::from_utf8_lossy(&reply).into() }
+                let reply = self.call(host, service, after_words(3, line)).await?;
+                let shown = if reply.is_empty() { b"ok" } else { &reply[..] };
+                return Ok(stdout().write_all(&[shown, b"\n"].concat())?);
             }
             ["commit"] => self.take_open()?.commit().await.map(|()| "committed".to_owned())?,
             ["abort"] => self.take_open().map(|_| "aborted".to_owned())?,
@@ -153,4 +159,23 @@ impl Shell {
     fn take_open(&mut self) -> Result<Transaction> {
         self.open.take().context("no transaction is open")
     }
+}
+
+/// The text of a line, without a byte order mark and without the CR of a CRLF.
+///
+/// Any other CR could be a line end or a part of a request, and a wrong guess would commit
+/// something that nobody wrote. So the line is refused.
+fn decode(line: &[u8]) -> Result<&str> {
+    let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
+    let text = text.context("this is not UTF-8 text; save the script as UTF-8")?;
+    let text = text.strip_suffix('\r').unwrap_or(text);
+    ensure!(!text.contains('\r'), "it has a lone CR; save the script with LF or CRLF line ends");
+    Ok(text.trim_start_matches('\u{feff}'))
+}
+
+/// What follows the first `count` words of a line and the white space after them.
+fn after_words(count: usize, line: &str) -> &str {
+    (0..count).fold(line.trim_start(), |rest, _| {
+        rest.trim_start_matches(|it: char| !it.is_whitespace()).trim_start()
+    })
 }

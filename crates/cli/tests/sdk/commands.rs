@@ -83,3 +83,43 @@ async fn the_shell_runs_a_script_up_to_its_first_failure() {
     assert!(!run("begin\ncall 2 inventory add tea 8").await.status.success());
     assert_eq!(fleet.call(2, "inventory", "count tea").await, "3");
 }
+
+async fn run_script(fleet: &Fleet, script: impl AsRef<[u8]>) -> Output {
+    fs::write(fleet.path("script"), script).unwrap();
+    let mut shell = amalgam(&["shell", "--socket"]);
+    shell.arg(fleet.cluster.socket(0)).arg(fleet.path("script")).output().await.unwrap()
+}
+
+#[tokio::test]
+async fn the_shell_passes_requests_and_replies_as_written() {
+    let fleet = Fleet::start(&["files"]).await;
+    let data = " {\"to\": \"a  b\tc\u{a0}d\u{3000}e\"} # f ";
+    for (name, start, end) in [("lf", "", "\n"), ("crlf", "", "\r\n"), ("bom", "\u{feff}", "")] {
+        let script = format!("{start} call  1\tfiles  append {name} {data}{end}");
+        assert_eq!(text(&run_script(&fleet, script).await), "ok\n");
+        assert_eq!(fleet.call(1, "files", &format!("read {name} 0")).await, data);
+    }
+
+    let append = |txn: amalgam::Caller| async move {
+        txn.call(1, "files", &b"append binary \xff\xfe"[..]).await
+    };
+    fleet.hosts[0].transact(append).await.unwrap();
+    assert_eq!(run_script(&fleet, "call 1 files read binary 0").await.stdout, b"\xff\xfe\n");
+}
+
+#[tokio::test]
+async fn the_shell_names_a_line_that_it_cannot_read_and_runs_none_of_it() {
+    let fleet = Fleet::start(&["files"]).await;
+    let call = "call 1 files append note a";
+    let utf16: Vec<u8> = call.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (script, problem) in [
+        (format!("{call}\r{call}\r").into_bytes(), "line 1: it has a lone CR"),
+        (format!("\n# A comment.\r{call}\r").into_bytes(), "line 2: it has a lone CR"),
+        ([b"\n", call.as_bytes(), b"\xe9\n"].concat(), "line 2: this is not UTF-8"),
+        (utf16, "line 1: this is not UTF-8"),
+    ] {
+        let output = run_script(&fleet, script).await;
+        assert!(!output.status.success() && text(&output).contains(problem), "{output:?}");
+    }
+    assert_eq!(fleet.call(1, "files", "pieces note").await, "0");
+}

@@ -26,8 +26,15 @@ impl History {
     /// Reads one history. An error names its line.
     pub fn read(reader: impl BufRead) -> anyhow::Result<Self> {
         let mut lines = (1_usize..).zip(reader.lines()).peekable();
-        let (_, first) = lines.next().context("the history is empty")?;
-        let mut history = Self::new(serde_json::from_str(&first?).context("line 1")?);
+        let header = loop {
+            let (number, text) = lines.next().context("the history is empty")?;
+            let place = || format!("line {number}");
+            match text.with_context(place)?.trim_start_matches('\u{feff}').trim_end() {
+                "" => {}
+                text => break serde_json::from_str(text).with_context(place)?,
+            }
+        };
+        let mut history = Self::new(header);
         while lines.peek().is_some() {
             let batch: Vec<_> = lines.by_ref().take(BATCH_LINES).collect();
             let parsed: Vec<_> = batch
@@ -136,6 +143,12 @@ mod tests {
     fn unknown_fields_are_ignored() {
         let odd = SAMPLE.replace(r#""try":1"#, r#""try":1,"fault":"not a fault","colour":[1]"#);
         assert_eq!(read(&odd).unwrap(), read(SAMPLE).unwrap());
+    }
+
+    #[test]
+    fn a_history_may_begin_with_a_byte_order_mark_and_a_blank_line() {
+        let saved = format!("\u{feff}\n{SAMPLE}").replace('\n', "\r\n");
+        assert_eq!(read(&saved).unwrap(), read(SAMPLE).unwrap());
     }
 
     #[test]

@@ -100,6 +100,9 @@ impl<R: BufRead> Lines<R> {
             self.text.clear();
             self.number += 1;
             let bytes = self.input.read_line(&mut self.text).map_err(|error| error.to_string())?;
+            if self.text.starts_with('\u{feff}') {
+                self.text.remove(0);
+            }
             if bytes == 0 || !self.text.trim_start().is_empty() {
                 return Ok(bytes > 0);
             }
@@ -157,6 +160,14 @@ mod tests {
         let mut written = Vec::new();
         trace.write(&mut written).unwrap();
         assert_eq!(String::from_utf8(written).unwrap(), text);
+    }
+
+    #[test]
+    fn a_trace_may_have_a_byte_order_mark_and_crlf_line_ends() {
+        let text =
+            format!("\u{feff}{HEADER}\r\n{}\r\n", r#"{"id":7,"at_us":5,"from":1,"steps":[]}"#);
+        let trace = Trace::read(text.as_bytes()).unwrap();
+        assert_eq!((trace.header.hosts, trace.transactions[0].id), (2, 7));
     }
 
     #[test]
