@@ -2,6 +2,9 @@
 //! Nothing here touches a socket, a file, a thread or a clock, so the daemon and the simulator run
 //! the very same code. Start at [`Host`].
 
+#[macro_use]
+extern crate amalgam_planted;
+
 mod admission;
 mod bucket;
 mod config;

@@ -17,6 +17,9 @@
 //!
 //! It needs a Tokio runtime, of which one thread is enough. `docs/guide.md` has more examples.
 
+#[macro_use]
+extern crate amalgam_planted;
+
 mod backoff;
 mod caller;
 mod error;

@@ -115,6 +115,9 @@ impl Confirmations {
             return;
         }
         out.count("confirmations_begun");
+        if planted!("no-confirmation") {
+            return self.condemn(now, accusation);
+        }
         let unanswered = (0..2 * accusation.steps.len() as u32).collect();
         self.start(now, (accusation, accuser, onward), unanswered, post);
     }

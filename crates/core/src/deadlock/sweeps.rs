@@ -222,7 +222,7 @@ impl Sweeps {
     pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
         if let Some((_, delay)) = self.next.take_if(|(due, _)| *due <= now) {
             let is_busy = self.gathering.is_some() || self.untangling.is_some();
-            if !is_busy && queues.has_older_than(now, SWEEP_AGE) {
+            if !is_busy && queues.has_older_than(now, SWEEP_AGE) && !planted!("no-sweep") {
                 out.count("sweeps");
                 let round = self.shown.map_or(0, |(rank, _)| rank.round.wrapping_add(1));
                 // A slow host would otherwise hide its waits from a quick one's sweep for the sake of its own.

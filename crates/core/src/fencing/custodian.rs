@@ -64,14 +64,19 @@ impl Custodian {
         let (birth, is_early) = (fence.birth, fence.is_early.take() == Some(true));
         cx.share_roster(from, birth);
         let ledger_term = cx.replicas.ledger(birth).map(|ledger| ledger.term());
-        if cx.replicas.is_dissolved(birth) || ledger_term > Some(fence.term) {
+        if cx.replicas.is_dissolved(birth)
+            || ledger_term > Some(fence.term)
+            || planted!("stale-replica-answers")
+                && ledger_term == Some(fence.term)
+                && birth != cx.config.host
+        {
             cx.out.count("fences_by_closed_terms");
             answer(cx, from, fence);
         } else if birth == cx.config.host && self.term == Some(fence.term) {
             cx.out.count("fences_in_memory");
             let run = cx.fences.0.entry(fence.host).or_default();
             *run = fence.run.max(*run);
-            if !is_deciding {
+            if !is_deciding || planted!("fence-before-decision") {
                 answer(cx, from, fence);
             } else if self.postponed.len() < cx.config.placement.hosts() as usize {
                 cx.out.count("fences_postponed");
@@ -133,7 +138,9 @@ impl Custodian {
                 Some(State::Removed) => {
                     self.handle_logged(cx, host, Stamp { term: u64::MAX, sequence: u64::MAX });
                 }
-                Some(_) if before.get(&host) == Some(&position) => cx.send(host, AskLogged {}),
+                Some(_) if before.get(&host) == Some(&position) && !planted!("never-released") => {
+                    cx.send(host, AskLogged {})
+                }
                 _ => {}
             }
         }

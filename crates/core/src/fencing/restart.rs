@@ -63,10 +63,14 @@ impl Restart {
     pub fn begin(&mut self, cx: &mut Context, run: u64) {
         self.run = run;
         let (host, ledger) = (cx.config.host, cx.replicas.own_ledger());
-        if ledger.trusted().is_empty() {
+        if ledger.trusted().is_empty() || planted!("no-fence") {
             return cx.trust.begin(cx.now, run, &cx.replicas);
         }
-        for (name, _) in ledger.streams().iter().filter(|(_, stream)| stream.coordinator_log) {
+        for (name, _) in ledger
+            .streams()
+            .iter()
+            .filter(|(_, stream)| stream.coordinator_log && !planted!("open-before-fence"))
+        {
             let server = cx.servers.intern(name);
             cx.servers.keep_closed(server);
             self.closed.push(server);
@@ -90,8 +94,10 @@ impl Restart {
     /// Takes one page of an answer. After the last of all, the caller must [`Self::log`] the result.
     pub fn handle_fenced(&mut self, cx: &mut Context, page: Fenced) -> Option<Collected> {
         let Stage::Fencing { awaited, redo, .. } = &mut self.stage else { return None };
-        let fence = awaited.get_mut(&page.fence.birth).filter(|fence| **fence == page.fence)?;
-        match page.redo.last().filter(|_| page.has_more) {
+        let fence = awaited
+            .get_mut(&page.fence.birth)
+            .filter(|fence| **fence == page.fence || planted!("answer-to-an-old-fence"))?;
+        match page.redo.last().filter(|_| page.has_more && !planted!("first-page-only")) {
             Some(last) => {
                 fence.after = Some(Redo { records: Vec::new(), ..*last });
                 ask(cx, fence, Duration::ZERO);
@@ -175,6 +181,11 @@ impl Collected {
             redo.into_iter().flat_map(|redo| redo.records).filter(is_missing).collect();
         missing
             .sort_unstable_by(|one, other| (&one.server, one.lsn).cmp(&(&other.server, other.lsn)));
+        if planted!("restore-out-of-order") {
+            let lsns = Vec::from_iter(missing.iter().map(|it| it.lsn));
+            missing.sort_by_key(|it| (it.server.clone(), it.txn));
+            missing.iter_mut().zip(lsns).for_each(|(it, lsn)| it.lsn = lsn);
+        }
         missing.dedup_by(|one, other| (&one.server, one.lsn) == (&other.server, other.lsn));
         Self { committed, missing }
     }

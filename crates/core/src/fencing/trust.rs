@@ -75,6 +75,11 @@ impl Trust {
     /// A server that uses the coordinator log is called for this transaction. True if that costs a force.
     pub fn grant(&mut self, now: Time, txn: TxnId, peers: &Peers, replicas: &mut Replicas) -> bool {
         let TxnId { birth, term, .. } = txn;
+        if planted!("trust-for-any-term")
+            && let Some(grant) = self.grants.get_mut(&birth)
+        {
+            grant.term = grant.term.max(term);
+        }
         if let Some(grant) = self.grants.get_mut(&birth).filter(|grant| term <= grant.term) {
             grant.used_at = now;
             return false;
@@ -83,7 +88,13 @@ impl Trust {
             return false;
         }
         replicas.write(record::Trust { birth, term: Some(term) }.into());
-        self.grants.insert(birth, Grant::new(now, term, replicas.force()));
+        let mut force = replicas.force();
+        if planted!("old-trust-counts")
+            && replicas.own_ledger().trusted().get(&birth) >= Some(&term)
+        {
+            force = replicas.forced();
+        }
+        self.grants.insert(birth, Grant::new(now, term, force));
         self.expiry_at.get_or_insert(now);
         true
     }
@@ -98,7 +109,9 @@ impl Trust {
     pub fn covers(&self, txn: TxnId, replicas: &Replicas) -> Trusted {
         match self.grants.get(&txn.birth).filter(|grant| txn.term <= grant.term) {
             _ if replicas.backlog_bytes() > UNLOGGED_BYTES_MAX => Trusted::No,
-            Some(grant) if grant.force <= replicas.forced() => Trusted::Yes,
+            Some(grant) if grant.force <= replicas.forced() || planted!("vote-before-trust") => {
+                Trusted::Yes
+            }
             Some(grant) => Trusted::Soon(grant.force),
             None => Trusted::No,
         }
@@ -111,7 +124,12 @@ impl Trust {
 
     /// The position up to which no other host need hold redo for this one.
     pub fn logged(&self, replicas: &Replicas) -> Option<Stamp> {
-        Some(Stamp { term: self.run?, sequence: replicas.settled_batches() })
+        let sequence = if planted!("release-early") {
+            replicas.last_batch()
+        } else {
+            replicas.settled_batches()
+        };
+        Some(Stamp { term: self.run?, sequence })
     }
 
     /// A host that is about to stop trusts nobody, so that its next run has nobody to wait for.

@@ -1,5 +1,6 @@
 //! One host: its parts, and the turn in which they run. [`route`] passes each input to its part.
 
+mod planted;
 mod route;
 mod status;
 mod view;

@@ -7,7 +7,7 @@ use amalgam_wire::{
     peer::{Call, Fenced, Logged, Message, Ping, Pong},
 };
 
-use super::{Host, View};
+use super::{Host, View, planted};
 use crate::{
     Fatal, Output, Placement, SessionId, State, Time, context::Violation, gossip::Gossip,
     log::DiskReply, replica::Event, txn,
@@ -49,6 +49,7 @@ impl Host {
                 }
             }
             Input::Disconnected(session) => self.handle_disconnected(session),
+            Input::Message(from, message) if planted::drops(cx, from, &message) => {}
             Input::Message(from, message) if is_peer(from) => {
                 if cx.peers.heard(now, from, &message) {
                     cx.replicas.handle_peer_back(now, from, &mut cx.out);

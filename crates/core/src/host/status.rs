@@ -20,7 +20,8 @@ impl Host {
         let servers = cx.servers.iter().filter(|server| server.ready().is_some());
         Status {
             tag: 0,
-            open: standing == Standing::Open,
+            open: standing == Standing::Open
+                && (!planted!("one-gate-closes-the-host") || cx.replicas.has_passed_gates()),
             standing: cx.replicas.standing_in_words(),
             replicas: cx.replicas.guardians(cx.config.host).len() as u32 + 1,
             servers: servers.map(|server| server.name.clone()).collect(),

@@ -112,7 +112,9 @@ impl Ledger {
     pub fn names(&self, data: &Data, term: u64) -> bool {
         let stream = self.stream(&data.server).filter(|stream| stream.tail <= data.lsn);
         let logged_in = stream.and_then(|stream| stream.terms.range(data.lsn..).next());
-        logged_in.is_some_and(|(_, &logged_in)| logged_in == term)
+        logged_in.is_some_and(|(_, &logged_in)| {
+            logged_in == term || planted!("namesake-is-kept") && logged_in > term
+        })
     }
 
     /// False if this cannot be the sum of a log that begins with the earlier ledger's.
@@ -226,7 +228,7 @@ impl Ledger {
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.
     fn decide(&mut self, &Decided { txn, ref redo, .. }: &Decided) {
-        let committed = txn.term == self.term;
+        let committed = txn.term == self.term || planted!("commit-in-later-term");
         if committed {
             self.decisions.insert(txn.stamp());
             redo.iter().for_each(|redo| self.held.insert(redo.clone()));

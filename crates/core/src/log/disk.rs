@@ -212,7 +212,9 @@ pub(super) fn write_durably(
     bytes: &[u8],
 ) -> io::Result<()> {
     storage.write(file, offset.into(), bytes)?;
-    storage.sync(file)
+    storage
+        .sync(file)
+        .or_else(|error| if planted!("failed-fsync-ignored") { Ok(()) } else { Err(error) })
 }
 
 /// Like [`Storage::read`], but zeros stand in for the pages that the disk has lost, so that their
@@ -224,7 +226,9 @@ pub(super) fn read_what_is_left(
 ) -> io::Result<Vec<u32>> {
     let mut is_lost =
         |offset: u32, buffer: &mut [u8]| match storage.read(file, offset.into(), buffer) {
-            Err(error) if LOSSES.contains(&error.kind()) => Ok(true),
+            Err(error) if LOSSES.contains(&error.kind()) && !planted!("bad-sector-stops-start") => {
+                Ok(true)
+            }
             result => result.map(|()| false),
         };
     let mut lost = Vec::new();

@@ -65,7 +65,11 @@ impl Identity {
         bytes[8..12].copy_from_slice(&place.offset.to_le_bytes());
         bytes[12..].copy_from_slice(&fields[..FIELDS_BYTES]);
         match self.is_keyed(place.segment) {
-            true => SipHasher13::new_with_keys(self.salt, self.cluster).hash(&bytes),
+            true => SipHasher13::new_with_keys(
+                if planted!("headers-unsalted") { 0 } else { self.salt },
+                self.cluster,
+            )
+            .hash(&bytes),
             false => crc32c(&bytes).into(),
         }
     }

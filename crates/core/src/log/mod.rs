@@ -401,7 +401,8 @@ impl SharedLog {
     /// they can, since others may fill the disk at any time.
     pub fn set_reserve(&mut self, bytes: u64) {
         let segment_bytes = u64::from(self.segments.segment_bytes());
-        self.reserve_bytes = bytes;
+        self.reserve_bytes =
+            if planted!("reserve-is-capped") { bytes.min(3 * segment_bytes) } else { bytes };
         let spares = self.reserve_bytes.div_ceil(segment_bytes) + 1 + u64::from(self.is_mirrored);
         self.segments.want_spares(spares, self.head(), self.is_cramped(0));
     }
@@ -421,6 +422,7 @@ impl SharedLog {
     /// one that waited for room would keep those that make room waiting too.
     pub fn is_cramped(&self, bytes: usize) -> bool {
         self.reserve_bytes > 0
+            && !planted!("no-reserve")
             && self.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
     }
 
@@ -504,7 +506,9 @@ impl SharedLog {
             out.push(Output::Disk(DiskRequest(read)));
         }
         let durable = self.relied_on;
-        let marks = || Marks { floor: self.reusable_below(), durable, ..self.durable_marks };
+        let others =
+            if planted!("restart-point-early") { &self.marks } else { &self.durable_marks };
+        let marks = || Marks { floor: self.reusable_below(), durable, ..*others };
         if self.chore_at().is_some_and(|at| at <= now) {
             let marks = marks();
             let sent = self.is_mirrored.then(|| self.sent());

@@ -100,7 +100,8 @@ impl SegmentRead {
                 });
             let Some(hole) = stop.filter(|&stop| stop < self.end) else { break };
             frames.push((Location { segment: hole.segment, offset: hole.offset, len: 0 }, None));
-            next = recovery::frame_after(self.identity, hole, &buffer);
+            next = recovery::frame_after(self.identity, hole, &buffer)
+                .filter(|_| !planted!("readback-hides-hole"));
         }
         Ok(frames)
     }

@@ -258,8 +258,9 @@ impl Survey {
     ) -> Result<Self, Fatal> {
         let mut labels = read_labels(storage, files)?;
         let mut named = labels.iter().map(|it| it.0.identity).filter(|&it| it != Identity::PLAIN);
-        if let Some(Identity { cluster, .. }) =
-            named.clone().find(|it| it.cluster != config.cluster)
+        if let Some(Identity { cluster, .. }) = named
+            .clone()
+            .find(|it| it.cluster != config.cluster && !planted!("foreign-labels-taken"))
         {
             let ours = config.cluster;
             let why = format!("it belongs to the cluster {cluster:016x}, and this is {ours:016x}");
@@ -497,8 +498,8 @@ impl Survey {
         let hides_it = |&page: &u32| {
             page + PAGE_BYTES > stop.offset && page.saturating_sub(stop.offset) < frame_bytes
         };
-        Ok(stop < self.marks.durable
-            || lost_pages.iter().any(hides_it)
+        Ok(stop < self.marks.durable && !planted!("durable-end-ignored")
+            || lost_pages.iter().any(hides_it) && !planted!("unreadable-end-ignored")
             || self.is_vouched_for(storage, stop)?)
     }
 
@@ -593,6 +594,9 @@ impl Survey {
             }
         }
         // Zeros replace the torn tail, whose pieces might otherwise line up with future frames.
+        if planted!("start-reads-twice") {
+            read_what_is_left(storage, self.file(end.segment)?, last)?;
+        }
         last[end.offset as usize..].fill(0);
         lost_pages.retain(|&page| page < end.offset);
         write_around(storage, self.file(end.segment)?, last, &lost_pages)?;

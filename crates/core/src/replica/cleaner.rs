@@ -277,7 +277,7 @@ impl Cleaner {
             set_restart_point(groups, turn);
         }
         // A record that no index has yet would pass for garbage.
-        if self.pass.is_none() && !turn.disk.log.is_reading_back() {
+        if self.pass.is_none() && (!turn.disk.log.is_reading_back() || planted!("cleans-unread")) {
             self.pass = horizon(&mut self.sweep, groups, turn)
                 .map(|horizon| Pass::begin(horizon, groups, turn));
         }
@@ -371,7 +371,9 @@ fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) ->
 
 fn set_restart_point(groups: &mut [Group], turn: &mut Turn) {
     let head = *turn.disk.log.segments().end();
-    groups.iter_mut().for_each(|group| group.store.save_beyond(head, turn.disk));
+    if !planted!("restart-point-unsaved") {
+        groups.iter_mut().for_each(|group| group.store.save_beyond(head, turn.disk));
+    }
     finish_saving(head, groups, turn);
     turn.disk.log.set_restart_point(head);
     turn.out.count("restart_points");

@@ -168,7 +168,9 @@ impl Disk {
 
     /// Whether there is room for so many bytes at once. If not, the cleaner makes it.
     pub fn ask_for_room(&mut self, bytes: usize) -> bool {
-        self.wanted_bytes = self.wanted_bytes.max(bytes);
+        if !planted!("pull-waits-for-room") {
+            self.wanted_bytes = self.wanted_bytes.max(bytes);
+        }
         !self.log.is_cramped(bytes)
     }
 

@@ -49,7 +49,12 @@ impl Lease {
     pub fn inherit(&mut self, last: BatchId, followed_at: Option<Time>) {
         // Without a batch no server has ever attached, so nobody can serve.
         if let Some(followed_at) = followed_at.filter(|_| last != BatchId::default()) {
-            self.begins_at = followed_at + outwait(if last.long_lease() { LONG } else { SHORT });
+            self.begins_at = followed_at
+                + outwait(if last.long_lease() && !planted!("long-lease-unheeded") {
+                    LONG
+                } else {
+                    SHORT
+                });
         }
         self.owes_long = last.long_lease();
     }

@@ -85,7 +85,10 @@ impl Replicas {
             Some(counts.then(if is_short { Ordering::Less } else { Ordering::Equal }))
         };
         let was_behind = marker.is_some_and(|it| it.behind);
-        let passed = marker.into_iter().filter(|it| is_short(it)).flat_map(|it| &it.current);
+        let passed = marker
+            .into_iter()
+            .filter(|it| is_short(it) && !planted!("short-log-resumes"))
+            .flat_map(|it| &it.current);
         let missed = self.marked.marks.iter().filter(|it| compare(it) == Some(Ordering::Less));
         // A log that shows its own replica is not the one that was being rebuilt.
         let (refilled, missed): (Vec<&Mark>, Vec<_>) = missed

@@ -204,7 +204,8 @@ impl Replicas {
             group.doubt(&mut self.shared.turn(now, out));
             return Err("this host leads the group, and has not found its majority gone yet".into());
         }
-        if group.store.awaits_index() || self.put_off.is_some() {
+        if (group.store.awaits_index() || self.put_off.is_some()) && !planted!("last-resort-unread")
+        {
             // The records that it has not come to would be given up as lost.
             return Err("this host has just started and is still reading its log; try again".into());
         }

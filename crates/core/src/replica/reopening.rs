@@ -103,13 +103,18 @@ impl Reopening {
         let mut survivors = roster.members.clone();
         survivors.retain(|host| states.contains_key(host));
         let answering = survivors.len();
-        survivors.retain(|host| states[host].roster == roster && !states[host].rebuilding);
+        survivors.retain(|host| {
+            states[host].roster == roster
+                && (!states[host].rebuilding || planted!("reopen-from-an-empty-disk"))
+        });
 
         let (sound, needed) = (survivors.len(), survivors_needed(roster.members.len()));
         let at_gate = survivors.iter().find(|host| states[host].at_gate);
         let unsure = survivors.iter().find(|host| !states[host].is_never_set_back());
         match (at_gate, unsure) {
-            _ if sound < needed => Err(Refusal::TooFew { sound, needed }),
+            _ if sound + usize::from(planted!("reopen-from-too-few") && sound > 0) < needed => {
+                Err(Refusal::TooFew { sound, needed })
+            }
             _ if answering > needed => Err(Refusal::NotNeeded),
             (None, _) if sound >= super::quorum(roster.members.len(), unsure.is_none()) => {
                 Err(Refusal::NotNeeded)
@@ -189,10 +194,12 @@ impl Reopening {
             return order(self.survivors.clone(), term + 1, Step::VoteFor(first));
         }
         let behind = those(&|state| state.last < best.last);
-        if !behind.is_empty() {
+        if !behind.is_empty() && (has_appended || !planted!("reopen-from-any-log")) {
             return order(behind, term, Step::CopyFrom(holder));
         }
-        if let Some(&host) = those(&|state| state.lacks_records).first() {
+        if let Some(&host) =
+            those(&|state| state.lacks_records && !planted!("reopen-with-gaps")).first()
+        {
             return Ok(Next::Await(host));
         }
         match &best.handover {

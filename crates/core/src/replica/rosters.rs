@@ -234,7 +234,8 @@ impl Replicas {
         if old.epoch >= roster.epoch && !is_refuted || replica.is_halted {
             return;
         }
-        let has_survived = roster.founded == old.epoch + 1 && roster.survivors.contains(&host);
+        let has_survived = roster.founded == old.epoch + 1
+            && (roster.survivors.contains(&host) || planted!("reopen-keeps-the-absent"));
         let is_left_out = is_refuted || old.founded != roster.founded && !has_survived;
         let excess = match is_refuted {
             true => Some("it was in an epoch that only keys which are void had told of"),
@@ -246,7 +247,9 @@ impl Replicas {
         if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member && is_held_elsewhere {
-            self.drop_replica(at);
+            if !planted!("leaver-keeps-its-replica") {
+                self.drop_replica(at);
+            }
             out.count("replicas_dropped");
         } else if !is_member {
             self.set_aside(now, at, excess, out);
@@ -301,8 +304,11 @@ impl Replicas {
         let (host, turn) = (self.shared.directory.host, &mut self.shared.turn(now, out));
         let (is_member, is_own) = (roster.members.contains(&host), roster.group == host);
         let ticket = if is_member { 0 } else { turn.rng.random_range(1..u64::MAX) };
-        let promises =
-            Promises { rebuilding: is_member, ticket, ..Store::first_promises(host, roster) };
+        let promises = Promises {
+            rebuilding: is_member && !planted!("late-replica-vouches"),
+            ticket,
+            ..Store::first_promises(host, roster)
+        };
         let mut group =
             Group::new(Store::create(promises, turn.disk), turn.disk, turn.directory, now);
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {

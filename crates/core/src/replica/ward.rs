@@ -105,7 +105,11 @@ impl Replicas {
         if lsns.is_empty() {
             self.shared.events.push_back(Event::Read(token, Vec::new()));
         } else if self.shared.disk.read(Reader::Caller { token }, server, records).is_none() {
-            self.stalled_reads.push(read);
+            if planted!("scan-ends-at-a-gap") {
+                self.shared.events.push_back(Event::Read(token, Vec::new()));
+            } else {
+                self.stalled_reads.push(read);
+            }
         }
     }
 

@@ -169,7 +169,9 @@ impl Writer {
         } else if self.inherited.is_some_and(|inherited| inherited != last_batch) {
             return turn.out.push(Output::Stop(Fatal::Replaced));
         }
-        let open_term = group.open_term().filter(|_| !group.store.lacks_records());
+        let open_term = group
+            .open_term()
+            .filter(|_| !group.store.lacks_records() || planted!("ward-opens-with-gaps"));
         if self.open != open_term {
             self.close(turn);
         }
@@ -180,8 +182,14 @@ impl Writer {
                 self.lease.inherit(last_batch, group.forerunner_at);
             }
             if !self.proposed.is_empty() {
-                turn.out
-                    .add("batches_proposed_again", std::mem::take(&mut self.proposed).len() as u64);
+                turn.out.add(
+                    "batches_proposed_again",
+                    if planted!("dropped-tail") {
+                        self.proposed.len()
+                    } else {
+                        std::mem::take(&mut self.proposed).len()
+                    } as u64,
+                );
             }
             turn.events.push_back(Event::Opened(term));
         }

@@ -212,7 +212,9 @@ impl Servers {
         let bytes = invoke.payload.len() + CALL_OVERHEAD_BYTES;
         server.unanswered.insert(invoke.call, bytes);
         server.unanswered_bytes += bytes;
-        server.hear_ends(out);
+        if !planted!("call-overtakes-ends") {
+            server.hear_ends(out);
+        }
         out.notify(session, invoke);
     }
 

@@ -218,7 +218,8 @@ impl Streams {
         // the last was so large that no redo would be let in, it must at least leave room for the others.
         let disk = cursor.share_of_disk(cx);
         let keeps_room = |it: &Quota| it.0 < limit.0 && cursor.checkpoint_bytes < it.0 / 16 * 7;
-        let quota = disk.filter(keeps_room).unwrap_or(limit);
+        let quota =
+            disk.filter(|it| keeps_room(it) && !planted!("redo-fills-the-disk")).unwrap_or(limit);
         if lsn != cursor.next {
             return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
         }

@@ -23,7 +23,13 @@ impl Ballots {
         for ballot in ballots {
             match self.ballots.iter_mut().find(|known| known.host == ballot.host) {
                 Some(known) if known.branch != ballot.branch => return Err(known.host),
-                Some(known) if known.serial < ballot.serial => *known = ballot,
+                Some(known)
+                    if planted!("earlier-ballot-counts")
+                        && known.vote.is_some()
+                        && ballot.vote.is_none() => {}
+                Some(known) if known.serial < ballot.serial || planted!("last-ballot-counts") => {
+                    *known = ballot
+                }
                 Some(_) => {}
                 None => self.ballots.push(ballot),
             }
@@ -33,6 +39,7 @@ impl Ballots {
         for ballot in &mut self.ballots {
             match room.checked_sub(ballot.redo.as_ref().map_or(0, Redo::encoded_len)) {
                 Some(rest) => room = rest,
+                None if planted!("vote-without-redo") => ballot.redo = None,
                 None => (ballot.vote, ballot.implicit, ballot.redo) = (None, None, None),
             }
         }
@@ -62,7 +69,11 @@ impl Ballots {
 
     /// A host whose implicit vote is from before its latest start.
     pub fn fenced(&self, fences: &Fences) -> Option<HostId> {
-        let is_fenced = |it: &&Ballot| it.implicit() && fences.bar(it.host, it.branch);
+        let is_fenced = |it: &&Ballot| {
+            it.implicit()
+                && fences.bar(it.host, it.branch)
+                && !(planted!("readers-unfenced") && it.redo.is_none())
+        };
         self.ballots.iter().find(is_fenced).map(|ballot| ballot.host)
     }
 

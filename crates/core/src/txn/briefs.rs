@@ -69,6 +69,8 @@ impl Briefs {
     }
 
     fn lack(&self, Extent { era, vouchers }: Extent) -> bool {
-        !self.bearers.is_empty() && (self.told.era < era || self.told.vouchers < vouchers)
+        !planted!("bearer-never-briefed")
+            && !self.bearers.is_empty()
+            && (self.told.era < era || self.told.vouchers < vouchers)
     }
 }

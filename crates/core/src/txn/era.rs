@@ -54,7 +54,11 @@ impl Eras {
 
     /// The latest era through which this host can vouch.
     pub fn safe(&self) -> u64 {
-        self.present.min(self.ceiling)
+        if planted!("vouches-above-its-ceiling") {
+            self.present
+        } else {
+            self.present.min(self.ceiling)
+        }
     }
 
     pub fn voucher(&self, host: HostId, branch: Stamp) -> Voucher {
@@ -82,7 +86,7 @@ impl Eras {
     /// The host opens for the first time.
     pub fn open(&mut self, cx: &mut Context) {
         self.written = Some(0);
-        self.pass(cx, cx.replicas.own_ledger().ceiling());
+        self.pass(cx, if planted!("no-ceiling") { 0 } else { cx.replicas.own_ledger().ceiling() });
     }
 
     pub fn pass(&mut self, cx: &mut Context, era: u64) {
@@ -115,6 +119,7 @@ impl Eras {
 
     pub fn send(&mut self, cx: &mut Context, vouched: Vouched) {
         match vouched.proof {
+            Some(_) if planted!("confirmation-without-proof") => send_back(cx, vouched),
             Some(_) => self.unconfirmed.push(cx.replicas.confirm(), vouched),
             None => send_back(cx, vouched),
         }

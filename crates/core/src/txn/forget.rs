@@ -161,9 +161,11 @@ impl Forgetter {
         ask: MayForget,
     ) {
         let MayForget { below, estate } = ask;
-        let birth = estate.unwrap_or(from);
+        let birth = estate.filter(|_| !planted!("dissolve-in-doubt")).unwrap_or(from);
         let is_old = |txn: TxnId| txn.birth == birth && txn.stamp() < below;
-        if cx.trust.has_begun() && !table.iter().any(|branch| is_old(branch.txn())) {
+        if (cx.trust.has_begun() || planted!("forget-while-fencing"))
+            && (!table.iter().any(|branch| is_old(branch.txn())) || planted!("forget-early"))
+        {
             let map = &cx.config.placement;
             let shut_outs = Some(map.shut_outs()).filter(|&count| count > 0);
             let answer = NoDoubts { below, estate, hosts: map.hosts(), shut_outs };

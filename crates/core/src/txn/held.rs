@@ -56,7 +56,9 @@ impl HeldCalls {
         if cx.config.machines_never_freeze {
             cx.replicas.note_call(cx.now);
         }
-        if is_known_to_be_current(cx) && self.unconfirmed.is_empty() && force.is_none() {
+        if is_known_to_be_current(cx) && self.unconfirmed.is_empty() && force.is_none()
+            || planted!("no-lease")
+        {
             return Some(invocation);
         }
         cx.out.count("calls_held");
@@ -89,5 +91,6 @@ impl HeldCalls {
 }
 
 fn is_known_to_be_current(cx: &Context) -> bool {
-    cx.config.machines_never_freeze && cx.replicas.is_leased(cx.now)
+    (cx.config.machines_never_freeze || planted!("lease-unasked-for"))
+        && cx.replicas.is_leased(cx.now)
 }

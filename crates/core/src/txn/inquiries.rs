@@ -110,9 +110,16 @@ impl Inquiries {
             } else if cx.replicas.guardians(txn.birth).contains(&cx.config.host) {
                 self.keep(cx, txn, Asker::Peer(from));
                 if from != txn.birth {
-                    self.ask(cx, txn, false, objected.contains(&txn));
+                    self.ask(
+                        cx,
+                        txn,
+                        false,
+                        objected.contains(&txn) && !planted!("objection-not-relayed"),
+                    );
                 }
-                cx.replicas.doubt(cx.now, txn.birth, &mut cx.out);
+                if !planted!("no-takeover") {
+                    cx.replicas.doubt(cx.now, txn.birth, &mut cx.out);
+                }
             }
         }
     }
@@ -164,7 +171,7 @@ impl Inquiries {
         let outcome = table.outcome(cx, txn)?;
         let is_from_memory = txn.birth == cx.config.host
             && cx.replicas.own_ledger().outcome(txn) == Outcome::Undecided;
-        if !is_from_memory || !cx.config.makes_pledges() {
+        if !is_from_memory || !cx.config.makes_pledges() || planted!("abort-not-pledged") {
             return Some(outcome);
         }
         if outcome != Outcome::Aborted {

@@ -114,12 +114,15 @@ impl Manager {
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
         let last = self.last_calls.entry(from).or_default();
-        if call.call <= *last {
+        if call.call <= *last && !planted!("repeated-calls") {
             cx.out.count("calls_out_of_order");
             return caller
                 .abandon(cx, Abort::new(Reason::Failure, "a call was repeated or overtaken"));
         }
         *last = call.call;
+        if planted!("wasteful-calls") {
+            (0..200).for_each(|_| cx.send(from, amalgam_wire::peer::Verdicts::default()));
+        }
         self.shared.eras.hear(cx, call.era);
         match (self.join(cx, from, &call), call.redeems) {
             (Err(abort), _) => self.refuse_call(cx, from, &call, abort),
@@ -136,7 +139,7 @@ impl Manager {
     /// that the call is over only with a pledge. If it cannot force one, an era takes the place of that word.
     fn refuse_call(&mut self, cx: &mut Context, from: HostId, call: &Call, abort: Abort) {
         let caller = Caller::Peer { host: from, call: call.call };
-        if !cx.config.makes_pledges() {
+        if !cx.config.makes_pledges() || planted!("refusal-not-pledged") {
             return caller.abort(cx, abort);
         }
         caller.abandon(cx, abort.clone());
@@ -226,7 +229,9 @@ impl Manager {
             previous.filter(|&it| self.table.get(it).is_some_and(Branch::is_prepared))
         {
             cx.out.count("commits_learned_from_heirs");
-            self.step(cx, previous, |it, cx, _| it.commit(cx, false));
+            if !planted!("heir-before-bequest") {
+                self.step(cx, previous, |it, cx, _| it.commit(cx, false));
+            }
         }
     }
 

@@ -151,6 +151,13 @@ impl Manager {
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         self.shared.eras.handle_forced(cx, done);
         self.forgetter.handle_forced(cx, done);
+        if planted!("unsent-call-is-over") {
+            for call in self.shared.pledges.calls() {
+                for host in 0..cx.config.placement.hosts() {
+                    self.shared.orphans.handle_over(cx, host, call);
+                }
+            }
+        }
         self.shared.pledges.handle_forced(cx, &self.table, &self.shared.orphans, done);
         self.shared.orphans.handle_forced(cx, done);
         self.shared.inquiries.handle_forced(cx, done);

@@ -127,7 +127,8 @@ impl Participants {
         if let Some(voter) = self.find(server).filter(may_offer) {
             let vote = voter.strength(vote);
             voter.standing = Standing::Offered(vote);
-            voter.locks_are_logged = locks_are_logged && voter.wrote;
+            voter.locks_are_logged =
+                (locks_are_logged || planted!("every-offer-logged")) && voter.wrote;
             self.strongest = self.strongest.max(Some(vote));
         }
     }
@@ -185,7 +186,9 @@ impl Participants {
         let is_one = |it: &mut Participant| {
             let server = &servers[it.server];
             it.style == Style::TwoPhase
-                && (it.standing != Standing::Working || is_late || !server.prepares_when_asked)
+                && (it.standing != Standing::Working
+                    || is_late && !planted!("voided-vote-undone")
+                    || !server.prepares_when_asked && !planted!("unread-offer-undone"))
                 && !it.has_only_read()
                 && !server.coordinator_log
         };

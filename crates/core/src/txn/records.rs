@@ -79,6 +79,9 @@ impl Records {
     pub fn prepare(&mut self, cx: &mut Context, shared: &mut Shared, txn: TxnId) -> Proof {
         self.log_prepared(cx, txn, Vec::new());
         self.unprepared = Unprepared::None;
+        if planted!("vote-before-large-redo-is-forced") {
+            return shared.proofs.force(cx, txn);
+        }
         *self.force.insert(shared.proofs.force(cx, txn))
     }
 

@@ -35,7 +35,7 @@ impl Manager {
     fn recover(&mut self, cx: &mut Context) {
         for (txn, open) in cx.replicas.own_ledger().open().clone() {
             let may_be_implicit = cx.replicas.own_ledger().trusted().contains_key(&txn.birth);
-            if !open.prepared && !may_be_implicit {
+            if !open.prepared && (!may_be_implicit || planted!("implicit-presumed-aborted")) {
                 cx.replicas.write(Ended { txn, committed: false }.into());
                 cx.out.count("unprepared_records_aborted");
             } else if txn.birth >= cx.config.placement.hosts() {
@@ -54,7 +54,9 @@ impl Manager {
     /// Comes before the missing records are logged.
     pub fn expect_collected(&mut self, cx: &mut Context, collected: &Collected) {
         let is_restored = |server: &str| collected.missing.iter().any(|it| it.server == server);
-        self.step_all(cx, Branch::is_recovered, |it, cx, _| it.close_servers(cx, is_restored));
+        if !planted!("commit-above-a-doubt") {
+            self.step_all(cx, Branch::is_recovered, |it, cx, _| it.close_servers(cx, is_restored));
+        }
     }
 
     /// Comes after.
@@ -70,7 +72,11 @@ impl Manager {
         if lapsed.is_empty() {
             return;
         }
-        self.step_all(cx, |it| lapsed.contains(&it.txn().birth), |it, cx, _| it.log_vote(cx));
+        self.step_all(
+            cx,
+            |it| lapsed.contains(&it.txn().birth) && !planted!("withdrawal-hides-votes"),
+            |it, cx, _| it.log_vote(cx),
+        );
         for birth in lapsed {
             cx.replicas.write(Trust { birth, term: None }.into());
             cx.out.count("trust_withdrawals");

@@ -23,9 +23,17 @@ impl Tally {
     /// True if the decision is now known to be committed.
     pub fn add(&mut self, config: &Config, from: HostId, stored: Stored) -> bool {
         self.0.retain(|&(host, _)| host != from);
-        let agreeing = 1 + self.0.iter().filter(|(_, other)| *other == stored).count();
+        let agreeing = 1 + self
+            .0
+            .iter()
+            .filter(|(_, other)| {
+                *other == stored
+                    || planted!("learner-ignores-incarnations") && other.txn == stored.txn
+            })
+            .count();
         let replicas = stored.incarnations.len();
         self.0.push((from, stored));
-        agreeing >= quorum(replicas, config.machines_are_never_set_back)
+        agreeing + usize::from(planted!("learner-counts-half"))
+            >= quorum(replicas, config.machines_are_never_set_back)
     }
 }

@@ -99,7 +99,7 @@ impl Demand {
         }
         match self.keys.get_mut(&FxBuildHasher.hash_one(key)) {
             Some(key) => key.turns_away(now, turns, marks),
-            None => can_yield && turns >= SHORT_TURNS,
+            None => (can_yield || planted!("convoy-is-turned-away")) && turns >= SHORT_TURNS,
         }
     }
 }

@@ -153,7 +153,7 @@ impl Machine {
             Operation::Write(key, _) => (key, Mode::Exclusive),
         };
         if !self.locks.holds(txn, key, mode) {
-            if part.late {
+            if part.late && !planted!("late-locks") {
                 return part.doom("it needed a new lock while votes were collected");
             }
             if self.locks.turns_away(now, txn, key, mode, part.rank.marks) {
@@ -192,7 +192,8 @@ impl Machine {
     pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {
         let part = self.parts.get_mut(&txn).filter(|part| !part.doomed && part.redo.is_small())?;
         self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
-        let locks_are_logged = self.locks.held(txn) == part.writes.len();
+        let locks_are_logged =
+            self.locks.held(txn) == part.writes.len() || planted!("read-locks-logged");
         let (vote, has_waited) = (part.vote(self.durability), part.has_waited);
         Some(Offer { vote, locks_are_logged, has_waited })
     }
@@ -298,7 +299,10 @@ impl Machine {
 
     /// Read locks need not come back: a transaction that has voted reads nothing new.
     fn restore(&mut self, txn: TxnId, InDoubt { writes, first }: InDoubt) -> Result<()> {
-        if !writes.keys().all(|key| self.locks.try_acquire(txn, key.clone(), Mode::Exclusive)) {
+        if !writes.keys().all(|key| {
+            planted!("locks-not-retaken")
+                || self.locks.try_acquire(txn, key.clone(), Mode::Exclusive)
+        }) {
             return Err(Error::Unrecoverable(format!("{txn} shares a key with another in doubt")));
         }
         let redo = Redo { first, ..Redo::default() };
@@ -322,7 +326,7 @@ impl Machine {
         (part.late, part.voted) = (true, true);
         let vote = part.vote(self.durability);
         match vote {
-            Vote::ReadOnly if keep_locks => {}
+            Vote::ReadOnly if keep_locks && !planted!("reader-lets-go-at-checkpoint") => {}
             Vote::Abort | Vote::ReadOnly => self.end(txn, false),
             _ => self.writer.write_redo(txn, &mut part.redo, &mut self.requests),
         }
@@ -344,7 +348,9 @@ impl Machine {
 
     fn bequeath(&mut self, &Bequeath { txn, committed, heir }: &Bequeath) {
         self.parts.entry(heir).or_default();
-        self.locks.bequeath(txn, heir);
+        if !planted!("heir-without-locks") {
+            self.locks.bequeath(txn, heir);
+        }
         self.end(txn, committed);
     }
 

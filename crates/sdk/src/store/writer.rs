@@ -174,7 +174,12 @@ impl Writer {
 
     fn begin_copying(&mut self) {
         let Checkpoint::Waiting { floor } = self.checkpoint else { return };
-        let base = self.undecided.first().copied().unwrap_or(self.next);
+        let base = self
+            .undecided
+            .first()
+            .copied()
+            .filter(|_| !planted!("checkpoint-drops-redo"))
+            .unwrap_or(self.next);
         if base >= floor {
             self.checkpoint = Checkpoint::Copying { base, next: None };
             self.want_turn(Turn::Checkpoint);

@@ -60,7 +60,10 @@ fn id(seat: Seat) -> u64 {
 /// first. Such a group counts as if it had one more seat, which stays vacant. Three cannot afford that, since
 /// they would bear no dead host.
 pub fn quorum(seats: usize, machines_are_never_set_back: bool) -> usize {
-    let has_vacancy = seats >= 5 && seats % 2 == 1 && !machines_are_never_set_back;
+    let has_vacancy = seats >= 5
+        && !planted!("five-go-by-a-majority")
+        && seats % 2 == 1
+        && !machines_are_never_set_back;
     (seats + usize::from(has_vacancy)) / 2 + 1
 }
 

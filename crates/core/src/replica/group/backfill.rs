@@ -67,7 +67,8 @@ impl Backfill {
         if self.is_waiting {
             return Some(self.due_at);
         }
-        let has_room = !disk.log.is_cramped(0) || store.has_holes() && disk.is_held_by_hole();
+        let has_room = !disk.log.is_cramped(0)
+            || store.has_holes() && disk.is_held_by_hole() && !planted!("hole-waits-for-room");
         // The readback may yet find on this disk what would be fetched.
         Some(disk.bulk_at().filter(|_| has_room && !disk.log.is_reading_back())?.max(self.due_at))
     }
@@ -129,7 +130,9 @@ impl Group {
         let is_held_up = self.store.has_holes() && turn.disk.needs_room();
         if is_held_up && fetched.has_all_at >= Some(self.store.applied.index) {
             // Whatever the holes held is on that disk or needed no more, so the cleaner may pass them.
-            self.store.write_off_holes();
+            if !planted!("needless-hole-holds-cleaner") {
+                self.store.write_off_holes();
+            }
             backfill.is_waiting = false;
             return turn.out.count("holes_written_off");
         }

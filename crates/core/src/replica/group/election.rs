@@ -254,7 +254,9 @@ impl Group {
         } else if *election.remind_at.get_or_insert(turn.now + REMINDER) <= turn.now {
             election.remind_at = Some(turn.now + REMINDER);
             turn.out.count("wards_reminded");
-            self.send(WARD, CaughtUp::default(), turn);
+            if !planted!("no-reminder") {
+                self.send(WARD, CaughtUp::default(), turn);
+            }
         }
     }
 
@@ -270,7 +272,10 @@ impl Group {
     fn hears_trial(&mut self, from: Seat, last: Position, turn: &mut Turn) -> bool {
         // The presumed leader's own trial shows that it does not lead.
         let is_rival = from != WARD && from != self.election.presumed;
-        if is_rival && self.trusts_leader(turn) {
+        if is_rival
+            && self.trusts_leader(turn)
+            && !(planted!("guardian-believes-a-rival") && self.leader.is_none())
+        {
             return false;
         }
         if last < self.node.last() {

@@ -102,7 +102,10 @@ impl Group {
     /// With three replicas both branches may have commits, although no guardian has heard so. One that must
     /// make way therefore keeps its own branch aside, and says so.
     pub(super) fn would_lose_its_branch_to(&self, append: &Append) -> bool {
-        self.seats() == 3 && self.seat != WARD && self.node.fork_in(append).is_some()
+        self.seats() == 3
+            && !planted!("branch-of-three-dropped")
+            && self.seat != WARD
+            && self.node.fork_in(append).is_some()
     }
 
     /// The same for a pulled log, whose fork may lie before its snapshot. A ward that has applied its own

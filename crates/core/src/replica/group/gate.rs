@@ -197,7 +197,9 @@ impl Gate {
     pub fn note_restart(&mut self, seat: Seat, is_replacement: bool, now: Time) {
         self.ask_again(seat, now);
         let stands = |it: &Answer| matches!(it, Answer::Current(_)) && !is_replacement;
-        self.answers.iter_mut().for_each(|it| *it = it.filter(stands));
+        self.answers
+            .iter_mut()
+            .for_each(|it| *it = it.filter(|it| stands(it) || planted!("early-answers-count")));
     }
 
     pub fn ask_all_again(&mut self, now: Time) {
@@ -281,7 +283,7 @@ impl Group {
 
     /// The log of a half rebuilt replica is worth nothing, so it does not show it.
     pub(super) fn tell_holding(&mut self, to: Seat, turn: &mut Turn) {
-        if self.store.promises.rebuilding {
+        if self.store.promises.rebuilding && !planted!("empty-disk-answers") {
             return self.tell_rebuilding(to, turn);
         }
         self.note_answered(to, turn);
@@ -338,7 +340,7 @@ impl Group {
         self.note_involvement(holding.involvement);
         let answer = match holding.last {
             last if last.index < self.roster().after.index => Answer::Empty,
-            last if holding.may_be_old() => Answer::MayBeOld(last),
+            last if holding.may_be_old() && !planted!("unproven-voucher") => Answer::MayBeOld(last),
             last => Answer::Current(last),
         };
         self.note_answer(from, answer);
@@ -540,8 +542,12 @@ impl Group {
         let fork = self.others().find(|&it| gate.last_of(it).is_some() && self.could_change_to(it));
         let best = self.others().max_by_key(|&seat| gate.last_of(seat));
         let is_matched = |seat: Seat| gate.answers[seat].is_some() && gate.last_of(seat) <= own;
-        let matches_survivors = self.fellow_survivors(turn.directory).all(is_matched);
-        let is_vouched_for = matches_survivors && vouchers.count() >= needed;
+        let matches_survivors = self
+            .fellow_survivors(turn.directory)
+            .all(|seat| is_matched(seat) || planted!("survivor-forgets-the-reopening"));
+        let is_vouched_for = matches_survivors
+            && vouchers.count() + usize::from(planted!("narrow-gate")) >= needed
+            || planted!("no-gate");
         if is_vouched_for && !self.is_replacement && (gate.is_intact || !self.is_founder()) {
             return self.pass_unless_ended(turn);
         } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own).or(fork) {
@@ -563,7 +569,7 @@ impl Group {
             && self.node.last() == roster.after
             && (!self.is_recovered || self.store.promises.rebuilding);
         let is_sure = self.is_current || current >= self.majority() || is_new || self.seats() == 1;
-        if is_sure || self.take_census(turn) {
+        if is_sure || self.take_census(turn) || planted!("no-census") {
             self.census.ask_at = None;
             self.pass_gate(turn);
         } else if self.census.rounds() == KNOCKS_UNTIL_STALLED && self.census.note_reported() {
@@ -581,7 +587,8 @@ impl Group {
 
     fn awaits_the_rest(&self, gate: &Gate, turn: &Turn) -> bool {
         let is_any_silent = !self.silent(gate, turn.directory).is_empty();
-        let may_give_up = turn.directory.disks_are_never_restored && !self.knows_of_bad_disk();
+        let may_give_up = (turn.directory.disks_are_never_restored || planted!("gate-gives-up"))
+            && !self.knows_of_bad_disk();
         if is_any_silent && !may_give_up || self.needs_word(gate, turn.directory) {
             true
         } else if self.is_founder() {
@@ -589,7 +596,9 @@ impl Group {
             // not open with its slack used up. One that stays silent is left to be replaced.
             gate.logs_shown() < self.seats() - 1 && gate.waited < turn.directory.grace
         } else {
-            is_any_silent && gate.waited < SILENCE_TIMEOUT
+            is_any_silent
+                && !planted!("gate-never-waits")
+                && (gate.waited < SILENCE_TIMEOUT || planted!("gate-waits-for-ever"))
         }
     }
 
@@ -634,6 +643,7 @@ impl Group {
     fn rests_on_one_disk(&self, gate: &Gate, directory: &Directory) -> bool {
         self.store.promises.rebuilding
             && gate.logs_shown() == self.answers_needed()
+            && !planted!("lost-trust-one-disk")
             && gate.answers.iter().any(|it| matches!(it, Some(Answer::MayBeOld(_))))
             && !self.is_unused_since_reopening(gate)
             && !directory.disks_are_never_restored
@@ -645,7 +655,8 @@ impl Group {
         let has_false_founder = (self.store.promises.founding || has_met_founder)
             && self.roster().epoch == 0
             && self.node.last().index > 0;
-        self.store.promises.rebuilding || has_false_founder
+        self.store.promises.rebuilding && !planted!("empty-disk-gives-up")
+            || has_false_founder && !planted!("first-disk-believed")
     }
 
     /// The same, of its own disk. Once the founder has passed its gate and is current, entries say nothing

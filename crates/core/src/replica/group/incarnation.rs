@@ -151,7 +151,7 @@ impl Group {
             Body::Holding(holding) => holding.may_be_old() || self.is_replacement,
             _ => matches!(body, Body::Rebuilding(_)),
         };
-        !is_unproven || told == self.store.promises.incarnations
+        planted!("late-answers-count") || !is_unproven || told == self.store.promises.incarnations
     }
 
     /// Goes on from the run that left this incarnation in the marker, if the log is that run's. The
@@ -241,7 +241,7 @@ impl Group {
         let Some(rival) = self.rival.as_mut().filter(is_due) else { return };
         rival.waited += RETRY;
         rival.tick_at = Some(turn.now + RETRY);
-        if rival.waited < SILENCE_TIMEOUT {
+        if rival.waited < SILENCE_TIMEOUT || planted!("rival-never-ruled-out") {
             return;
         }
         if self.is_own() {
@@ -261,7 +261,9 @@ impl Group {
 
     /// Stops a ward that has outbid a rival too late, and says whether it did.
     pub(super) fn stop_if_succeeded(&mut self, turn: &mut Turn) -> bool {
-        let is_succeeded = self.outbid_in.is_some_and(|term| term < self.node.term());
+        let is_succeeded = self
+            .outbid_in
+            .is_some_and(|term| term < self.node.term() && !planted!("outbid-too-late"));
         if is_succeeded {
             self.stop_as_replaced(turn);
         }
@@ -317,7 +319,10 @@ impl Group {
     fn is_outbid_by_forerunner(&self, higher: u64, term: u64) -> bool {
         let own = self.store.promises.incarnations[self.seat];
         let is_bid = count_of(own).is_multiple_of(2) && count_of(higher) == bid_against(own);
-        self.is_own() && is_bid && self.led_in.is_none_or(|led| led >= term.max(self.node.term()))
+        !planted!("bid-replaces")
+            && self.is_own()
+            && is_bid
+            && self.led_in.is_none_or(|led| led >= term.max(self.node.term()))
     }
 
     /// A run that has never led has nothing that could be stale, so any term will do for it.
@@ -349,7 +354,8 @@ impl Group {
         if !rival.known_to.contains(&from) {
             rival.known_to.push(from);
         }
-        let is_replaced = rival.known_to.len() >= self.answers_needed()
+        let is_replaced = planted!("one-word-replaces") && !rival.known_to.is_empty()
+            || rival.known_to.len() >= self.answers_needed()
             || term > self.node.term()
             || self.gate.is_some();
         if self.is_own() && is_replaced {
@@ -434,7 +440,9 @@ impl Group {
         }
         if let Some(leader) = &mut self.leader {
             leader.forget(seat);
-            self.node.forget(seat);
+            if !planted!("old-acks-count") {
+                self.node.forget(seat);
+            }
         }
         if self.node.role() == Role::Candidate {
             self.node.stand_down(self.node.term());

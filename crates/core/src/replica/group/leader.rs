@@ -216,7 +216,9 @@ impl Group {
         let Some(leader) = &mut self.leader else { return };
         let follower = &mut leader.followers[from];
         let matched_before = self.node.matched(from);
-        if appended.hint.is_none() && !appended.lacks_records() {
+        if appended.hint.is_none()
+            && (!appended.lacks_records() || planted!("handover-counts-gaps"))
+        {
             follower.holds_through = follower.holds_through.max(appended.index);
         }
         self.node.receive(from, appended.into());
@@ -255,7 +257,7 @@ impl Group {
     pub(super) fn handle_probe(&mut self, from: Seat, turn: &mut Turn) {
         // A poll needs no disk. But a leader that cannot append decides nothing, and must make way.
         let is_mute = !turn.disk.is_durable(self.post.term_frame) && turn.disk.is_stuck(turn.now);
-        if is_mute || turn.disk.is_blocked(turn.now) {
+        if (is_mute || turn.disk.is_blocked(turn.now)) && !planted!("stuck-leader-stays") {
             return turn.out.count("probes_left_for_the_disk");
         }
         let Some(leader) = &mut self.leader else { return };

@@ -83,6 +83,11 @@ impl Group {
     /// A guardian says when it last followed an earlier copy of this ward.
     pub(super) fn note_forerunner(&mut self, holding: &Holding, now: Time) {
         let at = holding.followed_us_ago.map(|ago| Time(now.0.saturating_sub(ago.into())));
+        if planted!("hasty-successor")
+            || planted!("lease-of-a-later-epoch") && self.established_incarnation().is_some()
+        {
+            return;
+        }
         self.forerunner_at = self.forerunner_at.max(at);
     }
 }

@@ -58,7 +58,7 @@ impl Group {
             self.node.adopt(Append { after, checksum, entries, ..Append::default() });
             self.settle(turn);
         }
-        if former_end.is_some_and(|it| it <= self.node.last()) {
+        if former_end.is_some_and(|it| it <= self.node.last() || planted!("mended-too-soon")) {
             // The gate must know if its former log lacked a commit, which the pulls would hide.
             if former_end < self.applied_in_epoch() {
                 self.store.promises.was_behind = Some(true);

@@ -255,12 +255,15 @@ impl Group {
 
     /// Not while it holds a handover: a later epoch may have begun, and this disk have forgotten it.
     pub fn has_passed_gate(&self, disk: &Disk) -> bool {
-        self.gate.is_none() && !self.store.has_handover() && disk.is_durable(self.passed_with)
+        self.gate.is_none()
+            && (!self.store.has_handover() || planted!("good-disk-past-a-handover"))
+            && disk.is_durable(self.passed_with)
     }
 
     /// Its disk is as good as any.
     pub fn is_caught_up(&self, disk: &Disk) -> bool {
-        let is_filled = !self.store.lacks_records() && self.backfill.is_none();
+        let is_filled = !self.store.lacks_records() && self.backfill.is_none()
+            || planted!("gaps-count-as-caught-up");
         let is_checked = !self.store.awaits_index();
         self.has_passed_gate(disk) && is_checked && is_filled && disk.is_durable(self.filled_with)
     }

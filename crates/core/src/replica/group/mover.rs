@@ -96,7 +96,7 @@ impl Group {
     pub fn takes_entries(&self, now: Time) -> bool {
         let is_held =
             self.moving().is_some_and(|it| it.held_until.is_some_and(|until| now < until));
-        !is_held && !self.store.has_handover()
+        !is_held && (!self.store.has_handover() || planted!("handover-ends-nothing"))
     }
 
     pub(super) fn reconsider_look(&mut self) {

@@ -97,14 +97,20 @@ impl Group {
         let mut words = Vec::new();
         for frame in Batch::decode(entry.batch).unwrap_or_default().records {
             let Some(Record::Decided(decided)) = frame.record else { continue };
-            for &learner in decided.learners.iter().filter(|_| decided.txn.term == entry.term) {
+            for &learner in decided.learners.iter().filter(|_| {
+                decided.txn.term == entry.term || planted!("learner-told-of-void-decision")
+            }) {
                 let incarnations = self.store.promises.incarnations.clone();
                 let stored = Stored { txn: decided.txn, epoch: self.roster().epoch, incarnations };
                 words.push(Event::Stored(learner, stored));
             }
         }
         if !words.is_empty() {
-            self.post.hold(self.store.written, Word::ToLearners(words), turn);
+            self.post.hold(
+                self.store.written.filter(|_| !planted!("learner-told-before-fsync")),
+                Word::ToLearners(words),
+                turn,
+            );
         }
     }
 
@@ -112,7 +118,9 @@ impl Group {
         match body {
             Body::Appended(Appended { hint: None, .. })
             | Body::Ready(Ready { last: Some(_), .. })
-            | Body::Ballot(Ballot { trial: false, granted: true }) => self.store.written,
+            | Body::Ballot(Ballot { trial: false, granted: true }) => {
+                self.store.written.filter(|_| !planted!("ack-before-fsync"))
+            }
             // Whoever has a handover may count on its leader's copy.
             Body::Append(_) | Body::Pulled(_) | Body::HasHandover(_)
                 if self.store.has_handover() =>

@@ -18,7 +18,7 @@ impl Group {
         let incarnation = *self.store.promises.incarnations.get(self.seat)?;
         let is_void = self.is_halted || self.is_overruled;
         let is_proven = !is_void
-            && self.is_current
+            && (self.is_current || planted!("marker-before-gate"))
             && !self.store.promises.rebuilding
             && disk.is_durable(self.current_with);
         is_proven.then_some(Mark { group: self.store.group, incarnation, ..Mark::default() })
@@ -54,7 +54,8 @@ impl Group {
 
     /// To copy a host's directory is one way to restore it.
     pub(super) fn note_other_copy(&mut self, turn: &Turn) {
-        self.is_replacement = !turn.directory.disks_are_never_restored;
+        self.is_replacement =
+            !turn.directory.disks_are_never_restored && !planted!("replacement-hears-two");
         self.is_upgraded = false;
         (self.is_alone, self.found) = (false, self.found.filter(|_| self.store.promises.founding));
     }
@@ -92,7 +93,12 @@ impl Group {
         let is_elsewhere = claimed_by.is_some_and(|machine| machine != turn.directory.machine);
         let was_upgraded = is_elsewhere && std::mem::take(&mut self.is_upgraded);
         let is_known = self.is_replacement && !was_upgraded;
-        if !is_elsewhere || self.gate.is_none() || is_known || self.is_alone {
+        if planted!("move-goes-unnoticed")
+            || !is_elsewhere
+            || self.gate.is_none()
+            || is_known
+            || self.is_alone
+        {
             return false;
         }
         self.begin_as_replacement(turn);

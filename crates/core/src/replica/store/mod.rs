@@ -214,7 +214,9 @@ impl Store {
         let ledger_bytes = self.snapshot_bytes + self.ledger.held().bytes();
         let unapplied_bytes = self.unapplied_bytes + self.unapplied.len() * FRAMING_BYTES;
         let entry_bytes = unapplied_bytes + self.spare_bytes() + self.loose_bytes();
-        (ledger_bytes + self.promises_bytes + OVERHEAD_BYTES + entry_bytes) as u64
+        let fixed_bytes =
+            if planted!("promises-are-garbage") { 0 } else { self.promises_bytes + OVERHEAD_BYTES };
+        (ledger_bytes + fixed_bytes + entry_bytes) as u64
     }
 
     /// The last entry that is durable here, unless it is applied already.
@@ -251,7 +253,9 @@ impl Store {
     /// Takes records that the readback has found, unless it has later places for them.
     fn add_older(&mut self, older: Index) {
         let later = std::mem::replace(&mut self.index, older);
-        self.index.extend(later);
+        if !planted!("readback-drops-later") {
+            self.index.extend(later);
+        }
         for (server, stream) in self.ledger.streams() {
             self.index.drop_below(server, stream.tail);
         }
@@ -411,7 +415,9 @@ impl Store {
         let named = |entries: &[Entry]| {
             let records = entries.iter().flat_map(|&Entry { term, ref batch, .. }| {
                 let records = data_in(batch.clone()).into_iter().flatten();
-                records.filter(move |data| ledger.names(data, term))
+                records.filter(move |data| {
+                    ledger.names(data, term) && !planted!("snapshot-drops-acknowledged-records")
+                })
             });
             Vec::from_iter(records)
         };

@@ -62,10 +62,12 @@ pub fn recover(config: &Config, storage: &mut impl Storage) -> Result<Recovered,
     }
     if let Err(Fatal::Damaged(why)) = &replayed {
         tracing::error!("the log is damaged: {why}");
-        replayed = replay(config, storage, Start::LastSave);
+        if !planted!("no-start-from-last-save") {
+            replayed = replay(config, storage, Start::LastSave);
+        }
     }
     let has_guardians = !config.placement.guardians(config.host).is_empty();
-    if has_guardians && matches!(replayed, Err(Fatal::Damaged(_))) {
+    if has_guardians && matches!(replayed, Err(Fatal::Damaged(_))) && !planted!("no-salvage") {
         replayed = replay(config, storage, Start::Salvage);
     }
     let loss = match replayed {
@@ -224,12 +226,16 @@ impl Indexer {
                     "bad frame in segment {segment} at {offset}; its records will be fetched"
                 );
                 out.count("log_holes");
-                disk.first_hole.get_or_insert(segment);
-                let is_plain = disk.log.is_plain(segment);
+                if !planted!("holes-are-cleaned") {
+                    disk.first_hole.get_or_insert(segment);
+                }
+                let is_plain = disk.log.is_plain(segment) || planted!("keyed-hole-hides-replica");
                 self.replays.values_mut().for_each(|replay| replay.skip_hole(location, is_plain));
                 continue;
             };
-            self.follow_asides(place_of(location));
+            if !planted!("hole-loses-copy") {
+                self.follow_asides(place_of(location));
+            }
             bytes += frame.len();
             dispatch(&mut self.replays, &mut self.directory, location, decode(frame)?)?;
         }
@@ -336,7 +342,9 @@ pub(super) fn dispatch(
             replay.visit_promises(promises, directory)?
         }
         Content::Entered(Entered { promises }) => {
-            replay.store.drop_unapplied(0);
+            if !planted!("entries-outlive-their-epoch") {
+                replay.store.drop_unapplied(0);
+            }
             replay.store.loose.clear();
             let Store { promises: old, index, ledger, .. } = &mut replay.store;
             let is_refounded =
@@ -421,14 +429,16 @@ impl Replay {
         // A hole may have held the end of a void replica, with other records under the same names.
         if let Some(Place { segment, offset }) = made_at {
             let beginning = Location { segment, offset, len: 0 };
-            self.store.index.drop_before(beginning);
+            if !planted!("hole-keeps-void-records") {
+                self.store.index.drop_before(beginning);
+            }
             self.unsettled.retain(|&(_, location)| location > beginning);
         }
         let (mut index, mut spares) = (Index::default(), Vec::new());
         for (Entry { term, batch, .. }, location) in self.unsettled {
             let records = data_in(batch).into_iter().flatten();
             let named = records.filter(|it| present.ledger.names(it, term));
-            if Some(place_of(location)) > gave_up_at {
+            if Some(place_of(location)) > gave_up_at || planted!("hole-keeps-dropped-entries") {
                 named.for_each(|it| index.insert(&it, location));
             } else {
                 spares.extend(named);
@@ -508,6 +518,9 @@ impl Replay {
         store.gaps = Gaps::between(&store.index, &store.ledger);
         store.drop_needless_spares();
         store.awaits_index = disk.log.is_reading_back();
+        if planted!("unread-counts-as-held") && store.awaits_index {
+            store.gaps = Gaps::default();
+        }
         let is_alone = store.promises.roster.members == [store.promises.host]
             && store.promises.aside.is_none();
         let has_lost_records = is_alone && !store.awaits_index && store.lacks_records();
@@ -528,7 +541,12 @@ impl Replay {
         }
         // The crash may have come between a snapshot and these. Nothing else is written again, since on
         // a full disk each start would take some more of the cleaner's reserve.
-        store.rewrite_unapplied(Some(self.snapshot_at), disk);
+        if planted!("start-rewrites-entries") {
+            store.rewrite_unapplied(Some(disk.durable_end()), disk);
+            store.write_spares(disk);
+        } else {
+            store.rewrite_unapplied(Some(self.snapshot_at), disk);
+        }
         for name in &self.unsaved_spares {
             if let Some(spare) = store.spares.get(name).cloned() {
                 store.write_spare(spare, disk);

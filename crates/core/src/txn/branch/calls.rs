@@ -138,6 +138,13 @@ impl Branch {
         if cx.config.makes_pledges() {
             self.traffic.note_sent(Traffic::of_call(cx.config.host, &call));
         }
+        if planted!("call-not-pledged")
+            && call.vouchers.is_empty()
+            && !late
+            && shared.pledges.is_empty()
+        {
+            return cx.send(host, call);
+        }
         self.pledge = shared.pledges.send(cx, txn, host, call);
     }
 
@@ -158,9 +165,11 @@ impl Branch {
         };
         let invocation =
             Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
-        if let Some(invocation) =
-            shared.held.pass(cx, invocation, shared.pledges.last_untold(server))
-        {
+        if let Some(invocation) = shared.held.pass(
+            cx,
+            invocation,
+            shared.pledges.last_untold(server).filter(|_| !planted!("call-overtakes-abort")),
+        ) {
             self.show_call(cx, shared, invocation);
         }
     }
@@ -219,7 +228,7 @@ impl Branch {
         record: &Data,
     ) -> bool {
         let is_timely = self.participants.note_record(server);
-        if is_timely && self.is_prepared() {
+        if is_timely && self.is_prepared() && !planted!("record-after-vote") {
             self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"));
             return false;
         }
@@ -317,6 +326,7 @@ impl Branch {
             .and_then(|()| self.rest_on(cx, from, &returned.vouchers))
             .and_then(|()| self.ballots.merge(&cx.config, returned.ballots));
         match taken {
+            Err(_) if planted!("half-a-branch") => self.answer(cx, shared, caller, returned.result),
             Ok(()) => self.answer(cx, shared, caller, returned.result),
             Err(host) => {
                 cx.out.count("branches_lost_between_calls");
@@ -450,7 +460,7 @@ impl Branch {
     /// Somebody shows a [token](crate::txn::tokens). The first to do so is called in its name.
     pub fn present_token(&mut self, secret: &Secret) -> Option<Caller> {
         let (call, presented) = self.calls.token(secret)?;
-        let is_first = *presented == Presented::Never;
+        let is_first = *presented == Presented::Never || planted!("token-twice");
         is_first.then(|| *presented = Presented::Once).map(|()| Caller::Token(call.stamp))
     }
 
@@ -474,7 +484,7 @@ impl Branch {
                 self.close_token(cx, shared, call.stamp, answer.into());
             }
             Presented::WithoutReceipt => {}
-            _ if recall.has_receipt => {
+            _ if recall.has_receipt || planted!("no-receipt") => {
                 *presented = Presented::WithReceipt;
                 self.close_token_if_done(cx, shared, call.stamp);
             }
@@ -513,6 +523,9 @@ impl Branch {
         result: CallResult,
     ) {
         if let Some(caller) = self.untrack(cx, shared, stamp.sequence, |_| true) {
+            if planted!("token-skips-validation") {
+                return caller.answer(cx, result);
+            }
             self.answer(cx, shared, caller, result);
         }
     }

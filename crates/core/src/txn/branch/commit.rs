@@ -246,11 +246,14 @@ impl Branch {
             Trusted::No => {
                 if self.records.has_unprepared() {
                     self.currency = Currency::Proving(self.records.prepare(cx, shared, self.txn));
-                } else if self.currency == Currency::Unproved {
+                } else if self.currency == Currency::Unproved && !planted!("old-copy-votes") {
                     self.currency = Currency::Proving(shared.proofs.confirm(cx, self.txn));
                 }
                 let is_pending = matches!(self.currency, Currency::Proving(it) if !it.is_done(cx));
-                (!is_pending && self.records.is_settled(cx)).then_some(Basis::Plain)
+                (!is_pending && self.records.is_settled(cx)
+                    || planted!("vote-before-force")
+                        && (!is_pending || !self.records.is_settled(cx)))
+                .then_some(Basis::Plain)
             }
         }
     }
@@ -287,7 +290,8 @@ impl Branch {
             vote: basis.map(|_| self.participants.strongest().into()),
             implicit: is_implicit.then_some(true),
             redo: is_implicit.then(|| self.records.redo(cx, self.txn)).flatten(),
-            needs_outcome: self.participants.need_outcome().then_some(true),
+            needs_outcome: (self.participants.need_outcome() && !planted!("writers-dismissed"))
+                .then_some(true),
             delayed: self.participants.is_any_delayed().then_some(true),
             contended: self.participants.is_contended().then_some(true),
             last_calls: self.participants.last_calls(&cx.servers),
@@ -319,11 +323,16 @@ impl Branch {
     /// The root has every vote.
     fn decide(&mut self, cx: &mut Context, shared: &mut Shared) {
         let txn = self.txn;
-        if let Some(host) = self.ballots.fenced(&cx.fences) {
+        if let Some(host) = self.ballots.fenced(&cx.fences)
+            && !planted!("fence-unheeded")
+        {
             cx.out.count("votes_fenced");
             return self.fail(cx, shared, lost_its_part(host));
         }
-        if cx.config.makes_pledges() && !self.ballots.balance(self.traffic) {
+        if cx.config.makes_pledges()
+            && !self.ballots.balance(self.traffic)
+            && !planted!("tree-of-two-histories")
+        {
             cx.out.count("trees_of_two_histories");
             let detail = "one of its hosts was set back, and has forgotten a call";
             return self.fail(cx, shared, Abort::new(Reason::Failure, detail));
@@ -336,15 +345,22 @@ impl Branch {
         // Volatile changes need a decision too, or a root that died while telling them would leave a
         // mix. So does a chained transaction, or a reader that asked would abort the next one.
         let strongest = self.participants.strongest().max(self.ballots.strongest());
-        if strongest > Vote::ReadOnly || self.chain.next.is_some() {
+        let unlogged = if planted!("volatile-unlogged") { Vote::Volatile } else { Vote::ReadOnly };
+        if strongest > unlogged || self.chain.next.is_some() && !planted!("checkpoint-unlogged") {
             let redo = self.ballots.take_redo();
             let holds_redo_of = redo.iter().map(|redo| redo.host).collect();
             // A host that has heard past the root would not say so, which delayed servers wait for.
             let learners = if self.is_any_delayed() { Vec::new() } else { self.ballots.learners() };
+            let redo = if planted!("redo-unlogged") { Vec::new() } else { redo };
             cx.replicas.write(Decided { txn, redo, learners }.into());
             let force = shared.proofs.force(cx, txn);
             self.enter(cx.now, State::Deciding { force, holds_redo_of });
-        } else if self.currency != Currency::Irrelevant || self.ballots.is_any_implicit() {
+            if planted!("ack-before-force") {
+                self.commit(cx, true);
+            }
+        } else if self.currency != Currency::Irrelevant
+            || self.ballots.is_any_implicit() && !planted!("reader-unconfirmed")
+        {
             // If a guardian has taken over, it may have answered a fence that this host never saw.
             let proof = shared.proofs.confirm(cx, txn);
             self.enter(cx.now, State::Confirming(proof));
@@ -515,7 +531,9 @@ impl Branch {
         heir.currency =
             if participants.is_empty() { Currency::Irrelevant } else { Currency::Unproved };
         heir.participants = participants;
-        heir.view = self.view.bequeath(next.txn);
+        if !planted!("heir-without-vouchers") {
+            heir.view = self.view.bequeath(next.txn);
+        }
         if self.is_root() {
             heir.ballots = self.ballots.without_votes();
         }

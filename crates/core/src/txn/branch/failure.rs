@@ -61,6 +61,9 @@ impl Branch {
         match (&self.state, self.superior()) {
             (State::Prepared, _) => {
                 cx.out.count("objections");
+                if planted!("voter-aborts-alone") && !self.is_late {
+                    return self.abort(cx, shared, abort, Word::None);
+                }
                 self.object(cx, abort);
                 if cx.peers.watch(cx.now, self.txn.birth, self.moved_at) != Health::Fine {
                     self.inquire(cx, shared, ASK_URGENTLY, true);
@@ -80,7 +83,7 @@ impl Branch {
             }
             (State::Active | State::Preparing { .. } | State::Confirming(_), _) => {
                 let running = self.calls.running_elsewhere();
-                let word = if running.is_empty() {
+                let word = if running.is_empty() || planted!("abort-final-at-once") {
                     Word::Final
                 } else if running.values().any(|&(host, _)| Some(host) == abort.lost_host) {
                     // It would wait for that host in vain.
@@ -131,7 +134,11 @@ impl Branch {
         let is_from_above = self.superior() == Some(from);
         match self.state {
             // The superior may have been set back, and have forgotten that it voted or decided to commit.
-            State::Prepared | State::Objecting(_) if is_from_above && cx.config.makes_pledges() => {
+            State::Prepared | State::Objecting(_)
+                if is_from_above
+                    && cx.config.makes_pledges()
+                    && !planted!("abort-taken-on-trust") =>
+            {
                 if self.failure().is_none() {
                     self.object(cx, it.abort);
                 }
@@ -240,7 +247,9 @@ impl Branch {
 
     /// Its locks go, or have gone, although this host has vouched for them.
     fn leave_era(&self, cx: &mut Context, shared: &mut Shared) {
-        if let Some(era) = self.view.vouched_by(cx.config.host) {
+        if let Some(era) = self.view.vouched_by(cx.config.host)
+            && !planted!("no-era-on-letting-go")
+        {
             shared.eras.pass(cx, era);
         }
     }
@@ -271,7 +280,9 @@ impl Branch {
             && abort.cycle.first().is_some_and(|wait| wait.waiter == self.txn)
             && abort.cycle.iter().all(is_own);
         let abort = match abort.reason() {
-            Reason::Deadlock if !could_know => Abort::new(Reason::Conflict, abort.detail),
+            Reason::Deadlock if !planted!("server-says-deadlock") && !could_know => {
+                Abort::new(Reason::Conflict, abort.detail)
+            }
             _ => abort,
         };
         // A prepared branch cannot let go, but it must leave its era all the same, so that the root hears
@@ -281,7 +292,9 @@ impl Branch {
         }
         self.fail(cx, shared, abort);
         // Its locks may be gone already, as PostgreSQL's are.
-        self.let_go(cx, shared);
+        if !planted!("quit-is-referred") {
+            self.let_go(cx, shared);
+        }
     }
 
     /// A server's process has gone, and its locks with it.
@@ -293,11 +306,16 @@ impl Branch {
     ) {
         // A vote that answers Prepare comes after the last lock was taken anywhere, and after any heir has
         // its own hold on them. So it needs no locks but those that are logged.
-        let is_covered = self.is_prepared() && (self.round > 0 || self.is_recovered());
+        let is_covered = self.is_prepared()
+            && if planted!("late-call-covers") {
+                self.is_late
+            } else {
+                self.round > 0 || self.is_recovered()
+            };
         if self.calls.involve(session, server)
             || self.participants.is_two_phase(server) && !is_covered
         {
-            if self.is_prepared() {
+            if self.is_prepared() && !planted!("dead-reader-reopens") {
                 self.participants.close_if_unlogged(cx, server);
             }
             let (name, host) = (&cx.servers[server].name, cx.config.host);
@@ -312,6 +330,7 @@ impl Branch {
     pub fn log_vote(&mut self, cx: &mut Context) {
         if self.is_prepared() {
             let closed = self.participants.unlogged(&cx.servers, self.is_late);
+            let closed = if planted!("withdrawal-forgets-readers") { Vec::new() } else { closed };
             self.records.log_prepared(cx, self.txn, closed);
         }
     }
@@ -387,6 +406,12 @@ impl Branch {
 
     pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
         let (is_overdue, still) = (self.deadline <= cx.now, cx.now.since(self.moved_at));
+        if planted!("presume-abort")
+            && self.is_prepared()
+            && cx.peers.is_down(cx.now, self.txn.birth)
+        {
+            return self.abort(cx, shared, unreachable(self.txn.birth), Word::None);
+        }
         match self.state {
             State::Committed if is_overdue => self.finish(cx),
             State::Committed | State::Ended(_) => {}
@@ -421,7 +446,9 @@ impl Branch {
             && !cx.is_reopening()
         {
             failure(format!("host {} cannot reach a majority of its replicas", cx.config.host))
-        } else if self.inquiry.is_in_vain() {
+        } else if self.inquiry.is_in_vain()
+            || planted!("two-strangers-fail-all") && cx.peers.down().count() > 1
+        {
             failure(format!("host {} no longer answers for it", self.txn.birth))
         } else if self.view.is_clearing_in_vain(cx) && !cx.strain.is_network_full {
             // On a full network the voucher is merely late, and a retry would add to the load.

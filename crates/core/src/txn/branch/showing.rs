@@ -41,7 +41,9 @@ impl Branch {
             {
                 self.view.hold_for_owner(cx, era, Held::Reply(caller, result, pledge));
             }
-            _ if pledge.is_some() || !self.view.reaches(era) => {
+            _ if pledge.is_some()
+                || !self.view.reaches(era) && !planted!("handlers-reply-skips-validation") =>
+            {
                 self.view.hold_for_handler(cx, era, Held::Reply(caller, result, pledge));
             }
             _ => self.hand_over(cx, shared, caller, result),
@@ -50,7 +52,10 @@ impl Branch {
 
     /// A request with a token may pass a reply on, and outlive this host's memory of what that rests on.
     fn pledge_for_bearers(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Ticket> {
-        if !cx.config.makes_pledges() || !self.calls.has_token() {
+        if !cx.config.makes_pledges()
+            || !self.calls.has_token()
+            || planted!("issuer-reads-unpledged")
+        {
             return None;
         }
         pledge_the_present(cx);
@@ -72,7 +77,11 @@ impl Branch {
     pub fn show_call(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
         let era = shared.eras.present();
         let has_data = cx.servers[invocation.server].style == Style::TwoPhase;
-        if self.is_late || !has_data || self.failure().is_some() {
+        if planted!("call-skips-validation")
+            || self.is_late
+            || !has_data
+            || self.failure().is_some()
+        {
             return self.deliver(cx, shared, invocation);
         }
         // The argument may be from the time of this host's successor, and then the ceiling will not rise.
@@ -96,7 +105,10 @@ impl Branch {
 
     /// Whether a handler could be shown a mix, if something of this era were committed here now.
     pub fn is_exposed_to(&self, era: u64) -> bool {
-        !self.is_late && self.has_call_in_hand() && !self.view.reaches(era)
+        !self.is_late
+            && self.has_call_in_hand()
+            && !planted!("era-cleared-unasked")
+            && !self.view.reaches(era)
     }
 
     pub fn start_clearing(&mut self, cx: &mut Context, era: u64) {
@@ -241,6 +253,9 @@ impl Branch {
     pub fn validate(&mut self, cx: &mut Context, shared: &mut Shared) {
         // The issuer relies on this host to remember the vouchers of a brief.
         let released = self.view.validate(cx, self.txn, |cx, host, briefed| {
+            if planted!("answer-to-brief-not-pledged") {
+                return cx.send(host, briefed);
+            }
             self.pledge = shared.pledges.send(cx, self.txn, host, briefed);
         });
         self.send_briefs(cx, shared);
